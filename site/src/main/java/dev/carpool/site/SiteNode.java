@@ -1,8 +1,6 @@
 package dev.carpool.site;
 
-import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ComponentStack;
-import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Node;
 import dev.carpool.core.SourceHealth;
 import dev.carpool.core.catalog.LiveCatalog;
@@ -16,6 +14,7 @@ import dev.carpool.site.source.SiteSource;
 import dev.carpool.site.transfer.HubLinks;
 import dev.carpool.sql.function.PostgresFunctions;
 import dev.carpool.storage.Database;
+import dev.carpool.storage.DatabaseRecovery;
 import dev.carpool.storage.version.StoreOptions;
 import dev.carpool.storage.version.VersionedStore;
 import dev.carpool.transport.http.Access;
@@ -31,13 +30,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A site process: its source, its versioned store, its links to the hubs, and its HTTP API. */
 public final class SiteNode implements Node {
     private static final Logger LOGGER = LoggerFactory.getLogger(SiteNode.class);
-    /** A restarted site waits this long for a hub before it accepts writes, which would extend an old disk's history. */
+    /** A site waits this long for a hub before it accepts writes, which would extend an old disk's history. */
     private static final Duration HANDSHAKE_WAIT = Duration.ofSeconds(5);
 
     private static final long MAX_PURGE_INTERVAL_SECONDS = 600;
@@ -79,7 +79,7 @@ public final class SiteNode implements Node {
 
     private void openResources(NodeConfig config) {
         Routes routes = new Routes().addMetrics();
-        Database database = components.push(Database.open(getDatabaseOptions(config)));
+        Database database = components.push(DatabaseRecovery.openDatabase(getDatabaseOptions(config)));
         // Otherwise DuckDB returns freed memory only during later allocations, of which an idle site has none.
         database.execute("SET allocator_background_threads = true");
         // A statement that spills past this fails alone. A full disk would stop the site.
@@ -107,18 +107,17 @@ public final class SiteNode implements Node {
         HubLinks links = components.push(HubLinks.start(config, database, store));
         links.addRoutes(routes);
         Supplier<SourceHealth> healthSupplier = () -> new SourceHealth(
-                source.findUnavailableReason().or(links::findSchemaMismatch).orElse(null),
+                store.findWriteRefusal()
+                        .or(source::findUnavailableReason)
+                        .or(links::findSchemaMismatch)
+                        .orElse(null),
                 source.getAbsentTables(),
-                source.getWarnings());
+                Stream.concat(source.getWarnings().stream(), links.getLedger().findDamage().stream())
+                        .toList());
         links.reportSourceHealth(healthSupplier);
         routes.add("GET", "/v1/source_health", Access.OPERATOR, _ -> HttpResponse.json(200, healthSupplier.get()));
-        failureCheck = () -> database.findStorageFailure()
-                .filter(error -> !isCorruption(error))
-                .map(CarpoolException::getMessage)
-                .or(store::findLogFailure);
-        routes.addHealth(() -> database.findStorageFailure()
-                .filter(SiteNode::isCorruption)
-                .map(error -> "Restore this site's data directory: " + error.getMessage())
+        failureCheck = store::findDiskFailure;
+        routes.addHealth(() -> store.findWriteRefusal()
                 .or(() -> Optional.of(SchemaStatus.ALTERING_REASON).filter(_ -> isAltering.get()))
                 .or(source::findUnavailableReason)
                 .or(links::findUnavailableReason));
@@ -132,19 +131,13 @@ public final class SiteNode implements Node {
         Metrics.gauge("carpool.site.history.rows", historyRowCount);
         var _ = purger.scheduleWithFixedDelay(
                 () -> purgeHistory(store), intervalSeconds, intervalSeconds, TimeUnit.SECONDS);
-        if (store.getLatestCommitVersion() > VersionedStore.IMPORT_VERSION
-                && store.findUnavailableReason().isEmpty()
+        if ((store.findUnavailableReason().isEmpty() || store.getVerifier().isProvisional())
                 && !config.topology().hubs().isEmpty()) {
             links.awaitFirstHandshake(HANDSHAKE_WAIT);
         }
         httpPort = components
                 .push(HttpServer.start(config, links.getUsers(), routes))
                 .getPort();
-    }
-
-    /** A restart does not repair a corrupt block, and the site can still serve the others. */
-    private static boolean isCorruption(CarpoolException error) {
-        return error.getCode() == ErrorCode.DATA_CORRUPTED;
     }
 
     private static Database.Options getDatabaseOptions(NodeConfig config) {

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
 import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.SchemaChange;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.Role;
 import dev.carpool.core.config.Settings;
@@ -38,6 +39,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SiteNodeTest {
     private static final Catalog CATALOG = SchemaParser.parse("""
@@ -112,6 +115,39 @@ class SiteNodeTest {
         assertThat(readStock()).containsExactly("2=1.01");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {", on_hand numeric NOT NULL", ""})
+    void recognizesARetryAfterItsColumnIsWidenedOrDropped(String columnDdl) throws Exception {
+        String body = "{'idempotency_key': 'k', 'changes': [%s]}".formatted(UPSERT.replace("1.01", "2.50"));
+        Reply reply = post("/v1/transactions", "till", body);
+        node.close();
+        Catalog declared = SchemaParser.parse(
+                "CREATE TABLE stock (site_id int, product_id int%s, PRIMARY KEY (site_id, product_id));"
+                        .formatted(columnDdl),
+                Set.of(),
+                Settings.EMPTY);
+        node = SiteNode.start(config.withCatalog(
+                SchemaChange.derive(CATALOG.getSnapshot(), declared.tables()).catalog()));
+        assertThat(reply.status()).isEqualTo(200);
+        assertThat(post("/v1/transactions", "till", body)).isEqualTo(reply);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{}",
+                "{'changes': 1}",
+                "{'changes': [1]}",
+                "{'changes': [{'row': []}]}",
+                "{'changes': [{'rows': {}}]}",
+                "{'changes': [{'row': {'a': [1",
+                "{'changes': [], 'changes': []}",
+                "{'idempotency_key': '', 'changes': []}"
+            })
+    void refusesAMalformedBody(String body) throws Exception {
+        assertThat(post("/v1/transactions", "till", body).status()).isEqualTo(400);
+    }
+
     @Test
     void refusesInvalidChangeAndAppliesNothing() throws Exception {
         Map<String, ErrorCode> invalidChanges = Map.of(
@@ -180,6 +216,11 @@ class SiteNodeTest {
         assertThat(post("/v1/recovery", "operator", "{'mode': 'import'}").status())
                 .isEqualTo(200);
         assertThat(post("/v1/transactions", "till", body).status()).isEqualTo(200);
+        JsonNode events = send(HttpRequest.newBuilder(getUri("/v1/audit")).header("Authorization", "Bearer operator"))
+                .body();
+        assertThat(events.findValuesAsText("action"))
+                .containsExactly("recovery_finished", "recovery_requested", "recovery_failed", "recovery_requested");
+        assertThat(events.findValuesAsText("user")).containsOnly("operator");
         assertThat(readStock()).containsExactly("1=5.00", "2=1.01");
     }
 

@@ -1,8 +1,10 @@
 package dev.carpool.storage;
 
+import com.sun.management.OperatingSystemMXBean;
 import dev.carpool.core.CarpoolException;
+import dev.carpool.core.DurableFiles;
 import dev.carpool.core.ErrorCode;
-import dev.carpool.core.SqlText;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -21,15 +23,19 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One DuckDB instance and a pool of its connections. It is thread-safe. Every method reports an SQLException as a
  * {@link CarpoolException}. Calls block in native code, so callers bound their concurrency with platform thread pools.
  */
 public final class Database implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Database.class);
     private static final int MAX_IDLE_CONNECTIONS = 16;
 
     private final DuckDBConnection rootConnection;
+    private final long memoryLimitMib;
     private final BlockingQueue<DuckDBConnection> idleConnections = new ArrayBlockingQueue<>(MAX_IDLE_CONNECTIONS);
     private final Set<DuckDBConnection> pooledConnections = ConcurrentHashMap.newKeySet();
     private volatile @Nullable CarpoolException storageFailure;
@@ -61,7 +67,8 @@ public final class Database implements AutoCloseable {
         T map(ResultSet row) throws SQLException;
     }
 
-    private Database(DuckDBConnection rootConnection) {
+    private Database(DuckDBConnection rootConnection, long memoryLimitMib) {
+        this.memoryLimitMib = memoryLimitMib;
         this.rootConnection = rootConnection;
     }
 
@@ -79,7 +86,8 @@ public final class Database implements AutoCloseable {
         properties.setProperty("storage_compatibility_version", "v1.5.0");
         try {
             if (file != null) {
-                Files.createDirectories(file.toAbsolutePath().getParent());
+                DurableFiles.createDirectories(
+                        Objects.requireNonNull(file.toAbsolutePath().getParent()));
             }
             if (options.tempDirectory() != null) {
                 Files.createDirectories(options.tempDirectory());
@@ -88,7 +96,7 @@ public final class Database implements AutoCloseable {
             DuckDBConnection connection = DuckDBConnection.newConnection(url, false, properties);
             DuckDbOptimizer.restrictPasses(connection);
             ChunkIo.install(connection);
-            return new Database(connection);
+            return new Database(connection, options.memoryLimitMib());
         } catch (SQLException e) {
             throw DuckDbErrors.translate(e);
         } catch (Exception e) {
@@ -142,6 +150,15 @@ public final class Database implements AutoCloseable {
     /** Returns the latest error of a pooled connection that showed a full or damaged disk, or an invalidated database. */
     public Optional<CarpoolException> findStorageFailure() {
         return Optional.ofNullable(storageFailure);
+    }
+
+    /** Call it once the damaged data has been replaced. */
+    public void clearStorageFailure() {
+        storageFailure = null;
+    }
+
+    public long getMemoryLimitMib() {
+        return memoryLimitMib;
     }
 
     /** Like {@link #call}, without a result. */
@@ -242,8 +259,6 @@ public final class Database implements AutoCloseable {
      * call this only while no large query runs.
      */
     public void releaseCachedMemory() {
-        String limit = query("SELECT current_setting('memory_limit')", row -> row.getString(1))
-                .getFirst();
         try {
             execute("SET memory_limit = '32MiB'");
         } catch (CarpoolException e) {
@@ -251,7 +266,27 @@ public final class Database implements AutoCloseable {
                 throw e;
             }
         } finally {
-            execute("SET memory_limit = " + SqlText.quoteLiteral(limit));
+            execute("SET memory_limit = '%dMiB'".formatted(memoryLimitMib));
+        }
+    }
+
+    /**
+     * Runs an action with the memory limit raised to most of the memory that the heap leaves on this machine. It is the
+     * last resort for a write that cannot be refused.
+     */
+    public void runWithSpareMemory(Runnable action) {
+        long totalBytes =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        long spareMib = ((totalBytes - Runtime.getRuntime().maxMemory()) >> 20) * 3 / 4;
+        execute("SET memory_limit = '%dMiB'".formatted(Math.max(memoryLimitMib, spareMib)));
+        try {
+            action.run();
+        } finally {
+            try {
+                execute("SET memory_limit = '%dMiB'".formatted(memoryLimitMib));
+            } catch (CarpoolException e) {
+                LOGGER.warn("Cannot return to memory_limit_mib={}: {}", memoryLimitMib, e.getMessage());
+            }
         }
     }
 

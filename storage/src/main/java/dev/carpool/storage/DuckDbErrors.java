@@ -27,7 +27,10 @@ public final class DuckDbErrors {
     private static final List<Rule> RULES = List.of(
             new Rule("^INTERRUPT:", ErrorCode.QUERY_CANCELED),
             new Rule("^Out of Memory:", ErrorCode.OUT_OF_MEMORY),
-            new Rule("^(IO|TransactionContext|FATAL):.*No space left on device", ErrorCode.DISK_FULL),
+            new Rule(
+                    "^(IO|TransactionContext|FATAL):.*(No space left on device|Disk quota exceeded)",
+                    ErrorCode.DISK_FULL),
+            new Rule("^(TransactionContext|FATAL):.*(Input/output error|Read-only file system)", ErrorCode.IO_ERROR),
             new Rule("^(IO|FATAL):.*(?i:corrupt|checksum)", ErrorCode.DATA_CORRUPTED),
             new Rule("^IO:", ErrorCode.IO_ERROR),
             new Rule(
@@ -65,7 +68,7 @@ public final class DuckDbErrors {
     private static final Pattern STORAGE_FAILURE = Pattern.compile(
             "(Invalid Input Error: Attempting to execute an unsuccessful or closed pending query result\\s+Error: )?"
                     + "(FATAL Error: |(IO|TransactionContext) Error: .*(No space left on device|Input/output error"
-                    + "|Corrupt database file|Could not read enough bytes))");
+                    + "|Read-only file system|Disk quota exceeded|Corrupt database file|Could not read enough bytes))");
 
     private record Rule(Pattern pattern, ErrorCode code) {
         Rule(String regex, ErrorCode code) {

@@ -3,9 +3,12 @@ package dev.carpool.core.catalog;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.carpool.core.Json;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -18,13 +21,16 @@ import java.util.stream.Stream;
  * @param tableNames the names of the current and dropped tables. Later versions only append, so an index identifies a
  *     table in messages.
  * @param ancestors the identifiers of all earlier versions
+ * @param changeTimesMicros when each version was derived, in microseconds since the Unix epoch. Versions that an older
+ *     release derived have no entry.
  */
 public record CatalogSnapshot(
         long version,
         List<TableSchema> tables,
         @JsonSetter(nulls = Nulls.AS_EMPTY) List<TableSchema> droppedTables,
         @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> tableNames,
-        @JsonSetter(nulls = Nulls.AS_EMPTY) List<Id> ancestors)
+        @JsonSetter(nulls = Nulls.AS_EMPTY) List<Id> ancestors,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) Map<Long, Long> changeTimesMicros)
         implements Catalog {
     /** Identifies a version by its tables and its history, so that two schemas with the same number differ. */
     public record Id(long version, UUID digest) {}
@@ -38,10 +44,11 @@ public record CatalogSnapshot(
                 .distinct()
                 .toList();
         ancestors = List.copyOf(ancestors);
+        changeTimesMicros = Collections.unmodifiableMap(new TreeMap<>(changeTimesMicros));
     }
 
     public CatalogSnapshot(long version, List<TableSchema> tables, List<TableSchema> droppedTables) {
-        this(version, tables, droppedTables, List.of(), List.of());
+        this(version, tables, droppedTables, List.of(), List.of(), Map.of());
     }
 
     /** The digest is stored in {@link #ancestors}, so its input is a stored format. */
@@ -73,7 +80,15 @@ public record CatalogSnapshot(
                 tables.stream().map(CatalogSnapshot::removeDateKey).toList(),
                 droppedTables,
                 tableNames,
-                ancestors);
+                ancestors,
+                changeTimesMicros);
+    }
+
+    /** Returns whether an earlier table with the same declared name was dropped before {@code table} was added. */
+    public boolean isAddedAgain(TableSchema table) {
+        return droppedTables.stream()
+                .anyMatch(dropped -> dropped.declaredName().equals(table.declaredName())
+                        && dropped.addedVersion() < table.addedVersion());
     }
 
     /** Returns whether this is the given version, or was derived from it. */

@@ -4,6 +4,7 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.NodeStateFile;
+import dev.carpool.core.config.Role;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,21 +30,30 @@ public final class LiveCatalog implements Catalog {
         current = initial;
     }
 
-    /** Returns the catalog of a starting node: the saved one, unless that of node.json is newer. */
+    /**
+     * Returns the catalog of a starting node: the saved one, unless that of node.json is newer. A hub with an empty data
+     * directory forgets the saved one, which it would otherwise impose on the sites of a restored cluster.
+     */
     public static LiveCatalog open(NodeConfig config) {
         NodeStateFile<CatalogSnapshot> file = new NodeStateFile<>(config, "catalog", CatalogSnapshot.class);
         CatalogSnapshot configured = config.catalog().getSnapshot();
+        String[] dataFiles = config.dataDirectory().toFile().list((_, name) -> !name.equals("lost+found"));
+        if (config.role() == Role.HUB && (dataFiles == null || dataFiles.length == 0)) {
+            saveCatalog(file, configured);
+        }
         LiveCatalog catalog = new LiveCatalog(file.read()
                 .filter(saved -> saved.version() > configured.version())
                 .orElse(configured));
-        catalog.addPreparer(next -> {
-            try {
-                file.write(next);
-            } catch (IOException e) {
-                throw new CarpoolException(ErrorCode.IO_ERROR, "Cannot write %s: %s".formatted(file, e), e);
-            }
-        });
+        catalog.addPreparer(next -> saveCatalog(file, next));
         return catalog;
+    }
+
+    private static void saveCatalog(NodeStateFile<CatalogSnapshot> file, CatalogSnapshot catalog) {
+        try {
+            file.write(catalog);
+        } catch (IOException e) {
+            throw new CarpoolException(ErrorCode.IO_ERROR, "Cannot write %s: %s".formatted(file, e), e);
+        }
     }
 
     /** Returns the argument itself if it is live. */

@@ -2,8 +2,12 @@ package dev.carpool.core.catalog;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
@@ -32,10 +36,15 @@ public final class SchemaChange {
 
     /** Throws FEATURE_NOT_SUPPORTED with every difference that cannot be applied. */
     public static Result derive(CatalogSnapshot current, List<TableSchema> declaredTables) {
-        return new SchemaChange(current).deriveCatalog(declaredTables);
+        return derive(current, declaredTables, Instant.now());
     }
 
-    private Result deriveCatalog(List<TableSchema> declaredTables) {
+    /** Like the other method, for a change that is made at {@code time}. */
+    public static Result derive(CatalogSnapshot current, List<TableSchema> declaredTables, Instant time) {
+        return new SchemaChange(current).deriveCatalog(declaredTables, time);
+    }
+
+    private Result deriveCatalog(List<TableSchema> declaredTables, Instant time) {
         List<TableSchema> tables = new ArrayList<>();
         for (TableSchema declared : declaredTables) {
             tables.add(current.findDeclaredTable(declared.name())
@@ -53,6 +62,8 @@ public final class SchemaChange {
         if (tables.equals(current.tables())) {
             return new Result(current, List.of());
         }
+        Map<Long, Long> changeTimesMicros = new HashMap<>(current.changeTimesMicros());
+        changeTimesMicros.put(version, ChronoUnit.MICROS.between(Instant.EPOCH, time));
         return new Result(
                 new CatalogSnapshot(
                         version,
@@ -60,7 +71,8 @@ public final class SchemaChange {
                         addDropped(current.droppedTables(), current.tables(), tables, TableSchema::name),
                         current.tableNames(),
                         Stream.concat(current.ancestors().stream(), Stream.of(current.computeId()))
-                                .toList()),
+                                .toList(),
+                        changeTimesMicros),
                 steps.isEmpty() ? List.of("reorder tables or columns") : steps);
     }
 

@@ -7,6 +7,7 @@ import dev.carpool.core.ErrorCode;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,6 +74,12 @@ public record TableSchema(
     /** Returns whether two versions of a table hold the same rows: it was not dropped between them. */
     public boolean isSameTable(TableSchema other) {
         return declaredName.equals(other.declaredName) && addedVersion == other.addedVersion;
+    }
+
+    /** Returns the forms that a current column has had, from its addition through each widening. */
+    public List<ColumnSchema> getColumnVersions(ColumnSchema column) {
+        return Stream.concat(droppedColumns.stream().filter(column::isSameColumn), Stream.of(column))
+                .toList();
     }
 
     public boolean isReference() {

@@ -1,6 +1,7 @@
 package dev.carpool.hub.link;
 
 import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ImportSummary;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.SiteLink;
@@ -14,17 +15,15 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * Shares {@link HighWaterMarks} among hubs, so that a site with an old disk is detected by whichever hub it reaches
- * first. A copy is kept apart from this hub's own mark, since a later mark of a rolled-back site would replace the
- * evidence.
+ * first, and so that a hub with an empty disk gets its marks back.
  */
 final class HighWaterMarkExchange {
     static final RpcMethod<MarkRequest, MarkList> GET_MARKS =
@@ -38,11 +37,13 @@ final class HighWaterMarkExchange {
     private final LiveTopology topology;
     private final HighWaterMarks marks;
     private final Function<String, ? extends RpcCaller> hubByName;
-    private final Map<Integer, HighWaterMark> copiedMarks = new ConcurrentHashMap<>();
 
-    record MarkRequest(IntRanges sites) {}
+    record MarkRequest(IntRanges sites, boolean includesImports) {}
 
-    record MarkList(Map<Integer, HighWaterMark> own, Map<Integer, HighWaterMark> copied) {}
+    record MarkList(Map<String, Map<Integer, HighWaterMark>> marksByHub, List<ImportSummary> imports) {}
+
+    /** {@code hasAllReplies} tells whether it includes what the site's primary and standby know. */
+    record Evidence(List<HighWaterMark> marks, List<ImportSummary> imports, boolean hasAllReplies) {}
 
     HighWaterMarkExchange(
             String hubName,
@@ -56,31 +57,39 @@ final class HighWaterMarkExchange {
     }
 
     MarkList getMarks(MarkRequest request) {
-        Map<Integer, HighWaterMark> own =
-                request.sites().stream().boxed().collect(Collectors.toMap(siteId -> siteId, marks::getMark));
-        Map<Integer, HighWaterMark> copied = new HashMap<>(copiedMarks);
-        copied.keySet().retainAll(own.keySet());
-        return new MarkList(own, copied);
+        return new MarkList(
+                marks.selectMarks(request.sites()),
+                request.includesImports()
+                        ? request.sites().stream()
+                                .boxed()
+                                .flatMap(siteId -> marks.findImport(siteId).stream())
+                                .toList()
+                        : List.of());
     }
 
-    /** Blocks until the site's other hubs have replied or failed, and returns their marks and this hub's copy. */
-    List<HighWaterMark> collectPeerMarks(int siteId) {
-        List<CompletableFuture<MarkList>> replies = topology.get().sites().stream()
+    /** Blocks until the site's other hubs have replied or failed, and returns what they and this hub know of it. */
+    Evidence collectEvidence(int siteId) {
+        MarkRequest request = new MarkRequest(IntRanges.of(siteId), true);
+        MarkList own = getMarks(request);
+        List<CompletableFuture<Optional<MarkList>>> calls = topology.get().sites().stream()
                 .filter(site -> site.siteId() == siteId)
                 .flatMap(site -> site.hubs().stream().limit(MAX_ASKED_HUB_COUNT))
-                .filter(hub -> !hub.equals(hubName))
-                .map(hub ->
-                        requestMarks(hub, IntRanges.of(siteId)).exceptionally(_ -> new MarkList(Map.of(), Map.of())))
+                .map(hub -> hub.equals(hubName) ? CompletableFuture.completedFuture(own) : requestMarks(hub, request))
+                .map(call -> call.handle((list, _) -> Optional.ofNullable(list)))
                 .toList();
-        return Stream.concat(
-                        Stream.ofNullable(copiedMarks.get(siteId)),
-                        replies.stream()
-                                .map(CompletableFuture::join)
-                                .flatMap(list ->
-                                        Stream.concat(list.own().values().stream(), list.copied().values().stream())))
-                .filter(mark -> mark.incarnation() != 0)
-                .distinct()
+        List<MarkList> lists = Stream.concat(Stream.of(own), calls.stream().flatMap(call -> call.join().stream()))
                 .toList();
+        return new Evidence(
+                lists.stream()
+                        .flatMap(list -> list.marksByHub().values().stream())
+                        .flatMap(marksBySite -> marksBySite.values().stream())
+                        .distinct()
+                        .toList(),
+                lists.stream()
+                        .flatMap(list -> list.imports().stream())
+                        .distinct()
+                        .toList(),
+                calls.stream().limit(2).allMatch(call -> call.join().isPresent()));
     }
 
     /**
@@ -101,12 +110,12 @@ final class HighWaterMarkExchange {
             }
         }
         sitesByPeer.forEach((peer, siteIds) -> {
-            var _ = requestMarks(peer, IntRanges.from(siteIds.stream().mapToInt(Integer::intValue)))
+            var _ = requestMarks(
+                            peer,
+                            new MarkRequest(IntRanges.from(siteIds.stream().mapToInt(Integer::intValue)), false))
                     .whenComplete((list, error) -> {
                         if (error == null) {
-                            list.own()
-                                    .forEach((siteId, mark) ->
-                                            copiedMarks.merge(siteId, mark, HighWaterMarks::getLater));
+                            marks.mergeMarks(list.marksByHub());
                         } else {
                             siteIds.forEach(onResponsible::accept);
                         }
@@ -114,9 +123,9 @@ final class HighWaterMarkExchange {
         });
     }
 
-    private CompletableFuture<MarkList> requestMarks(String hub, IntRanges sites) {
+    private CompletableFuture<MarkList> requestMarks(String hub, MarkRequest request) {
         try {
-            return hubByName.apply(hub).call(GET_MARKS, new MarkRequest(sites), TIMEOUT);
+            return hubByName.apply(hub).call(GET_MARKS, request, TIMEOUT);
         } catch (CarpoolException e) {
             return CompletableFuture.failedFuture(e);
         }

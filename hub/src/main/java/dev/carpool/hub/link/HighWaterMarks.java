@@ -1,72 +1,115 @@
 package dev.carpool.hub.link;
 
-import dev.carpool.core.CarpoolException;
-import dev.carpool.core.DurableFiles;
-import dev.carpool.core.ErrorCode;
-import dev.carpool.core.Json;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import dev.carpool.core.ImportSummary;
+import dev.carpool.core.IntRanges;
 import dev.carpool.transport.protocol.LinkProtocol.HighWaterMark;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
 
-/** The latest commit that this hub has seen of each site. A site compares it with its disk to detect lost commits. */
+/**
+ * What the hubs have seen of each site, which a site compares with its disk to detect lost commits. Each hub's marks
+ * are kept apart, since a later mark of a rolled-back site would replace the evidence. It is thread-safe.
+ */
 final class HighWaterMarks {
-    private static final int FORMAT_VERSION = 1;
-    private static final HighWaterMark UNSEEN = new HighWaterMark(0, 0);
-    private static final Comparator<HighWaterMark> ORDER =
-            Comparator.comparingLong(HighWaterMark::incarnation).thenComparingLong(HighWaterMark::latestCommitVersion);
+    /** Format 2 added the checksum, the copies and the closed versions. */
+    private static final int FORMAT_VERSION = 2;
 
-    private final Path path;
-    private final Map<Integer, HighWaterMark> marks = new ConcurrentHashMap<>();
-    private final AtomicBoolean isDirty = new AtomicBoolean();
+    private static final HighWaterMark UNSEEN = new HighWaterMark(0, 0, 0);
 
-    record Content(int formatVersion, Map<Integer, HighWaterMark> sites) {}
+    private final String hubName;
+    private final HighWaterMarkFile<MarkContent> markFile;
+    private final HighWaterMarkFile<ImportContent> importFile;
+    private final Map<String, Map<Integer, HighWaterMark>> marksByHub = new ConcurrentHashMap<>();
+    private final Map<Integer, ImportSummary> imports = new ConcurrentHashMap<>();
 
-    HighWaterMarks(Path path) {
-        this.path = path;
-        if (!Files.exists(path)) {
-            return;
-        }
-        try {
-            Content content = Json.MAPPER.readValue(path.toFile(), Content.class);
-            DurableFiles.checkFormatVersion(content.formatVersion(), FORMAT_VERSION);
-            marks.putAll(content.sites());
-        } catch (IOException e) {
-            throw new CarpoolException(
-                    ErrorCode.DATA_CORRUPTED, "Cannot read %s: %s".formatted(path, e.getMessage()), e);
-        }
+    /** {@code sites} has this hub's marks, and {@code copies} those of the others, by hub name. */
+    record MarkContent(
+            int formatVersion,
+            Map<Integer, HighWaterMark> sites,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Map<Integer, HighWaterMark>> copies) {}
+
+    record ImportContent(int formatVersion, Map<Integer, ImportSummary> sites) {}
+
+    HighWaterMarks(String hubName, Path directory) {
+        this.hubName = hubName;
+        markFile = new HighWaterMarkFile<>(directory.resolve("high-water-marks.json"), MarkContent.class);
+        importFile = new HighWaterMarkFile<>(directory.resolve("site-imports.json"), ImportContent.class);
+        markFile.readContent().ifPresent(content -> {
+            mergeMarks(Map.of(hubName, content.sites()));
+            mergeMarks(content.copies());
+        });
+        importFile.readContent().ifPresent(content -> imports.putAll(content.sites()));
     }
 
-    static HighWaterMark getLater(HighWaterMark left, HighWaterMark right) {
-        return ORDER.compare(left, right) > 0 ? left : right;
-    }
-
+    /** Returns this hub's own mark; zeros if it has none. */
     HighWaterMark getMark(int siteId) {
-        return marks.getOrDefault(siteId, UNSEEN);
+        return getMarksOfHub(hubName).getOrDefault(siteId, UNSEEN);
+    }
+
+    /** Returns the marks of some sites, by hub name. */
+    Map<String, Map<Integer, HighWaterMark>> selectMarks(IntRanges siteIds) {
+        Map<String, Map<Integer, HighWaterMark>> selected = new TreeMap<>();
+        marksByHub.forEach((hub, marks) -> marks.forEach((siteId, mark) -> {
+            if (siteIds.contains(siteId)) {
+                selected.computeIfAbsent(hub, _ -> new TreeMap<>()).put(siteId, mark);
+            }
+        }));
+        return selected;
     }
 
     void observeMark(int siteId, HighWaterMark mark) {
-        if (ORDER.compare(mark, getMark(siteId)) > 0) {
-            marks.merge(siteId, mark, HighWaterMarks::getLater);
-            isDirty.set(true);
+        mergeMark(hubName, siteId, mark);
+    }
+
+    void mergeMarks(Map<String, Map<Integer, HighWaterMark>> copies) {
+        copies.forEach((hub, marks) -> marks.forEach((siteId, mark) -> mergeMark(hub, siteId, mark)));
+    }
+
+    Optional<ImportSummary> findImport(int siteId) {
+        return Optional.ofNullable(imports.get(siteId));
+    }
+
+    void observeImport(int siteId, ImportSummary summary) {
+        if (!summary.equals(imports.put(siteId, summary))) {
+            importFile.markDirty();
         }
     }
 
     void flush() throws IOException {
-        if (!isDirty.getAndSet(false)) {
-            return;
+        markFile.writeIfDirty(() -> {
+            Map<String, Map<Integer, HighWaterMark>> copies = selectMarks(IntRanges.ALL);
+            return new MarkContent(
+                    FORMAT_VERSION, Objects.requireNonNullElse(copies.remove(hubName), Map.of()), copies);
+        });
+        importFile.writeIfDirty(() -> new ImportContent(FORMAT_VERSION, new TreeMap<>(imports)));
+    }
+
+    private void mergeMark(String hub, int siteId, HighWaterMark mark) {
+        Map<Integer, HighWaterMark> marks = getMarksOfHub(hub);
+        HighWaterMark previous = marks.get(siteId);
+        if (!marks.merge(siteId, mark, HighWaterMarks::combineMarks).equals(previous)) {
+            markFile.markDirty();
         }
-        try {
-            byte[] bytes = Json.MAPPER.writeValueAsBytes(new Content(FORMAT_VERSION, new TreeMap<>(marks)));
-            DurableFiles.replaceFile(path, bytes);
-        } catch (IOException e) {
-            isDirty.set(true);
-            throw e;
+    }
+
+    private Map<Integer, HighWaterMark> getMarksOfHub(String hub) {
+        return marksByHub.computeIfAbsent(hub, _ -> new ConcurrentHashMap<>());
+    }
+
+    private static HighWaterMark combineMarks(HighWaterMark left, HighWaterMark right) {
+        if (left.incarnation() != right.incarnation()) {
+            return left.incarnation() > right.incarnation() ? left : right;
         }
+        return new HighWaterMark(
+                left.incarnation(),
+                Math.max(left.latestCommitVersion(), right.latestCommitVersion()),
+                Math.max(left.closedVersion(), right.closedVersion()));
     }
 }

@@ -14,6 +14,7 @@ import dev.carpool.hub.link.PendingRequest.Response;
 import dev.carpool.hub.memory.MemoryPool;
 import dev.carpool.transport.protocol.ChangeReport;
 import dev.carpool.transport.protocol.LinkProtocol;
+import dev.carpool.transport.protocol.LinkProtocol.CommitReport;
 import dev.carpool.transport.protocol.LinkProtocol.Handshake;
 import dev.carpool.transport.protocol.LinkProtocol.HighWaterMark;
 import dev.carpool.transport.protocol.PublishCatalog;
@@ -59,6 +60,9 @@ final class SiteConnections implements ConnectionListener {
     private final Map<String, Integer> siteIdsByName = new ConcurrentHashMap<>();
     private final Map<Integer, SiteChannel> channels = new ConcurrentHashMap<>();
     private final Set<RpcConnection> connections = ConcurrentHashMap.newKeySet();
+    /** The sites that joined while this hub ran, so that they have no history which it may have missed. */
+    private final Set<Integer> addedSiteIds = ConcurrentHashMap.newKeySet();
+
     private final LiveTopology topology;
     private final SourceHealthReports sourceHealth = new SourceHealthReports();
     private final MemoryPool memory;
@@ -94,6 +98,9 @@ final class SiteConnections implements ConnectionListener {
     /** Admits the added sites, drops the removed ones, and tells the connected ones their hubs. */
     private void applyTopology(Topology current) {
         IntRanges siteIds = current.getSiteIds();
+        if (!channels.isEmpty()) {
+            siteIds.stream().filter(siteId -> !channels.containsKey(siteId)).forEach(addedSiteIds::add);
+        }
         siteIds.stream().forEach(siteId -> {
             channels.computeIfAbsent(siteId, _ -> new SiteChannel(siteId, memory));
             siteIdsByName.put(SiteLink.getNodeName(siteId), siteId);
@@ -155,7 +162,7 @@ final class SiteConnections implements ConnectionListener {
             ChangeReport report = stream == null
                     ? ChangeReport.decode(response.payload(), catalog, toVersion)
                     : stream.decode(response.payload(), (SiteRequest.Advance) request, catalog);
-            observeMark(siteId, new HighWaterMark(response.incarnation(), report.latestCommitVersion()));
+            observeMark(siteId, new HighWaterMark(response.incarnation(), report.latestCommitVersion(), toVersion));
             closedVersion.accumulateAndGet(toVersion, Math::max);
             refreshStatistics(siteId, response.incarnation());
             // The site measured the age after the request was sent, so the difference errs on the side of age.
@@ -164,7 +171,7 @@ final class SiteConnections implements ConnectionListener {
         });
     }
 
-    /** Asks a site for its latest commit unless it has reported that recently, which it does while queries read it. */
+    /** Asks a site for its latest commit unless it has reported that recently, which it does after each commit. */
     void refreshHighWaterMark(int siteId) {
         Long nanos = markedAtNanos.get(siteId);
         if (nanos != null && System.nanoTime() - nanos > markIntervalNanos && isConnected(siteId)) {
@@ -175,9 +182,19 @@ final class SiteConnections implements ConnectionListener {
                             response -> new HighWaterMark(
                                     response.incarnation(),
                                     ChangeReport.decode(response.payload(), catalog, 1)
-                                            .latestCommitVersion()))
+                                            .latestCommitVersion(),
+                                    0))
                     .thenAccept(mark -> observeMark(siteId, mark));
         }
+    }
+
+    Empty handleCommitReport(CommitReport report, RpcCall call) {
+        Optional.ofNullable(siteIdsByName.get(call.getPeerName())).ifPresent(siteId -> observeCommit(siteId, report));
+        return Empty.INSTANCE;
+    }
+
+    private void observeCommit(int siteId, CommitReport report) {
+        observeMark(siteId, new HighWaterMark(report.incarnation(), report.commitVersion(), 0));
     }
 
     private void observeMark(int siteId, HighWaterMark mark) {
@@ -249,16 +266,21 @@ final class SiteConnections implements ConnectionListener {
 
     /** Retries while the connection is open, since a site refuses the handshake until it can serve reads. */
     private void performHandshake(int siteId, RpcConnection connection, Duration backoff) {
+        HighWaterMarkExchange.Evidence evidence = markExchange.collectEvidence(siteId);
         Handshake handshake = new Handshake(
                 LinkProtocol.VERSION,
-                highWaterMarks.getMark(siteId),
-                markExchange.collectPeerMarks(siteId),
+                evidence.marks(),
+                evidence.imports(),
+                evidence.hasAllReplies() || !evidence.marks().isEmpty() || addedSiteIds.contains(siteId),
                 closedVersion.get());
-        HighWaterMark mark;
+        LinkProtocol.HandshakeReply reply;
         try {
+            connection
+                    .call(LinkProtocol.VERIFY_HISTORY, handshake, HANDSHAKE_TIMEOUT)
+                    .join();
             PublishCatalog.send(connection, catalog.getSnapshot(), HANDSHAKE_TIMEOUT)
                     .join();
-            mark = connection
+            reply = connection
                     .call(LinkProtocol.HANDSHAKE, handshake, HANDSHAKE_TIMEOUT)
                     .join();
         } catch (CompletionException e) {
@@ -275,7 +297,9 @@ final class SiteConnections implements ConnectionListener {
             }
             return;
         }
-        observeMark(siteId, mark);
+        CommitReport mark = reply.latestCommit();
+        observeCommit(siteId, mark);
+        highWaterMarks.observeImport(siteId, reply.importSummary());
         findChannel(connection).ifPresent(channel -> channel.attachConnection(connection, mark.incarnation()));
         if (connection.isOpen()) {
             refreshStatistics(siteId, mark.incarnation());

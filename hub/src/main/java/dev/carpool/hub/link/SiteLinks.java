@@ -42,7 +42,7 @@ public final class SiteLinks implements AutoCloseable {
             MemoryPool memory,
             RpcHandlers handlers,
             Function<String, ? extends RpcCaller> hubByName) {
-        highWaterMarks = new HighWaterMarks(config.dataDirectory().resolve("high-water-marks.json"));
+        highWaterMarks = new HighWaterMarks(config.name(), config.dataDirectory());
         HighWaterMarkExchange markExchange =
                 new HighWaterMarkExchange(config.name(), topology, highWaterMarks, hubByName);
         sites = new SiteConnections(config, topology, highWaterMarks, markExchange, memory);
@@ -57,6 +57,7 @@ public final class SiteLinks implements AutoCloseable {
 
         handlers.restrictTo(sites::isSiteName)
                 .register(LinkProtocol.REPLIES, sites::handleReplies)
+                .register(LinkProtocol.REPORT_COMMIT, sites::handleCommitReport)
                 .register(LinkProtocol.REPORT_SOURCE_HEALTH, sites.getSourceHealth()::addReport)
                 .register(
                         LinkProtocol.READ_PROJECTION,

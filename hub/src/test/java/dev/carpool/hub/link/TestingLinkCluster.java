@@ -40,6 +40,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** Three hubs and the sites 0 and 1 in one process, with real stores and TLS, and a proxy on every site link. */
@@ -139,11 +140,15 @@ final class TestingLinkCluster implements AutoCloseable {
     }
 
     void startSite(int siteId) {
+        startSite(siteId, options -> options);
+    }
+
+    void startSite(int siteId, UnaryOperator<StoreOptions> configurer) {
         NodeConfig config = createConfig(SiteLink.getNodeName(siteId), Role.SITE, siteId);
         Path dataDirectory = config.dataDirectory();
         Database database = Database.open(new Database.Options(dataDirectory.resolve("site.duckdb"), 2, 512, null));
-        VersionedStore store =
-                VersionedStore.open(database, StoreOptions.of(dataDirectory, siteId, CATALOG), TableLoader.EMPTY);
+        VersionedStore store = VersionedStore.open(
+                database, configurer.apply(StoreOptions.of(dataDirectory, siteId, CATALOG)), TableLoader.EMPTY);
         sites.put(siteId, new Site(database, store, HubLinks.start(config, database, store)));
     }
 

@@ -12,8 +12,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,6 +66,10 @@ public final class ByteLedger {
                 bytesReceived = update.totals().bytesReceived();
                 nextId = update.nextId();
                 update.entries().forEach(entry -> entriesByUpdateTime.putLast(entry.id(), entry));
+            }
+            if (file.findDamage().isPresent() && nextId == 1) {
+                // The lost entries' ids must not name other transfers.
+                nextId = clock.millis();
             }
             removeExpiredEntries();
             file.rewrite(new Update(getTotals(), nextId, getEntries()));
@@ -130,6 +136,18 @@ public final class ByteLedger {
             queries.addFirst(new QueryBytes(null, unattributedBytes));
         }
         return queries;
+    }
+
+    /** Returns the result of one of the getters once it is on disk, so that a crash cannot take it back. */
+    public <T> T readDurably(Supplier<T> getter) {
+        T result = getter.get();
+        flush();
+        return result;
+    }
+
+    /** Returns a public description of the damage that the file had when it was opened. */
+    public Optional<String> findDamage() {
+        return file.findDamage();
     }
 
     /** Expires old entries and writes what changed. After a write error, the next call writes the whole state. */

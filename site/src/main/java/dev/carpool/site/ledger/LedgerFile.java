@@ -3,10 +3,8 @@ package dev.carpool.site.ledger;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.SYNC;
 
-import dev.carpool.core.CarpoolException;
 import dev.carpool.core.Checksums;
 import dev.carpool.core.DurableFiles;
-import dev.carpool.core.ErrorCode;
 import dev.carpool.transport.protocol.WireReader;
 import dev.carpool.transport.protocol.WireWriter;
 import java.io.IOException;
@@ -14,17 +12,29 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** The ledger's append-only file: a format version, then checksummed updates. A torn last update is ignored. */
+/**
+ * The ledger's append-only file: a format version, then checksummed updates. A damaged update is skipped, and each later
+ * one still has the totals.
+ */
 final class LedgerFile {
+    private static final Logger LOG = LoggerFactory.getLogger(LedgerFile.class);
     private static final byte FORMAT_VERSION = 1;
     private static final int FRAME_HEADER_BYTES = 2 * Integer.BYTES;
     private static final long MIN_REWRITE_BYTES = 64 << 10;
+    /** Bounds the checksums that the search for the next update after a damaged one computes. */
+    private static final int MAX_SEARCHED_FRAME_BYTES = 64 << 10;
 
     private final Path path;
     private long rewrittenBytes;
     private long appendedBytes;
+    private volatile @Nullable String damage;
 
     /** The state of one transfer. It replaces any earlier state with the same id. */
     record Entry(
@@ -43,26 +53,38 @@ final class LedgerFile {
             return updates;
         }
         ByteBuffer input = ByteBuffer.wrap(Files.readAllBytes(path));
-        int version = input.hasRemaining() ? input.get() : 0;
-        if (version != FORMAT_VERSION) {
-            throw new CarpoolException(
-                    ErrorCode.DATA_CORRUPTED,
-                    "Byte ledger %s has format_version=%d, expected %d".formatted(path, version, FORMAT_VERSION));
+        boolean hasSkipped = false;
+        int expectedOffset = 1;
+        for (int offset = 1; offset <= input.limit() - FRAME_HEADER_BYTES; ) {
+            int length = input.getInt(offset);
+            int maxLength = Math.min(
+                    input.limit() - offset - FRAME_HEADER_BYTES,
+                    offset == expectedOffset ? Integer.MAX_VALUE : MAX_SEARCHED_FRAME_BYTES);
+            if (length > 0
+                    && length <= maxLength
+                    && Checksums.computeCrc32c(input.slice(offset + FRAME_HEADER_BYTES, length))
+                            == input.getInt(offset + Integer.BYTES)) {
+                hasSkipped |= offset != expectedOffset;
+                expectedOffset = offset + FRAME_HEADER_BYTES + length;
+                updates.add(
+                        decodeUpdate(Arrays.copyOfRange(input.array(), offset + FRAME_HEADER_BYTES, expectedOffset)));
+                offset = expectedOffset;
+            } else {
+                offset++;
+            }
         }
-        while (input.remaining() >= FRAME_HEADER_BYTES) {
-            int length = input.getInt();
-            int checksum = input.getInt();
-            if (length <= 0 || length > input.remaining()) {
-                break;
-            }
-            byte[] body = new byte[length];
-            input.get(body);
-            if (Checksums.computeCrc32c(body) != checksum) {
-                break;
-            }
-            updates.add(decodeUpdate(body));
+        // A crash tears only the last update, and never the first.
+        if (updates.isEmpty() || hasSkipped) {
+            damage = updates.isEmpty()
+                    ? "The byte ledger was damaged, and its totals start again at 0"
+                    : "The byte ledger was damaged. It has its totals, but lists some transfers under a null id";
+            LOG.warn("{}: {}", damage, path);
         }
         return updates;
+    }
+
+    Optional<String> findDamage() {
+        return Optional.ofNullable(damage);
     }
 
     boolean isRewriteDue() {
@@ -78,11 +100,13 @@ final class LedgerFile {
         appendedBytes = totalBytes;
     }
 
-    /** Atomically replaces the file with one update that holds the whole state. */
+    /** Atomically replaces the file with an update that holds the whole state. */
     void rewrite(Update state) throws IOException {
         WireWriter content = new WireWriter();
         content.writeUnsigned(FORMAT_VERSION);
         content.writeRawBytes(encodeFrame(state));
+        // The totals survive damage to either frame.
+        content.writeRawBytes(encodeFrame(new Update(state.totals(), state.nextId(), List.of())));
         DurableFiles.replaceFile(path, content.toByteArray());
         rewrittenBytes = content.getSize();
         appendedBytes = 0;

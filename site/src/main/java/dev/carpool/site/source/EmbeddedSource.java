@@ -10,14 +10,15 @@ import dev.carpool.storage.load.CsvOptions;
 import dev.carpool.storage.load.FileImporter;
 import dev.carpool.storage.version.StoreOptions;
 import dev.carpool.storage.version.TableLoader;
-import dev.carpool.storage.version.Transaction;
 import dev.carpool.storage.version.VersionedStore;
 import dev.carpool.transport.http.Access;
 import dev.carpool.transport.http.HttpRequest;
 import dev.carpool.transport.http.HttpResponse;
 import dev.carpool.transport.http.Routes;
 import io.micrometer.core.instrument.Metrics;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -39,16 +40,18 @@ public final class EmbeddedSource implements SiteSource {
 
     private static final int MAX_QUEUED_REQUEST_COUNT = 1024;
 
-    /** A parsed transaction takes about ten times the size of its body. */
-    private static final int MAX_PARSED_BODY_BYTES = 4 << 20;
+    /** The heap of all parsed transactions together, and so the limit of one. */
+    private static final int MAX_PARSED_BYTES =
+            (int) Math.min(Runtime.getRuntime().maxMemory() / 4, 1 << 30);
 
     private final VersionedStore store;
     private final TableLoader loader;
-    private final int siteId;
+    private final StoreOptions options;
+    private final RecoveryAudit audit;
     /** A transaction holds the read lock from its parsing to its commit, so both see one catalog. */
     private final ReadWriteLock catalogLock = new ReentrantReadWriteLock();
 
-    private final Semaphore parsedBodyBytes = new Semaphore(MAX_PARSED_BODY_BYTES, true);
+    private final Semaphore parsedBytes = new Semaphore(MAX_PARSED_BYTES, true);
     private final Semaphore threadPermits = new Semaphore(MAX_THREAD_COUNT, true);
 
     /** Bounded by {@link #threadPermits}. A pool of a fixed size would start a thread even while others are idle. */
@@ -61,7 +64,9 @@ public final class EmbeddedSource implements SiteSource {
             Thread.ofPlatform().name("commit-", 0).daemon().factory());
 
     /** The tables to which the import gave no rows. */
-    private volatile List<TableSchema> emptyTables;
+    private volatile List<TableSchema> emptyTables = List.of();
+
+    private volatile boolean hasUnconvertedRows;
 
     record CommitResponse(long commitVersion) {}
 
@@ -69,11 +74,12 @@ public final class EmbeddedSource implements SiteSource {
 
     record RecoveryResponse(long incarnation) {}
 
-    private EmbeddedSource(VersionedStore store, TableLoader loader, int siteId) {
+    private EmbeddedSource(VersionedStore store, TableLoader loader, StoreOptions options, RecoveryAudit audit) {
+        this.audit = audit;
         this.store = store;
         this.loader = loader;
-        this.siteId = siteId;
-        this.emptyTables = store.findEmptyTables();
+        this.options = options;
+        inspectTables();
     }
 
     /** Opens the store, and imports the site's files into it if it is new. */
@@ -83,7 +89,8 @@ public final class EmbeddedSource implements SiteSource {
         TableLoader loader = importDirectory == null
                 ? TableLoader.EMPTY
                 : new FileImporter(importDirectory, options, CsvOptions.of(config.settings(), config.siteId()));
-        return new EmbeddedSource(VersionedStore.open(database, options, loader), loader, config.siteId());
+        return new EmbeddedSource(
+                VersionedStore.open(database, options, loader), loader, options, new RecoveryAudit(config));
     }
 
     @Override
@@ -105,11 +112,21 @@ public final class EmbeddedSource implements SiteSource {
     }
 
     @Override
+    public List<String> getWarnings() {
+        List<String> warnings = new ArrayList<>(store.findImportFailures());
+        if (hasUnconvertedRows) {
+            warnings.add("Some acknowledged rows did not fit a table or column that was added again. They are in the"
+                    + " directory unconverted of the site's data directory");
+        }
+        return warnings;
+    }
+
+    @Override
     public void changeCatalog(CatalogSnapshot catalog) {
         catalogLock.writeLock().lock();
         try {
             store.changeCatalog(catalog);
-            emptyTables = store.findEmptyTables();
+            inspectTables();
         } finally {
             catalogLock.writeLock().unlock();
         }
@@ -117,8 +134,15 @@ public final class EmbeddedSource implements SiteSource {
 
     @Override
     public void addRoutes(Routes routes) {
-        routes.add("POST", "/v1/transactions", Access.WRITE, request -> callOnPool(() -> commitTransaction(request)));
+        routes.add("POST", "/v1/transactions", Access.WRITE, request -> {
+            // Every thread of the pool may be waiting for the disk.
+            store.getWriteTracker().findStall().ifPresent(reason -> {
+                throw new CarpoolException(ErrorCode.CANNOT_CONNECT_NOW, reason);
+            });
+            return callOnPool(() -> commitTransaction(request));
+        });
         routes.add("POST", "/v1/recovery", Access.OPERATOR, request -> callOnPool(() -> recoverStore(request)));
+        routes.add("GET", "/v1/audit", Access.OPERATOR, _ -> HttpResponse.json(200, audit.readEvents()));
     }
 
     @Override
@@ -127,33 +151,55 @@ public final class EmbeddedSource implements SiteSource {
         store.close();
     }
 
+    private void inspectTables() {
+        try {
+            emptyTables = store.findEmptyTables();
+        } catch (CarpoolException e) {
+            // The site must still start, so that it can be recovered.
+            if (e.getCode() != ErrorCode.DATA_CORRUPTED) {
+                throw e;
+            }
+        }
+        hasUnconvertedRows = Files.exists(options.getUnconvertedDirectory());
+    }
+
     private CommitResponse commitTransaction(HttpRequest request) {
-        int permitCount = Math.min(request.getBody().length, MAX_PARSED_BODY_BYTES);
-        parsedBodyBytes.acquireUninterruptibly(permitCount);
+        int permitCount = (int) createParser().estimateBytes(request.getBody().length);
+        parsedBytes.acquireUninterruptibly(permitCount);
         catalogLock.readLock().lock();
         try {
             long startNanos = System.nanoTime();
-            Transaction transaction = new TransactionParser(store.getCatalog(), siteId)
-                    .parse(request.readJson(TransactionParser.Request.class));
-            long version = store.commit(transaction);
+            TransactionRequest body = request.readJson(TransactionRequest.class);
+            long version = store.prepareCommit(body.idempotencyKey(), body.getRequestDigest())
+                    .orElseGet(() -> store.commit(createParser().parse(body, request.getBody())));
             Metrics.timer("carpool.site.commit").record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
             return new CommitResponse(version);
         } finally {
             catalogLock.readLock().unlock();
-            parsedBodyBytes.release(permitCount);
+            parsedBytes.release(permitCount);
         }
+    }
+
+    private TransactionParser createParser() {
+        return new TransactionParser(store.getCatalog(), options.siteId(), MAX_PARSED_BYTES);
     }
 
     private RecoveryResponse recoverStore(HttpRequest request) {
         String mode = request.readJson(RecoveryRequest.class).mode();
-        switch (mode) {
-            case "import" -> store.recover(loader);
-            case "accept" -> store.recover(null);
-            case null, default ->
-                throw new CarpoolException(
-                        ErrorCode.INVALID_PARAMETER_VALUE, "mode=%s is not import or accept".formatted(mode));
+        if (!"import".equals(mode) && !"accept".equals(mode)) {
+            throw new CarpoolException(
+                    ErrorCode.INVALID_PARAMETER_VALUE, "mode=%s is not import or accept".formatted(mode));
         }
-        emptyTables = store.findEmptyTables();
+        audit.recordEvent(request, "recovery_requested", "mode=" + mode);
+        try {
+            store.recover("import".equals(mode) ? loader : null);
+        } catch (CarpoolException e) {
+            audit.recordEvent(
+                    request, "recovery_failed", "SQLSTATE " + e.getCode().getSqlState());
+            throw e;
+        }
+        audit.recordEvent(request, "recovery_finished", "incarnation=" + store.getIncarnation());
+        inspectTables();
         return new RecoveryResponse(store.getIncarnation());
     }
 

@@ -2,13 +2,11 @@ package dev.carpool.site.source;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
-import dev.carpool.core.Json;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.ColumnSchema;
-import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.config.SiteLink;
-import dev.carpool.storage.value.ArrayText;
+import dev.carpool.site.source.TransactionRequest.RequestedChange;
 import dev.carpool.storage.value.RowParser;
 import dev.carpool.storage.value.ValueParser;
 import dev.carpool.storage.version.Change;
@@ -18,78 +16,93 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Validates the body of {@code POST /v1/transactions} against the catalog. */
 final class TransactionParser {
-    static final int MAX_CHANGE_COUNT = 100_000;
-    static final int MAX_KEY_LENGTH = 1024;
+    /** The length of the JSON of a change without values. */
+    private static final int MIN_CHANGE_BYTES = 43;
+
+    /** A parsed transaction takes up to about this many times the size of its body, apart from omitted columns. */
+    private static final int EXPANSION_FACTOR = 10;
 
     private final Catalog catalog;
     private final int siteId;
+    private final long maxBytes;
 
-    record Request(
-            @Nullable String idempotencyKey,
-            long minVersion,
-            @Nullable List<@Nullable RequestedChange> changes) {}
-
-    record RequestedChange(
-            @Nullable String table,
-            @Nullable String operation,
-            @Nullable Map<String, @Nullable Object> row) {}
-
-    TransactionParser(Catalog catalog, int siteId) {
+    /** {@code maxBytes} limits {@link Change#estimateBytes} of a transaction. */
+    TransactionParser(Catalog catalog, int siteId, long maxBytes) {
         this.catalog = catalog;
         this.siteId = siteId;
+        this.maxBytes = maxBytes;
     }
 
-    Transaction parse(Request request) {
-        List<@Nullable RequestedChange> requestedChanges = require(request.changes(), "changes");
-        String key = request.idempotencyKey();
-        if (key != null && key.isEmpty()) {
-            throw new CarpoolException(ErrorCode.INVALID_PARAMETER_VALUE, "idempotency_key is empty");
-        }
-        checkLimit("characters in idempotency_key", key == null ? 0 : key.length(), MAX_KEY_LENGTH);
-        checkLimit("changes", requestedChanges.size(), MAX_CHANGE_COUNT);
-        List<Change> changes = new ArrayList<>(requestedChanges.size());
-        for (RequestedChange change : requestedChanges) {
+    /** Estimates the heap that parsing a body takes, up to the limit. */
+    long estimateBytes(int bodyLength) {
+        long defaultBytes = catalog.tables().stream()
+                .mapToLong(table -> Change.estimateBytes(List.of(new Change(
+                        table.name(),
+                        Change.Operation.UPSERT,
+                        table.columns().stream()
+                                .<@Nullable String>map(column -> column.defaultValue() == null
+                                        ? null
+                                        : column.defaultValue().text())
+                                .toList()))))
+                .max()
+                .orElse(0);
+        return Math.min(
+                maxBytes, (long) EXPANSION_FACTOR * bodyLength + defaultBytes * (bodyLength / MIN_CHANGE_BYTES));
+    }
+
+    /** {@code request} is what {@code body} was read as. */
+    Transaction parse(TransactionRequest request, byte[] body) {
+        require(request.changes(), "changes");
+        List<Change> changes = new ArrayList<>();
+        ListDigest digest = new ListDigest();
+        AtomicLong byteCount = new AtomicLong();
+        TransactionRequest.readChanges(body, requested -> {
             try {
-                changes.add(parseChange(require(change, "the change")));
+                Change change = parseChange(require(requested, "the change"));
+                if (byteCount.addAndGet(Change.estimateBytes(List.of(change))) > maxBytes) {
+                    throw new CarpoolException(
+                            ErrorCode.PROGRAM_LIMIT_EXCEEDED,
+                            "the changes up to here take over %d MiB, a quarter of the site's heap; split the transaction"
+                                    .formatted(maxBytes >> 20));
+                }
+                if (request.idempotencyKey() != null) {
+                    digest.addItem(describeChange(
+                            require(require(requested, "the change").row(), "row"), change));
+                }
+                changes.add(change);
             } catch (CarpoolException e) {
                 throw new CarpoolException(e.getCode(), "changes[%d]: %s".formatted(changes.size(), e.getMessage()), e);
             }
-        }
+        });
+        String key = request.idempotencyKey();
         return new Transaction(
-                key, key == null ? null : computeDigest(requestedChanges, changes), request.minVersion(), changes);
+                key, key == null ? null : digest.finish(), request.getRequestDigest(), request.minVersion(), changes);
     }
 
     /**
-     * Covers only what the writer sent, by declared names and by value. So a retry matches after a column was added or
-     * widened, and whatever the order and spelling of its fields.
+     * Covers only what the writer sent, by declared names and by value. So a retry matches whatever the order and spelling
+     * of its fields.
      */
-    private UUID computeDigest(List<@Nullable RequestedChange> requestedChanges, List<Change> changes) {
-        List<Object> items = new ArrayList<>();
-        for (int changeIndex = 0; changeIndex < changes.size(); changeIndex++) {
-            Change change = changes.get(changeIndex);
-            TableSchema table = catalog.getTable(change.table());
-            Map<String, @Nullable Object> row = require(
-                    require(requestedChanges.get(changeIndex), "the change").row(), "row");
-            Map<String, @Nullable String> values = new TreeMap<>();
-            for (int index = 0; index < table.columns().size(); index++) {
-                ColumnSchema column = table.columns().get(index);
-                String value = change.values().get(index);
-                if (row.containsKey(column.declaredName())) {
-                    values.put(
-                            column.declaredName(),
-                            value != null && column.type().isExactNumber()
-                                    ? new BigDecimal(value).stripTrailingZeros().toPlainString()
-                                    : value);
-                }
+    private List<Object> describeChange(TransactionRequest.Row row, Change change) {
+        TableSchema table = catalog.getTable(change.table());
+        Map<String, @Nullable String> values = new TreeMap<>();
+        for (int index = 0; index < table.columns().size(); index++) {
+            ColumnSchema column = table.columns().get(index);
+            String value = change.values().get(index);
+            if (row.values().containsKey(column.declaredName())) {
+                values.put(
+                        column.declaredName(),
+                        value != null && column.type().isExactNumber()
+                                ? new BigDecimal(value).stripTrailingZeros().toPlainString()
+                                : value);
             }
-            items.add(List.of(table.declaredName(), change.operation(), values));
         }
-        return Json.computeDigest(items);
+        return List.of(table.declaredName(), change.operation(), values);
     }
 
     private Change parseChange(RequestedChange change) {
@@ -104,7 +117,8 @@ final class TransactionParser {
         }
         RowParser parser = new RowParser(table, siteId);
         String operation = require(change.operation(), "operation");
-        List<@Nullable String> texts = getTexts(table, require(change.row(), "row"), operation.equals("upsert"));
+        List<@Nullable String> texts =
+                getTexts(table, require(change.row(), "row").values(), operation.equals("upsert"));
         return switch (operation) {
             case "upsert" -> new Change(table.name(), Change.Operation.UPSERT, parser.parseRow(texts));
             case "delete" -> {
@@ -125,7 +139,7 @@ final class TransactionParser {
 
     /** A delete takes no defaults, since an incomplete key must not select a row. */
     private List<@Nullable String> getTexts(
-            TableSchema table, Map<String, @Nullable Object> row, boolean appliesDefaults) {
+            TableSchema table, Map<String, @Nullable RequestedValue> row, boolean appliesDefaults) {
         List<@Nullable String> texts = new ArrayList<>(table.columns().size());
         int knownCount = 0;
         for (ColumnSchema column : table.columns()) {
@@ -134,10 +148,10 @@ final class TransactionParser {
                     : appliesDefaults && column.defaultValue() != null
                             ? column.defaultValue().text()
                             : null;
-            Object value = row.getOrDefault(column.declaredName(), omittedText);
-
-            knownCount += row.containsKey(column.declaredName()) ? 1 : 0;
-            texts.add(value == null ? null : toText(value, column.type(), column));
+            RequestedValue value = row.get(column.declaredName());
+            boolean isSent = row.containsKey(column.declaredName());
+            knownCount += isSent ? 1 : 0;
+            texts.add(value != null ? value.toInputText(column.type(), column) : isSent ? null : omittedText);
         }
         if (knownCount < row.size()) {
             String name = row.keySet().stream()
@@ -151,33 +165,10 @@ final class TransactionParser {
         return texts;
     }
 
-    /** Returns PostgreSQL's input format. A JSON string already has that format, also for a json or array column. */
-    private static String toText(Object value, SqlType type, ColumnSchema column) {
-        if (!(value instanceof Map || value instanceof List)) {
-            return value.toString();
-        }
-        if (type.equals(SqlType.JSON) || type.equals(SqlType.JSONB)) {
-            return Json.toText(value);
-        }
-        if (type.isArray() && value instanceof List<?> elements) {
-            return ArrayText.format(elements, element -> toText(element, type.toElementType(), column));
-        }
-        throw new CarpoolException(
-                ErrorCode.DATATYPE_MISMATCH, "column \"%s\": expected a JSON scalar".formatted(column.declaredName()));
-    }
-
     private static <T> T require(@Nullable T value, String name) {
         if (value == null) {
             throw new CarpoolException(ErrorCode.INVALID_PARAMETER_VALUE, name + " is missing");
         }
         return value;
-    }
-
-    private static void checkLimit(String unit, int count, int limit) {
-        if (count > limit) {
-            throw new CarpoolException(
-                    ErrorCode.PROGRAM_LIMIT_EXCEEDED,
-                    "The transaction has %d %s, but the limit is %d".formatted(count, unit, limit));
-        }
     }
 }

@@ -4,6 +4,7 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.SourceHealth;
+import dev.carpool.core.WriteTracker;
 import dev.carpool.core.catalog.LiveCatalog;
 import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.LiveTopology;
@@ -20,7 +21,6 @@ import dev.carpool.transport.http.HttpResponse;
 import dev.carpool.transport.http.Routes;
 import dev.carpool.transport.protocol.LinkProtocol;
 import dev.carpool.transport.protocol.LinkProtocol.Handshake;
-import dev.carpool.transport.protocol.LinkProtocol.HighWaterMark;
 import dev.carpool.transport.protocol.PublishCatalog;
 import dev.carpool.transport.rpc.ByteListener;
 import dev.carpool.transport.rpc.ConnectionListener;
@@ -41,12 +41,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -67,14 +68,18 @@ public final class HubLinks implements AutoCloseable {
     private final LiveTopology topology;
     private final LiveCatalog catalog;
     private final LiveUsers users;
-    private final CompletableFuture<Boolean> firstHandshake = new CompletableFuture<>();
+    private final HistoryExchange history;
     private final Map<RpcConnection, HubSession> sessions = new ConcurrentHashMap<>();
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("site-links").daemon().factory());
+    /** Apart from {@link #timer}, which must still run while the disk is stalled. */
+    private final ScheduledExecutorService diskTimer = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("site-ledger").daemon().factory());
 
     private HubLinks(NodeConfig config, Database database, VersionedStore store) {
         Settings settings = config.settings();
         this.store = store;
+        history = new HistoryExchange(store);
         ledger = new ByteLedger(
                 config.dataDirectory().resolve("ledger"),
                 config.name(),
@@ -110,30 +115,29 @@ public final class HubLinks implements AutoCloseable {
         links.maintenance.start(StoreOptions.of(config).historyRetention(), links.producer::prepareScans);
         var _ = links.timer.scheduleWithFixedDelay(
                 links::runMaintenance, 0, MAINTENANCE_INTERVAL_MS, TimeUnit.MILLISECONDS);
+        var _ = links.diskTimer.scheduleWithFixedDelay(
+                links::maintainFiles, 0, MAINTENANCE_INTERVAL_MS, TimeUnit.MILLISECONDS);
         return links;
     }
 
     /** Adds the byte ledger's routes. */
     public void addRoutes(Routes routes) {
-        routes.add("GET", "/v1/bytes", Access.AUTHENTICATED, _ -> HttpResponse.json(200, ledger.getTotals()))
+        routes.add("GET", "/v1/bytes", Access.AUTHENTICATED, _ -> HttpResponse.json(200, readLedger(ledger::getTotals)))
                 .add(
                         "GET",
                         "/v1/bytes/transfers",
                         Access.AUTHENTICATED,
-                        _ -> HttpResponse.json(200, ledger.getTransfers()))
+                        _ -> HttpResponse.json(200, readLedger(ledger::getTransfers)))
                 .add(
                         "GET",
                         "/v1/bytes/queries",
                         Access.AUTHENTICATED,
-                        _ -> HttpResponse.json(200, ledger.getQueries()));
+                        _ -> HttpResponse.json(200, readLedger(ledger::getQueries)));
     }
 
-    /** Blocks until a hub has compared its high-water marks with the store, or for at most timeout. */
+    /** Blocks until a hub has compared its high-water marks with the store, or none is reached within timeout. */
     public void awaitFirstHandshake(Duration timeout) {
-        firstHandshake
-                .copy()
-                .completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS)
-                .join();
+        history.awaitFirstVerification(timeout);
     }
 
     /** Polls healthSupplier from now on, and sends its changes to the hubs. */
@@ -164,6 +168,7 @@ public final class HubLinks implements AutoCloseable {
     public void close() {
         timer.close();
         dialer.close();
+        diskTimer.close();
         pools.close();
         maintenance.close();
         producer.getScanner().close();
@@ -194,6 +199,10 @@ public final class HubLinks implements AutoCloseable {
 
     private RpcHandlers createHandlers() {
         RpcHandlers handlers = new RpcHandlers()
+                .register(LinkProtocol.VERIFY_HISTORY, (handshake, call) -> {
+                    history.verifyHistory(handshake, call.getConnection());
+                    return Empty.INSTANCE;
+                })
                 .register(LinkProtocol.HANDSHAKE, (handshake, call) -> handleHandshake(handshake, call.getConnection()))
                 .register(LinkProtocol.REQUESTS, this::handlePacket)
                 .register(
@@ -214,31 +223,20 @@ public final class HubLinks implements AutoCloseable {
             }
         });
         handlers.addListener(healthReporter);
+        handlers.addListener(history);
         return handlers;
     }
 
-    private HighWaterMark handleHandshake(Handshake handshake, RpcConnection connection) {
-        if (handshake.protocolVersion() != LinkProtocol.VERSION) {
-            throw new CarpoolException(
-                    ErrorCode.PROTOCOL_VIOLATION,
-                    "The hub has protocol_version=%d, expected %d"
-                            .formatted(handshake.protocolVersion(), LinkProtocol.VERSION));
-        }
-        Stream.concat(Stream.of(handshake.highWaterMark()), handshake.peerMarks().stream())
-                .forEach(seen -> store.verifyHighWaterMark(seen.incarnation(), seen.latestCommitVersion()));
-        store.advanceClock(handshake.closedVersion());
-        firstHandshake.complete(true);
-        store.findUnavailableReason().ifPresent(reason -> {
-            throw new CarpoolException(ErrorCode.CANNOT_CONNECT_NOW, reason);
-        });
-        HighWaterMark mark = new HighWaterMark(store.getIncarnation(), store.getLatestCommitVersion());
-        sessions.put(connection, new HubSession(connection, mark.incarnation(), producer, spool, ledger));
+    private LinkProtocol.HandshakeReply handleHandshake(Handshake handshake, RpcConnection connection) {
+        LinkProtocol.HandshakeReply reply = history.acceptHandshake(handshake, connection);
+        long incarnation = reply.latestCommit().incarnation();
+        sessions.put(connection, new HubSession(connection, incarnation, producer, spool, ledger));
         // A disconnect or a new incarnation may have preceded the insertion, and then missed this session.
-        if (!connection.isOpen() || store.getIncarnation() != mark.incarnation()) {
+        if (!connection.isOpen() || store.getIncarnation() != incarnation) {
             sessions.remove(connection);
             connection.close();
         }
-        return mark;
+        return reply;
     }
 
     private Empty handlePacket(byte[] packet, RpcCall call) {
@@ -269,12 +267,38 @@ public final class HubLinks implements AutoCloseable {
     private void runMaintenance() {
         try {
             dialer.updateConnections();
+            if (store.getWriteTracker().findStall().isPresent()) {
+                // The hubs then treat the site as offline, and it refuses their handshakes until the disk responds.
+                sessions.keySet().forEach(RpcConnection::close);
+            }
+            history.reportCommits();
             healthReporter.reportChanges();
             producer.interruptAbandonedScans();
-            spool.removeExpiredPayloads();
-            ledger.flush();
         } catch (RuntimeException e) {
             LOG.warn("Link maintenance failed", e);
+        }
+    }
+
+    /** Any request changes the ledger, so its write also reveals a stalled disk at a site that does not commit. */
+    private void maintainFiles() {
+        try {
+            spool.removeExpiredPayloads();
+            try (var _ = store.getWriteTracker().beginWrite()) {
+                ledger.flush();
+            }
+        } catch (RuntimeException e) {
+            LOG.warn("Maintenance of the spool and the ledger failed", e);
+        }
+    }
+
+    private <T> T readLedger(Supplier<T> reader) {
+        try {
+            return CompletableFuture.supplyAsync(() -> ledger.readDurably(reader), diskTimer)
+                    .orTimeout(WriteTracker.STALL_THRESHOLD.toNanos(), TimeUnit.NANOSECONDS)
+                    .join();
+        } catch (CompletionException | RejectedExecutionException e) {
+            throw new CarpoolException(
+                    ErrorCode.CANNOT_CONNECT_NOW, "Cannot write the byte ledger: " + e.getMessage(), e);
         }
     }
 

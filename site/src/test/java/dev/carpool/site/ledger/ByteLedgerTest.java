@@ -1,9 +1,7 @@
 package dev.carpool.site.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.carpool.core.ErrorCode;
 import dev.carpool.site.ledger.ByteLedger.QueryBytes;
 import dev.carpool.site.ledger.ByteLedger.Totals;
 import dev.carpool.site.ledger.ByteLedger.TransferBytes;
@@ -92,12 +90,38 @@ class ByteLedgerTest {
     }
 
     @Test
-    void refusesAnotherFormatVersion() throws IOException {
-        Files.write(getPath(), new byte[] {9});
+    void keepsItsTotalsWhicheverByteIsDamaged() throws IOException {
+        ByteLedger ledger = openLedger();
+        ledger.openTransfer(5, "hub-1", List.of(1L)).accept(100);
+        ledger.flush();
+        openLedger();
+        byte[] content = Files.readAllBytes(getPath());
+        for (int index = 0; index < content.length; index++) {
+            byte[] damaged = content.clone();
+            damaged[index] ^= 4;
+            Files.write(getPath(), damaged);
+            assertThat(openLedger().getTotals()).isEqualTo(new Totals(100, 0, 0));
+        }
+    }
 
-        assertThatThrownBy(this::openLedger)
-                .hasMessageContaining("format_version=9")
-                .hasFieldOrPropertyWithValue("code", ErrorCode.DATA_CORRUPTED);
+    @Test
+    void reportsAFileWithoutAnIntactUpdate() throws IOException {
+        assertThat(openLedger().findDamage()).isEmpty();
+        Files.write(getPath(), new byte[] {9});
+        now = now.plusSeconds(1);
+        ByteLedger ledger = openLedger();
+        ledger.openTransfer(5, "hub-1", List.of(1L)).accept(100);
+
+        assertThat(ledger.findDamage()).get().asString().contains("start again at 0");
+        assertThat(ledger.getTransfers()).map(TransferBytes::transferId).containsExactly("site-7-1000");
+    }
+
+    @Test
+    void neverLosesTotalsThatItHasReported() {
+        ByteLedger ledger = openLedger();
+        ledger.openTransfer(5, "hub-1", List.of(1L)).accept(100);
+        Totals reported = ledger.readDurably(ledger::getTotals);
+        assertThat(openLedger().getTotals()).isEqualTo(reported);
     }
 
     private ByteLedger openLedger() {

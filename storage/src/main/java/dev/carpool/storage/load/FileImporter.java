@@ -74,11 +74,10 @@ public final class FileImporter implements TableLoader {
         }
     }
 
-    /** The directory may have been deleted after the first import. A table that is added again does not get its old rows. */
+    /** The directory may have been deleted after the first import. */
     @Override
     public void loadAddedTable(DuckDBConnection connection, VersionedTable table) throws SQLException {
-        if (Files.exists(directory)
-                && table.getSchema().name().equals(table.getSchema().declaredName())) {
+        if (Files.exists(directory)) {
             if (findFile(table.getSchema()).isEmpty()) {
                 // The store may have got other tables since this importer was created.
                 checkFileNames(Database.query(

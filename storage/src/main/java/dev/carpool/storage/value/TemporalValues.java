@@ -114,6 +114,10 @@ final class TemporalValues {
             if (end == 0 || end < text.length()) {
                 throw createFormatError(text, type, "1 year 2 mons 3 days 04:05:06");
             }
+            // DuckDB cannot parse the text of an interval with ten digits of hours.
+            if (Math.absExact(micros) / (3600 * SECOND_MICROS) >= 1_000_000_000) {
+                throw new ArithmeticException("An interval has 1,000,000,000 hours or more");
+            }
             return Math.toIntExact(months) + " months " + Math.toIntExact(days) + " days " + micros + " microseconds";
         } catch (ArithmeticException e) {
             throw createOverflowError(text, e);

@@ -58,7 +58,7 @@ public record Change(
         for (Change change : changes) {
             bytes += change.unchanged == null ? OBJECT_OVERHEAD_BYTES : ASSUMED_UNCHANGED_VALUE_BYTES;
             for (String value : change.values) {
-                bytes += value == null ? 0 : OBJECT_OVERHEAD_BYTES + value.length();
+                bytes += value == null ? Long.BYTES : OBJECT_OVERHEAD_BYTES + value.length();
             }
         }
         return bytes;

@@ -1,15 +1,16 @@
 package dev.carpool.storage.version;
 
 import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ChecksummedJson;
 import dev.carpool.core.DurableFiles;
 import dev.carpool.core.ErrorCode;
-import dev.carpool.core.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * The versions at which this history has no commit. If another node has seen a commit at one, the store was rolled back
@@ -78,9 +79,20 @@ final class CommitGaps {
                 : restartGaps.stream().anyMatch(gap -> version > gap.previousVersion() && version < gap.nextVersion());
     }
 
+    /** Returns the commit that follows the one at {@code version}, if it is recent or the first after a restart. */
+    OptionalLong findNextVersion(long version) {
+        int index = Arrays.binarySearch(recentVersions, 0, recentCount, version);
+        return index >= 0 && index + 1 < recentCount
+                ? OptionalLong.of(recentVersions[index + 1])
+                : restartGaps.stream()
+                        .filter(gap -> gap.previousVersion() == version)
+                        .mapToLong(Gap::nextVersion)
+                        .findFirst();
+    }
+
     private void writeGaps(List<Gap> gaps) {
         try {
-            DurableFiles.replaceFile(path, Json.MAPPER.writeValueAsBytes(new Content(FORMAT_VERSION, gaps)));
+            DurableFiles.replaceFile(path, ChecksummedJson.encode(new Content(FORMAT_VERSION, gaps)));
         } catch (IOException e) {
             throw DurableFiles.translate(e, path);
         }
@@ -89,7 +101,7 @@ final class CommitGaps {
 
     private static List<Gap> readGaps(Path path) {
         try {
-            Content content = Json.MAPPER.readValue(path.toFile(), Content.class);
+            Content content = ChecksummedJson.decode(Files.readAllBytes(path), Content.class);
             DurableFiles.checkFormatVersion(content.formatVersion(), FORMAT_VERSION);
             return content.gaps();
         } catch (IOException e) {

@@ -1,11 +1,16 @@
 package dev.carpool.storage.version;
 
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.ObjectWriter;
 import dev.carpool.core.CarpoolException;
-import dev.carpool.core.Checksums;
 import dev.carpool.core.DurableFiles;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
+import dev.carpool.core.WriteTracker;
+import java.io.DataOutputStream;
+import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -16,8 +21,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.Consumer;
-import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,15 +33,19 @@ import org.jspecify.annotations.Nullable;
  * <p>It uses RandomAccessFile, because an interrupt of one writer would close a FileChannel for all.
  */
 final class CommitLog implements AutoCloseable {
-    private static final int MAGIC = 0xC4_C0_4C_01;
-    private static final String SUFFIX = ".v1.log";
-    private static final int HEADER_BYTES = 4 * Integer.BYTES;
-    private static final int CHECKED_OFFSET = 2 * Integer.BYTES;
+    static final int MAGIC = 0xC4_C0_4C_01;
+    static final String SUFFIX = ".v1.log";
+    static final int HEADER_BYTES = 4 * Integer.BYTES;
+    static final int CHECKED_OFFSET = 2 * Integer.BYTES;
+
     private static final int SEGMENT_BYTES = 4 << 20;
+    private static final ObjectWriter PAYLOAD_WRITER =
+            Json.MAPPER.writer().without(JsonGenerator.Feature.AUTO_CLOSE_TARGET);
 
     private final Path directory;
+    private final WriteTracker writes;
     /** The last version of each segment that is no longer written. */
-    private final Map<Path, Long> sealedSegments = new LinkedHashMap<>();
+    private final Map<Path, Long> sealedSegments;
     /** Taken before this object's monitor, which guards the other fields. */
     private final ReentrantLock syncLock = new ReentrantLock();
 
@@ -47,6 +56,9 @@ final class CommitLog implements AutoCloseable {
     private static final class LogFile {
         private final Path path;
         private final RandomAccessFile file;
+        /** Writes at the position of {@link #file}. */
+        private final OutputStream output;
+
         private int length;
         private int syncedLength;
         private long lastVersion;
@@ -55,22 +67,15 @@ final class CommitLog implements AutoCloseable {
             this.path = path;
             DurableFiles.syncParentDirectory(Files.write(path, new byte[0]));
             this.file = new RandomAccessFile(path.toFile(), "rw");
+            this.output = new FileOutputStream(file.getFD());
         }
     }
 
-    /** Opens the log and passes its commits to {@code replay}, in order. Later commits go to a new segment. */
-    CommitLog(Path directory, Consumer<Commit> replay) {
+    /** {@code sealedSegments} gives the last version of each existing segment. Later commits go to a new one. */
+    CommitLog(Path directory, Map<Path, Long> sealedSegments, WriteTracker writes) {
         this.directory = directory;
-        try {
-            DurableFiles.syncParentDirectory(Files.createDirectories(directory));
-            try (Stream<Path> paths = Files.list(directory)) {
-                for (Path path : paths.sorted().toList()) {
-                    sealedSegments.put(path, replaySegment(path, replay));
-                }
-            }
-        } catch (IOException e) {
-            throw DurableFiles.translate(e, directory);
-        }
+        this.sealedSegments = new LinkedHashMap<>(sealedSegments);
+        this.writes = writes;
     }
 
     /** Writes a commit without waiting for the disk. If it throws, the commit is not in the log. */
@@ -81,18 +86,23 @@ final class CommitLog implements AutoCloseable {
                 segment =
                         new LogFile(directory.resolve(String.format(Locale.ROOT, "%019d", commit.version()) + SUFFIX));
             }
-            byte[] payload = Json.MAPPER.writeValueAsBytes(commit);
-            ByteBuffer record = ByteBuffer.allocate(HEADER_BYTES + payload.length);
-            record.putInt(MAGIC)
+            // The payload is measured first, since a buffer for it could exceed the heap.
+            DataOutputStream counter = new DataOutputStream(OutputStream.nullOutputStream());
+            Json.MAPPER.writeValue((OutputStream) counter, commit);
+            ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES)
+                    .putInt(MAGIC)
                     .putInt(0)
-                    .putInt(payload.length)
-                    .putInt(segment.syncedLength)
-                    .put(payload);
-            record.putInt(Integer.BYTES, computeChecksum(record, 0, payload.length));
+                    .putInt(counter.size())
+                    .putInt(segment.syncedLength);
+            CRC32C checksum = new CRC32C();
+            checksum.update(header.array(), CHECKED_OFFSET, HEADER_BYTES - CHECKED_OFFSET);
             // A partial record of a failed write is overwritten by the next one, or ignored as a torn tail.
+            segment.file.seek(segment.length + HEADER_BYTES);
+            PAYLOAD_WRITER.writeValue(new CheckedOutputStream(segment.output, checksum), commit);
             segment.file.seek(segment.length);
-            segment.file.write(record.array());
-            segment.length += record.capacity();
+            segment.file.write(
+                    header.putInt(Integer.BYTES, (int) checksum.getValue()).array());
+            segment.length += HEADER_BYTES + counter.size();
             segment.lastVersion = commit.version();
         } catch (IOException e) {
             throw DurableFiles.translate(e, directory);
@@ -102,7 +112,7 @@ final class CommitLog implements AutoCloseable {
     /** Returns once the appended commits up to {@code version} are durable. */
     void sync(long version) {
         syncLock.lock();
-        try {
+        try (var _ = writes.beginWrite()) {
             if (version > syncedVersion) {
                 checkHealthy();
                 syncSegment();
@@ -122,9 +132,23 @@ final class CommitLog implements AutoCloseable {
         try {
             for (Path path : List.copyOf(sealedSegments.keySet())) {
                 if (sealedSegments.getOrDefault(path, 0L) <= appliedVersion) {
+                    // DuckDB does not synchronize the directory in which it creates its own log.
+                    DurableFiles.syncParentDirectory(directory);
                     Files.deleteIfExists(path);
                     sealedSegments.remove(path);
                 }
+            }
+        } catch (IOException e) {
+            throw DurableFiles.translate(e, directory);
+        }
+    }
+
+    /** Moves the sealed segments to a new directory, where an operator can still read them. */
+    synchronized void moveSegments(Path targetDirectory) {
+        try {
+            for (Path path : List.copyOf(sealedSegments.keySet())) {
+                Files.move(path, DurableFiles.createDirectories(targetDirectory).resolve(path.getFileName()));
+                sealedSegments.remove(path);
             }
         } catch (IOException e) {
             throw DurableFiles.translate(e, directory);
@@ -175,46 +199,5 @@ final class CommitLog implements AutoCloseable {
         if (error != null) {
             throw new CarpoolException(error.getCode(), error.getMessage(), error);
         }
-    }
-
-    /** Returns the segment's last version. Damage is a torn tail unless a later record shows that it was durable. */
-    private static long replaySegment(Path path, Consumer<Commit> replay) throws IOException {
-        if (!path.toString().endsWith(SUFFIX)) {
-            throw new CarpoolException(
-                    ErrorCode.DATA_CORRUPTED, "%s is not a commit log segment of format 1".formatted(path));
-        }
-        ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(path));
-        long lastVersion = 0;
-        int offset = 0;
-        while (isValidRecord(bytes, offset)) {
-            int length = bytes.getInt(offset + CHECKED_OFFSET);
-            Commit commit = Json.MAPPER.readValue(bytes.array(), offset + HEADER_BYTES, length, Commit.class);
-            replay.accept(commit);
-            lastVersion = commit.version();
-            offset += HEADER_BYTES + length;
-        }
-        for (int later = offset; later < bytes.limit(); later++) {
-            if (isValidRecord(bytes, later) && bytes.getInt(later + CHECKED_OFFSET + Integer.BYTES) > offset) {
-                throw new CarpoolException(
-                        ErrorCode.DATA_CORRUPTED,
-                        "Commit log %s is damaged at offset %d. Restore the data directory.".formatted(path, offset));
-            }
-        }
-        return lastVersion;
-    }
-
-    private static boolean isValidRecord(ByteBuffer bytes, int offset) {
-        if (bytes.limit() - offset < HEADER_BYTES || bytes.getInt(offset) != MAGIC) {
-            return false;
-        }
-        int length = bytes.getInt(offset + CHECKED_OFFSET);
-        return length >= 0
-                && length <= bytes.limit() - offset - HEADER_BYTES
-                && bytes.getInt(offset + Integer.BYTES) == computeChecksum(bytes, offset, length);
-    }
-
-    private static int computeChecksum(ByteBuffer bytes, int recordOffset, int payloadLength) {
-        return Checksums.computeCrc32c(
-                bytes.slice(recordOffset + CHECKED_OFFSET, HEADER_BYTES - CHECKED_OFFSET + payloadLength));
     }
 }

@@ -1,11 +1,9 @@
 package dev.carpool.storage.version;
 
-import dev.carpool.core.CarpoolException;
-import dev.carpool.core.ErrorCode;
+import dev.carpool.core.WriteTracker;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.function.Supplier;
@@ -19,10 +17,10 @@ final class CommitQueue {
 
     private final HybridClock clock;
     private final Supplier<OptionalLong> completeAtNanos;
-    private final int idempotencyKeyCount;
+    private final IdempotencyKeys keys;
+    private final WriteTracker writes;
     private final CommitGaps gaps;
     private final CommitTimeline timeline;
-    private final LinkedHashMap<UUID, IdempotencyKey> versionsByKey = new LinkedHashMap<>();
 
     private List<Commit> pending = new ArrayList<>();
     private volatile long pendingBytes;
@@ -33,56 +31,51 @@ final class CommitQueue {
     record Batch(List<Commit> commits, @Nullable String sourcePosition) {}
 
     /** {@code completeAtNanos} gives an instant before which every commit of the source has entered the queue. */
-    CommitQueue(StoreOptions options, Supplier<OptionalLong> completeAtNanos) {
+    CommitQueue(StoreOptions options, IdempotencyKeys keys, Supplier<OptionalLong> completeAtNanos) {
         this.clock = new HybridClock(options.clock(), options.maxClockSkew());
         this.completeAtNanos = completeAtNanos;
         this.timeline =
                 new CommitTimeline(options.logDirectory().resolveSibling("commit-times.bin"), clock::getWallVersion);
         this.gaps = new CommitGaps(options.logDirectory().resolveSibling("commit-gaps.json"));
-        this.idempotencyKeyCount = options.idempotencyKeyCount();
+        this.keys = keys;
+        this.writes = options.writes();
     }
 
     /** Starts from recovered tables. */
-    synchronized void reset(StoreState state, long closedBound, Map<UUID, IdempotencyKey> idempotencyKeys) {
+    synchronized void reset(StoreState state, long closedBound) {
         long recoveredVersion = state.progress().commitVersion();
         lastCommitVersion = recoveredVersion;
         gaps.reset(recoveredVersion);
         sourcePosition = state.progress().sourcePosition();
         pending = new ArrayList<>();
         pendingBytes = 0;
-        versionsByKey.clear();
-        versionsByKey.putAll(idempotencyKeys);
+        keys.removePendingKeys(Long.MAX_VALUE);
+        keys.rebuildFilter();
         clock.advanceTo(Math.max(recoveredVersion, closedBound));
     }
 
-    /** Logs and enqueues a transaction, unless its key is known. Returns its version in both cases. */
-    synchronized long addTransaction(Transaction transaction, @Nullable UUID keyDigest, CommitLog log) {
-        IdempotencyKey known = versionsByKey.get(keyDigest);
-        if (known != null) {
-            if (known.changesDigest() != null && !known.changesDigest().equals(transaction.changesDigest())) {
-                throw new CarpoolException(
-                        ErrorCode.UNIQUE_VIOLATION,
-                        "idempotency_key \"%s\" belongs to commit_version=%d, which has other changes; nothing was applied"
-                                .formatted(transaction.idempotencyKey(), known.version()));
-            }
-            return known.version();
+    /** Logs and enqueues a transaction, unless its key is known. Returns the key's transaction in both cases. */
+    synchronized IdempotencyKey addTransaction(Transaction transaction, @Nullable UUID keyDigest, CommitLog log) {
+        Optional<IdempotencyKey> known = Optional.ofNullable(keyDigest).flatMap(keys::findKey);
+        if (known.isPresent()) {
+            return known.get();
         }
         clock.checkPlausible("min_version", transaction.minVersion());
         markTime();
         long version = clock.issueVersion(Math.max(clock.getWallVersion(), transaction.minVersion() + 1));
-        Commit commit =
-                new Commit(version, lastCommitVersion, keyDigest, transaction.changesDigest(), transaction.changes());
-        gaps.prepareCommit(version);
-        log.append(commit);
+        IdempotencyKey key = new IdempotencyKey(version, transaction.changesDigest(), transaction.requestDigest());
+        Commit commit = new Commit(
+                version, lastCommitVersion, keyDigest, key.changesDigest(), key.requestDigest(), transaction.changes());
+        try (var _ = writes.beginWrite()) {
+            gaps.prepareCommit(version);
+            log.append(commit);
+        }
         recordVersion(version);
         enqueue(commit);
         if (keyDigest != null) {
-            versionsByKey.put(keyDigest, new IdempotencyKey(version, transaction.changesDigest()));
-            while (versionsByKey.size() > idempotencyKeyCount) {
-                versionsByKey.pollFirstEntry();
-            }
+            keys.addPendingKey(keyDigest, key);
         }
-        return version;
+        return key;
     }
 
     /** Enqueues a transaction of the external source. One without changes only advances the position. */
@@ -137,6 +130,20 @@ final class CommitQueue {
     /** Returns whether a commit version that another node has seen cannot be part of this history. */
     synchronized boolean isLostVersion(long version) {
         return gaps.contains(version);
+    }
+
+    /** Returns whether the commit after {@code commitVersion} is known to have a version of at most {@code version}. */
+    synchronized boolean hasCommitBetween(long commitVersion, long version) {
+        return gaps.findNextVersion(commitVersion).stream().anyMatch(next -> next <= version);
+    }
+
+    /** Makes every later commit's version greater than {@code version}, which this site has issued or closed before. */
+    synchronized void restoreClock(long version) {
+        clock.advanceTo(version);
+    }
+
+    synchronized List<Commit> getPendingCommits() {
+        return List.copyOf(pending);
     }
 
     long getWallVersion() {

@@ -2,6 +2,8 @@ package dev.carpool.storage.version;
 
 import static dev.carpool.core.SqlText.quoteIdentifier;
 
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.SqlText;
 import dev.carpool.core.aggregate.DateRanges;
@@ -24,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Estimates each table's statistics from a sample, and again once a tenth of its rows may have changed. */
@@ -48,7 +51,8 @@ final class StatisticsCache {
     private final Map<String, Entry> entries = new HashMap<>();
     private Map<String, TableStatistics> statistics = Map.of();
 
-    private record Entry(TableStatistics statistics, long incarnation, long changeCount, long sampledAtNanos) {
+    private record Entry(
+            TableSchema schema, TableStatistics statistics, long incarnation, long changeCount, long sampledAtNanos) {
         boolean isOutdated(long currentIncarnation, long currentChangeCount) {
             long changes = currentChangeCount - changeCount;
             long ageNanos = System.nanoTime() - sampledAtNanos;
@@ -72,17 +76,9 @@ final class StatisticsCache {
             Entry entry = entries.get(name);
             if (entry == null
                     || entry.isOutdated(incarnation, changeCount)
-                    || !entry.statistics()
-                            .columns()
-                            .keySet()
-                            .equals(table.getSchema().columns().stream()
-                                    .map(ColumnSchema::name)
-                                    .collect(Collectors.toSet()))) {
+                    || !entry.schema().equals(table.getSchema())) {
                 entry = new Entry(
-                        database.call(connection -> sampleTable(connection, table)),
-                        incarnation,
-                        changeCount,
-                        System.nanoTime());
+                        table.getSchema(), computeStatistics(table), incarnation, changeCount, System.nanoTime());
                 entries.put(name, entry);
             }
             current.put(name, entry.statistics());
@@ -96,10 +92,30 @@ final class StatisticsCache {
     /** A column without statistics gets no pre-aggregate, which its backfill would make wrong. */
     private VersionedTable removeUnfilledColumns(TableSchema table) {
         ColumnStates states = tables.getState().columnStates();
-        List<ColumnSchema> columns = table.columns().stream()
-                .filter(column ->
-                        states.getState(table.name(), column.name()).firstVersion() != ColumnStates.NO_VERSION)
-                .toList();
+        return selectColumns(
+                table,
+                column -> states.getState(table.name(), column.name()).firstVersion() != ColumnStates.NO_VERSION);
+    }
+
+    /** One table whose values are too large to sample must not leave the others without statistics. */
+    private TableStatistics computeStatistics(VersionedTable table) {
+        try {
+            return database.call(connection -> sampleTable(connection, table));
+        } catch (CarpoolException e) {
+            if (e.getCode() != ErrorCode.OUT_OF_MEMORY) {
+                throw e;
+            }
+            TableSchema schema = table.getSchema();
+            VersionedTable narrowTable = selectColumns(
+                    schema,
+                    column -> schema.primaryKey().contains(column.name())
+                            || !column.type().getDuckDbType().equals("VARCHAR"));
+            return database.call(connection -> sampleTable(connection, narrowTable));
+        }
+    }
+
+    private static VersionedTable selectColumns(TableSchema table, Predicate<ColumnSchema> isSelected) {
+        List<ColumnSchema> columns = table.columns().stream().filter(isSelected).toList();
         return new VersionedTable(new TableSchema(table.name(), columns, table.primaryKey(), table.siteColumn())
                 .withDateKey(table.dateKey()));
     }
@@ -206,7 +222,7 @@ final class StatisticsCache {
     }
 
     private static String getSampleSql(VersionedTable table, long rowCount) {
-        String sql = "FROM " + table.getLiveSql();
+        String sql = "SELECT %s FROM %s".formatted(table.getColumnsSql(), table.getLiveSql());
         long remainingCount = Math.min(rowCount, MAX_SCANNED_ROW_COUNT);
         if (rowCount > remainingCount) {
             sql += " USING SAMPLE " + toPercent(remainingCount, rowCount) + " (system, 1)";

@@ -5,12 +5,14 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.DurableFiles;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.WriteTracker;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
@@ -27,6 +29,7 @@ final class StoreMarker implements AutoCloseable {
     private static final long SYNC_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private final Path path;
+    private final WriteTracker writes;
     private Mark mark;
     private @Nullable RandomAccessFile file;
     private long lastSyncNanos = System.nanoTime();
@@ -41,7 +44,13 @@ final class StoreMarker implements AutoCloseable {
         Optional<String> findLostCommits(StoreState state) {
             long storeIncarnation = state.incarnation().number();
             long storeVersion = state.progress().commitVersion();
-            if (storeIncarnation > incarnation || (storeIncarnation == incarnation && storeVersion >= commitVersion)) {
+            boolean isComplete = state.incarnation().hasHadNumber(incarnation)
+                    ? storeVersion >= commitVersion
+                    : hasCommits()
+                            ? storeIncarnation > incarnation
+                                    && state.incarnation().isAuthoritative()
+                            : storeIncarnation > incarnation || storeVersion > VersionedStore.IMPORT_VERSION;
+            if (isComplete) {
                 return Optional.empty();
             }
             String content = state.isLoaded()
@@ -52,7 +61,8 @@ final class StoreMarker implements AutoCloseable {
         }
     }
 
-    StoreMarker(Path path) {
+    StoreMarker(Path path, WriteTracker writes) {
+        this.writes = writes;
         this.path = path.toAbsolutePath();
         this.mark = Files.exists(path) ? readMark(path) : new Mark(0, 0, 0);
     }
@@ -66,10 +76,11 @@ final class StoreMarker implements AutoCloseable {
      * they decide whether a lost store may be imported again.
      */
     synchronized void advanceTo(long incarnation, long commitVersion, long closedBound) {
-        if (incarnation < mark.incarnation()) {
+        // A restored history with commits supersedes a later import without any.
+        if (incarnation < mark.incarnation() && (mark.hasCommits() || commitVersion == VersionedStore.IMPORT_VERSION)) {
             return;
         }
-        boolean isNewIncarnation = incarnation > mark.incarnation();
+        boolean isNewIncarnation = incarnation != mark.incarnation();
         Mark next = new Mark(
                 incarnation,
                 isNewIncarnation ? commitVersion : Math.max(commitVersion, mark.commitVersion()),
@@ -79,7 +90,7 @@ final class StoreMarker implements AutoCloseable {
         }
         byte[] line = String.format(Locale.ROOT, FORMAT, next.incarnation(), next.commitVersion(), next.closedBound())
                 .getBytes(US_ASCII);
-        try {
+        try (var _ = writes.beginWrite()) {
             if (file == null) {
                 file = createFile(line);
             }
@@ -104,7 +115,7 @@ final class StoreMarker implements AutoCloseable {
 
     private RandomAccessFile createFile(byte[] line) throws IOException {
         if (!Files.exists(path)) {
-            Files.createDirectories(path.getParent());
+            DurableFiles.createDirectories(Objects.requireNonNull(path.getParent()));
             Path temporaryFile = path.resolveSibling(path.getFileName() + ".tmp");
             try (RandomAccessFile output = new RandomAccessFile(temporaryFile.toFile(), "rwd")) {
                 output.write(line);

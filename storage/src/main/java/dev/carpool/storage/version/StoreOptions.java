@@ -1,5 +1,6 @@
 package dev.carpool.storage.version;
 
+import dev.carpool.core.WriteTracker;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.config.ClusterSettings;
@@ -18,7 +19,9 @@ import java.util.List;
  * @param markerFile a file on another disk that records how far the store has advanced
  * @param historyRetention how long a replaced or deleted row stays readable
  * @param maxClockSkew how far ahead of the clock a version from outside may be
- * @param idempotencyKeyCount how many of the latest idempotency keys are retained
+ * @param idempotencyKeyCount how many of the latest idempotency keys are retained beyond their first 24 hours
+ * @param hasHubs whether hubs must confirm a new import before the store serves it
+ * @param writes tracks the writes that show whether the disk has stalled
  */
 public record StoreOptions(
         Path logDirectory,
@@ -28,10 +31,17 @@ public record StoreOptions(
         Duration historyRetention,
         Duration maxClockSkew,
         int idempotencyKeyCount,
-        InstantSource clock) {
+        InstantSource clock,
+        boolean hasHubs,
+        WriteTracker writes) {
     public static StoreOptions of(NodeConfig config) {
         return of(
-                config.dataDirectory(), config.bootstrapMarker(), config.siteId(), config.catalog(), config.settings());
+                        config.dataDirectory(),
+                        config.bootstrapMarker(),
+                        config.siteId(),
+                        config.catalog(),
+                        config.settings())
+                .withHubs(!config.topology().hubs().isEmpty());
     }
 
     /** Returns the default options, with all files inside one directory. */
@@ -48,7 +58,9 @@ public record StoreOptions(
                 settings.get(ClusterSettings.SITE_HISTORY_RETENTION),
                 settings.get(ClusterSettings.SITE_MAX_CLOCK_SKEW),
                 settings.get(ClusterSettings.SITE_IDEMPOTENCY_KEY_COUNT),
-                InstantSource.system());
+                InstantSource.system(),
+                false,
+                new WriteTracker());
     }
 
     public StoreOptions withClock(InstantSource newClock) {
@@ -60,7 +72,37 @@ public record StoreOptions(
                 historyRetention,
                 maxClockSkew,
                 idempotencyKeyCount,
-                newClock);
+                newClock,
+                hasHubs,
+                writes);
+    }
+
+    public StoreOptions withHubs(boolean newHasHubs) {
+        return new StoreOptions(
+                logDirectory,
+                markerFile,
+                siteId,
+                catalog,
+                historyRetention,
+                maxClockSkew,
+                idempotencyKeyCount,
+                clock,
+                newHasHubs,
+                writes);
+    }
+
+    public StoreOptions withWriteTracker(WriteTracker newWrites) {
+        return new StoreOptions(
+                logDirectory,
+                markerFile,
+                siteId,
+                catalog,
+                historyRetention,
+                maxClockSkew,
+                idempotencyKeyCount,
+                clock,
+                hasHubs,
+                newWrites);
     }
 
     public StoreOptions withCatalog(Catalog newCatalog) {
@@ -72,7 +114,14 @@ public record StoreOptions(
                 historyRetention,
                 maxClockSkew,
                 idempotencyKeyCount,
-                clock);
+                clock,
+                hasHubs,
+                writes);
+    }
+
+    /** Returns the directory of acknowledged rows that a schema change could not convert. */
+    public Path getUnconvertedDirectory() {
+        return logDirectory.resolveSibling("unconverted");
     }
 
     /** Returns the tables that the site holds: the reference tables at site 0, and the site tables elsewhere. */

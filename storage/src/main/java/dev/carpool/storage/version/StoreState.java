@@ -1,5 +1,8 @@
 package dev.carpool.storage.version;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import dev.carpool.core.ImportSummary;
 import dev.carpool.core.catalog.ColumnStates;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -20,8 +23,11 @@ record StoreState(
         long oldestVersion,
         @Nullable String fenceReason,
         ColumnStates columnStates) {
-    /** Format 2 added the stored catalog, the column states and the digests of transactions. */
-    static final int FORMAT_VERSION = 2;
+    /**
+     * Format 2 added the stored catalog, the column states and the digests of transactions. Format 3 added the digests of
+     * requests, and the components of {@link Incarnation} after its second.
+     */
+    static final int FORMAT_VERSION = 3;
 
     /** The configuration that must not change while the store exists. */
     record Identity(int siteId, boolean isReplica) {}
@@ -31,8 +37,45 @@ record StoreState(
      *
      * @param number grows with each new history; 0 until the tables are loaded
      * @param isAuthoritative whether an operator or the external source confirmed that it replaces earlier histories
+     * @param isProvisional whether the site has imported it by itself, and no hub has confirmed it yet
+     * @param firstNumber its number before any {@link #withNumber}
+     * @param reloadVersion the version at which a recovery last replaced the rows; or 0
+     * @param importedTables see {@link ImportSummary#tables}
      */
-    record Incarnation(long number, boolean isAuthoritative) {}
+    record Incarnation(
+            long number,
+            boolean isAuthoritative,
+            boolean isProvisional,
+            long firstNumber,
+            long reloadVersion,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, ImportSummary.Table> importedTables) {
+        Incarnation {
+            firstNumber = firstNumber == 0 ? number : firstNumber;
+        }
+
+        Incarnation(long number, boolean isAuthoritative, boolean isProvisional, long reloadVersion) {
+            this(number, isAuthoritative, isProvisional, number, reloadVersion, Map.of());
+        }
+
+        /** Returns whether another node may know this history under {@code seenNumber}. */
+        boolean hasHadNumber(long seenNumber) {
+            return seenNumber >= firstNumber && seenNumber <= number;
+        }
+
+        /** Keeps the history, but makes the hubs discard what they hold of it. */
+        Incarnation withNumber(long newNumber) {
+            return new Incarnation(
+                    newNumber, isAuthoritative, isProvisional, firstNumber, reloadVersion, importedTables);
+        }
+
+        Incarnation withConfirmation() {
+            return new Incarnation(number, isAuthoritative, false, firstNumber, reloadVersion, importedTables);
+        }
+
+        Incarnation withImportedTables(Map<String, ImportSummary.Table> tables) {
+            return new Incarnation(number, isAuthoritative, isProvisional, firstNumber, reloadVersion, tables);
+        }
+    }
 
     /**
      * What has been applied to the tables.
@@ -49,7 +92,7 @@ record StoreState(
         return new StoreState(
                 FORMAT_VERSION,
                 identity,
-                new Incarnation(0, false),
+                new Incarnation(0, false, false, 0),
                 progress,
                 0,
                 VersionedStore.IMPORT_VERSION,
@@ -78,15 +121,14 @@ record StoreState(
 
     /** Keeps the history, but makes the hubs discard what they hold of it. */
     StoreState withNextIncarnation() {
+        return withChangedIncarnation(
+                new Incarnation(incarnation.number() + 1, true, false, incarnation.reloadVersion()));
+    }
+
+    /** Unlike {@link #withIncarnation}, keeps the history. */
+    StoreState withChangedIncarnation(Incarnation changed) {
         return new StoreState(
-                formatVersion,
-                identity,
-                new Incarnation(incarnation.number() + 1, true),
-                progress,
-                closedBound,
-                oldestVersion,
-                fenceReason,
-                columnStates);
+                formatVersion, identity, changed, progress, closedBound, oldestVersion, fenceReason, columnStates);
     }
 
     StoreState withColumnStates(ColumnStates newStates) {

@@ -11,22 +11,16 @@ import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.ColumnStates;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.storage.Database;
-import dev.carpool.storage.version.TableWriter.VersionedChange;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
-import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import org.duckdb.DuckDBAppender;
 import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -45,6 +39,7 @@ final class StoreTables {
     private volatile StoreState state;
     private volatile Layout layout;
     private @Nullable CatalogSnapshot savedCatalog;
+    private boolean hasStreamExceededMemory;
     private volatile Consumer<Change> changeObserver = _ -> {};
 
     /** The site's tables under one catalog. */
@@ -62,6 +57,7 @@ final class StoreTables {
                 CREATE TABLE IF NOT EXISTS store.state AS SELECT CAST(NULL AS VARCHAR) AS json;
                 CREATE TABLE IF NOT EXISTS store.idempotency_keys (digest UUID, version BIGINT);
                 ALTER TABLE store.idempotency_keys ADD COLUMN IF NOT EXISTS changes_digest UUID;
+                ALTER TABLE store.idempotency_keys ADD COLUMN IF NOT EXISTS request_digest UUID;
                 COMMIT""");
         state = StoreState.createUnloaded(new StoreState.Identity(options.siteId(), isReplica));
         layout = createLayout(options, options.catalog().getSnapshot());
@@ -74,16 +70,41 @@ final class StoreTables {
     }
 
     /** Alters the tables. No commit may be pending, and no reader open. */
-    void changeCatalog(CatalogSnapshot next, TableLoader loader) {
+    void changeCatalog(CatalogSnapshot next) {
+        Layout nextLayout = createLayout(options, next);
         if (state.isLoaded()) {
-            write(
-                    next,
-                    connection -> new TableMigration(connection, state, loader)
-                            .migrate(
-                                    options.withCatalog(getCatalog()).getTables(),
-                                    options.withCatalog(next).getTables()));
+            write(next, connection -> {
+                List<TableSchema> oldTables = options.withCatalog(getCatalog()).getTables();
+                List<TableSchema> newTables = options.withCatalog(next).getTables();
+                LateCommits lateCommits = new LateCommits(connection, options, next);
+                if (!state.identity().isReplica()) {
+                    lateCommits.saveValues(oldTables, newTables);
+                }
+                StoreState migrated = new TableMigration(connection, state).migrate(oldTables, newTables, next);
+                return applyCommits(
+                        connection,
+                        migrated,
+                        nextLayout,
+                        state.progress().sourcePosition(),
+                        state.closedBound(),
+                        lateCommits::restoreValues);
+            });
         }
-        layout = createLayout(options, next);
+        layout = nextLayout;
+        compactFiles();
+    }
+
+    /** Returns whether the disk is full or failing, as opposed to corrupt. */
+    boolean hasDiskFailure() {
+        return database.findStorageFailure()
+                .filter(error -> error.getCode() == ErrorCode.DISK_FULL || error.getCode() == ErrorCode.IO_ERROR)
+                .isPresent();
+    }
+
+    /** Call it after rows were added to a table without a commit. */
+    void recordLoadedRows(String table) {
+        Objects.requireNonNull(layout.writers.get(table)).reset();
+        changeCounts.computeIfAbsent(table, _ -> new AtomicLong()).incrementAndGet();
         compactFiles();
     }
 
@@ -139,44 +160,59 @@ final class StoreTables {
                 .sum();
     }
 
-    /** Returns the latest keys, oldest first. */
-    Map<UUID, IdempotencyKey> readIdempotencyKeys(int maxCount) {
-        Map<UUID, IdempotencyKey> keys = new LinkedHashMap<>();
-        database.query(
-                        "SELECT digest, version, changes_digest FROM store.idempotency_keys ORDER BY version DESC LIMIT "
-                                + maxCount,
-                        row -> Map.entry(row.getObject(1, UUID.class), new IdempotencyKey(row.getLong(2), (UUID)
-                                row.getObject(3))))
-                .reversed()
-                .forEach(entry -> keys.put(entry.getKey(), entry.getValue()));
-        return keys;
-    }
-
-    /** Applies batches of commits, in order. Consecutive batches may hold parts of one commit. */
-    void apply(Iterator<List<Commit>> batches, @Nullable String sourcePosition, long closedBound) {
-        write(connection -> {
-            long commitVersion = state.progress().commitVersion();
-            Map<String, Long> lastChangeVersions =
-                    new TreeMap<>(state.progress().lastChangeVersions());
-            while (batches.hasNext()) {
-                List<Commit> commits = batches.next();
-                applyChanges(connection, commits, lastChangeVersions);
-                insertIdempotencyKeys(connection, commits);
-                commitVersion =
-                        commits.isEmpty() ? commitVersion : commits.getLast().version();
+    /** Applies the commits of a producer, which runs again with more memory if the table's rows need it. */
+    void apply(@Nullable String sourcePosition, long closedBound, CommitBatch.Producer producer) {
+        try {
+            applyOnce(sourcePosition, closedBound, producer, false);
+        } catch (CarpoolException e) {
+            if (e.getCode() != ErrorCode.OUT_OF_MEMORY) {
+                throw e;
             }
-            return state.withProgress(
-                    new StoreState.Progress(commitVersion, lastChangeVersions, sourcePosition), closedBound);
-        });
+            applyOnce(sourcePosition, closedBound, producer, true);
+        }
     }
 
-    /** Replaces all rows and idempotency keys. A crash leaves the previous content. */
-    void replace(TableLoader loader, StoreState newState) {
+    /** Like {@link #apply}, for a producer that cannot run again. The caller's next attempt gets more memory. */
+    void applyStream(@Nullable String sourcePosition, long closedBound, CommitBatch.Producer producer) {
+        boolean usesSpareMemory = hasStreamExceededMemory;
+        hasStreamExceededMemory = false;
+        try {
+            applyOnce(sourcePosition, closedBound, producer, usesSpareMemory);
+        } catch (CarpoolException e) {
+            hasStreamExceededMemory = e.getCode() == ErrorCode.OUT_OF_MEMORY;
+            throw e;
+        }
+    }
+
+    private void applyOnce(
+            @Nullable String sourcePosition, long closedBound, CommitBatch.Producer producer, boolean usesSpareMemory) {
+        Runnable action = () ->
+                write(connection -> applyCommits(connection, state, layout, sourcePosition, closedBound, producer));
+        if (usesSpareMemory) {
+            LOGGER.warn("Exceeding site.memory_limit_mib={} to apply commits; raise it", database.getMemoryLimitMib());
+            database.runWithSpareMemory(action);
+        } else {
+            action.run();
+        }
+    }
+
+    /**
+     * Replaces all tables with those of {@code catalog}. A crash leaves the previous content. It keeps the idempotency
+     * keys, and adds those of {@code unappliedCommits}.
+     */
+    void replace(TableLoader loader, CatalogSnapshot catalog, StoreState newState, List<Commit> unappliedCommits) {
         loader.checkInputs();
-        write(connection -> {
-            Database.execute(connection, "DELETE FROM store.idempotency_keys");
-            ColumnStates states = ColumnStates.EMPTY;
+        Layout nextLayout = createLayout(options, catalog);
+        write(catalog, connection -> {
+            IdempotencyKeys.insertKeys(connection, unappliedCommits);
+            StoredCatalog.saveImportCatalog(connection, catalog);
             for (VersionedTable table : layout.tables.values()) {
+                if (!nextLayout.tables.containsKey(table.getSchema().name())) {
+                    table.drop(connection);
+                }
+            }
+            ColumnStates states = ColumnStates.EMPTY;
+            for (VersionedTable table : nextLayout.tables.values()) {
                 table.createEmpty(connection);
                 loader.load(connection, table);
                 for (ColumnSchema column : loader.getMissingColumns(table.getSchema())) {
@@ -190,7 +226,7 @@ final class StoreTables {
             }
             return newState.withColumnStates(states);
         });
-        layout.writers.values().forEach(TableWriter::reset);
+        layout = nextLayout;
         compactFiles();
     }
 
@@ -216,8 +252,8 @@ final class StoreTables {
                 .orElse(0);
     }
 
-    /** Deletes the rows that no version from {@code oldestVersion} contains, and all but the latest keys. */
-    void purge(long oldestVersion, int idempotencyKeyCount) {
+    /** Deletes the rows that no version from {@code oldestVersion} contains, and the expired keys. */
+    void purge(long oldestVersion, long wallVersion) {
         write(connection -> {
             for (VersionedTable table : layout.tables.values()) {
                 Database.execute(
@@ -225,50 +261,26 @@ final class StoreTables {
                         "DELETE FROM %s WHERE %s <= %d"
                                 .formatted(table.getHistorySql(), VersionedTable.REMOVED, oldestVersion));
             }
-            Database.execute(connection, """
-                    DELETE FROM store.idempotency_keys
-                    WHERE version <= (SELECT version FROM store.idempotency_keys ORDER BY version DESC LIMIT 1 OFFSET %d)""".formatted(idempotencyKeyCount));
+            IdempotencyKeys.purgeKeys(connection, wallVersion, options.idempotencyKeyCount());
             return state.withOldestVersion(oldestVersion);
         });
     }
 
-    private void applyChanges(DuckDBConnection connection, List<Commit> commits, Map<String, Long> lastChangeVersions)
+    private StoreState applyCommits(
+            DuckDBConnection connection,
+            StoreState before,
+            Layout target,
+            @Nullable String sourcePosition,
+            long closedBound,
+            CommitBatch.Producer producer)
             throws SQLException {
-        Map<String, List<VersionedChange>> changesByTable = new TreeMap<>();
-        for (Commit commit : commits) {
-            for (Change change : commit.changes()) {
-                changeObserver.accept(change);
-                changesByTable
-                        .computeIfAbsent(change.table(), name -> new ArrayList<>())
-                        .add(new VersionedChange(commit.version(), change));
-            }
-        }
-        for (Map.Entry<String, List<VersionedChange>> entry : changesByTable.entrySet()) {
-            Objects.requireNonNull(layout.writers.get(entry.getKey())).apply(connection, entry.getValue());
-            lastChangeVersions.put(entry.getKey(), entry.getValue().getLast().version());
-            changeCounts
-                    .computeIfAbsent(entry.getKey(), name -> new AtomicLong())
-                    .addAndGet(entry.getValue().size());
-        }
-    }
-
-    private static void insertIdempotencyKeys(DuckDBConnection connection, List<Commit> commits) throws SQLException {
-        if (commits.stream().allMatch(commit -> commit.keyDigest() == null)) {
-            return;
-        }
-        try (DuckDBAppender appender = connection.createAppender("store", "idempotency_keys")) {
-            for (Commit commit : commits) {
-                if (commit.keyDigest() != null) {
-                    appender.beginRow()
-                            .append(commit.keyDigest())
-                            .append(commit.version())
-                            .append(commit.changesDigest())
-                            .endRow();
-                }
-            }
-            // The appender's close method does not report errors.
-            appender.flush();
-        }
+        CommitBatch batch = new CommitBatch(connection, before, (table, changes) -> {
+            changes.forEach(entry -> changeObserver.accept(entry.change()));
+            Objects.requireNonNull(target.writers.get(table)).apply(connection, changes);
+            changeCounts.computeIfAbsent(table, _ -> new AtomicLong()).addAndGet(changes.size());
+        });
+        producer.fillBatch(batch);
+        return before.withProgress(batch.finish(sourcePosition), closedBound);
     }
 
     /** Runs a transaction that also saves the state that {@code body} returns. */
@@ -303,7 +315,7 @@ final class StoreTables {
         return created;
     }
 
-    /** A store of format 1 gets the current format with its next transaction. */
+    /** A store of an earlier format gets the current format with its next transaction. */
     private void restoreState(String json) {
         try {
             ObjectNode fields = Json.MAPPER.readValue(json, ObjectNode.class);

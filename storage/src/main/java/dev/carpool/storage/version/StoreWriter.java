@@ -2,11 +2,13 @@ package dev.carpool.storage.version;
 
 import static dev.carpool.storage.version.VersionedStore.IMPORT_VERSION;
 
+import dev.carpool.core.CarpoolException;
 import dev.carpool.core.DurableFiles;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.storage.version.StoreState.Incarnation;
 import io.micrometer.core.instrument.Metrics;
 import java.io.IOException;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -29,13 +31,14 @@ final class StoreWriter implements AutoCloseable {
     /** How far the persisted bound runs ahead of the closed version, so that frequent closes share one fsync. */
     private static final long CLOSED_BOUND_LEAD_MICROS = 1_000_000;
 
-    private static final String RECOVERY_HINT = " To recover, restart the site on an up-to-date data directory, or POST"
+    static final String RECOVERY_HINT = " To recover, restart the site on an up-to-date data directory, or POST"
             + " /v1/recovery as an operator with {\"mode\": \"import\"} to load its import directory again, or with"
             + " {\"mode\": \"accept\"} to continue from the data that it has.";
 
     private final StoreOptions options;
     private final StoreTables tables;
     private final CommitQueue queue;
+    private final IdempotencyKeys keys;
     private final CommitLog log;
     private final StoreMarker marker;
     private final ReaderRegistry readers;
@@ -47,23 +50,31 @@ final class StoreWriter implements AutoCloseable {
     private final ReentrantLock writeLock = new ReentrantLock();
 
     private volatile @Nullable String fenceReason;
+    private volatile @Nullable String applyFailure;
+    /** The commits that the replay at startup has left in the log. */
+    private volatile List<Commit> unreplayedCommits;
+
     private long purgedCommitVersion;
 
     StoreWriter(
             StoreOptions options,
             StoreTables tables,
             CommitQueue queue,
-            CommitLog log,
+            IdempotencyKeys keys,
+            LogRecovery recovery,
             StoreMarker marker,
             ReaderRegistry readers) {
         this.options = options;
         this.tables = tables;
         this.queue = queue;
-        this.log = log;
+        this.keys = keys;
+        this.log = recovery.log();
+        this.unreplayedCommits = recovery.unappliedCommits();
         this.marker = marker;
         this.readers = readers;
         this.isEmbedded = !tables.getState().identity().isReplica();
         this.fenceReason = Optional.ofNullable(tables.getState().fenceReason())
+                .or(() -> Optional.ofNullable(recovery.failure()))
                 .or(() -> marker.getMark().findLostCommits(tables.getState()))
                 .orElse(tables.getState().isLoaded() ? null : "The tables are not loaded yet.");
         resetFromTables();
@@ -74,11 +85,11 @@ final class StoreWriter implements AutoCloseable {
     }
 
     /** Waits until a commit of the embedded source is on disk, and records it in the marker. */
-    void makeDurable(long incarnation, long version) {
+    void makeDurable(long version) {
         if (version > durableVersion.get()) {
             log.sync(version);
         }
-        marker.advanceTo(incarnation, version, 0);
+        marker.advanceTo(tables.getState().incarnation().number(), version, 0);
         durableVersion.accumulateAndGet(version, Math::max);
     }
 
@@ -86,11 +97,12 @@ final class StoreWriter implements AutoCloseable {
         runLocked(() -> {
             flush();
             long version = queue.issueReplicatedVersion(commit);
-            tables.apply(
-                    batches.map(changes -> List.of(new Commit(version, 0, changes)))
-                            .iterator(),
-                    commit.sourcePosition(),
-                    tables.getState().closedBound());
+            tables.applyStream(commit.sourcePosition(), tables.getState().closedBound(), batch -> {
+                for (Iterator<List<Change>> parts = batches.iterator(); parts.hasNext(); ) {
+                    batch.addCommit(new Commit(version, 0, parts.next()));
+                    batch.flush();
+                }
+            });
             queue.addReplicated(commit, List.of());
             publishProgress();
         });
@@ -106,10 +118,15 @@ final class StoreWriter implements AutoCloseable {
         readers.raiseClosedVersion(version);
     }
 
-    void changeCatalog(CatalogSnapshot catalog, TableLoader addedTableLoader) {
+    /** Returns whether the log has commits that the tables lack. Those need the tables' present catalog. */
+    boolean hasUnreplayedCommits() {
+        return !unreplayedCommits.isEmpty();
+    }
+
+    void changeCatalog(CatalogSnapshot catalog) {
         runLocked(() -> {
             flush();
-            tables.changeCatalog(catalog, addedTableLoader);
+            tables.changeCatalog(catalog);
         });
     }
 
@@ -133,8 +150,11 @@ final class StoreWriter implements AutoCloseable {
             long removalVersion = tables.findLastRemovalVersion(expiredVersion);
             long commitVersion = tables.getState().progress().commitVersion();
             if (removalVersion > 0 || commitVersion > purgedCommitVersion) {
-                tables.purge(readers.raiseOldestVersion(removalVersion), options.idempotencyKeyCount());
+                tables.purge(readers.raiseOldestVersion(removalVersion), queue.getWallVersion());
                 purgedCommitVersion = commitVersion;
+            }
+            if (keys.isFilterFull()) {
+                keys.rebuildFilter();
             }
         });
     }
@@ -147,18 +167,29 @@ final class StoreWriter implements AutoCloseable {
         return Optional.ofNullable(fenceReason)
                 .map(reason -> "Site %d is unavailable: %s%s"
                         .formatted(options.siteId(), reason, isEmbedded ? RECOVERY_HINT : ""))
+                .or(() -> tables.getState().incarnation().isProvisional()
+                        ? Optional.of(
+                                ("Site %d has a new data directory, and waits for its hubs to confirm that it lacks no commit."
+                                                + " If a hub stays down, an operator can accept the directory; see docs/recovery.md.")
+                                        .formatted(options.siteId()))
+                        : Optional.empty())
                 .or(log::findFailure);
     }
 
-    void verifyHighWaterMark(long seenIncarnation, long seenCommitVersion) {
+    /** Returns why the latest attempt to apply the pending commits failed. */
+    Optional<String> findApplyFailure() {
+        return Optional.ofNullable(applyFailure);
+    }
+
+    /** Makes the next incarnation exceed one that another node has seen. */
+    void observeIncarnation(long seenIncarnation) {
         highestSeenIncarnation.accumulateAndGet(seenIncarnation, Math::max);
-        Incarnation own = tables.getState().incarnation();
-        boolean hasLostCommits = seenIncarnation == own.number()
-                ? queue.isLostVersion(seenCommitVersion)
-                : seenIncarnation > own.number() || !own.isAuthoritative();
-        if (seenCommitVersion > IMPORT_VERSION && hasLostCommits) {
-            fence("The cluster has seen commit_version=%d of incarnation=%d, which this store (incarnation=%d) lacks."
-                    .formatted(seenCommitVersion, seenIncarnation, own.number()));
+    }
+
+    /** Like {@link #fence}, but only until a restart. */
+    void suspend(String reason) {
+        if (fenceReason == null) {
+            fenceReason = reason;
         }
     }
 
@@ -174,31 +205,79 @@ final class StoreWriter implements AutoCloseable {
         }
     }
 
-    void startIncarnation(
-            @Nullable TableLoader loader, boolean isAuthoritative, long version, @Nullable String sourcePosition) {
+    /** Replaces the rows with an import that nobody has asked for, and that stays provisional until it is confirmed. */
+    void startProvisionalImport(TableLoader loader, CatalogSnapshot catalog) {
         runLocked(() -> {
-            long previous = Math.max(
-                    tables.getState().incarnation().number(),
-                    Math.max(marker.getMark().incarnation(), highestSeenIncarnation.get()));
-            Incarnation incarnation = new Incarnation(Math.max(queue.getWallVersion(), previous + 1), isAuthoritative);
+            Incarnation incarnation = new Incarnation(createIncarnationNumber(), false, true, 0);
+            tables.replace(
+                    loader, catalog, tables.getState().withIncarnation(incarnation, IMPORT_VERSION, null), List.of());
+            activateIncarnation();
+        });
+    }
+
+    /**
+     * Starts a history that replaces all earlier ones.
+     *
+     * @param loader null to keep the rows; otherwise it loads the tables of {@code catalog}
+     * @param sourceMicros when the external source took the loader's copy, or 0
+     */
+    void startIncarnation(
+            @Nullable TableLoader loader, CatalogSnapshot catalog, long sourceMicros, @Nullable String sourcePosition) {
+        runLocked(() -> {
+            if (loader == null) {
+                flush();
+            }
+            // No start after this may replay what the log still holds.
+            unreplayedCommits.forEach(commit -> queue.restoreClock(commit.version()));
+            long version = queue.issueStartVersion(sourceMicros);
+            long reloadVersion =
+                    loader == null ? tables.getState().incarnation().reloadVersion() : version;
+            Incarnation incarnation = new Incarnation(createIncarnationNumber(), true, false, reloadVersion);
             StoreState state = tables.getState().withIncarnation(incarnation, version, sourcePosition);
             if (loader == null) {
                 tables.saveState(state);
             } else {
-                tables.replace(loader, state);
+                tables.replace(
+                        loader,
+                        catalog,
+                        state,
+                        Stream.concat(unreplayedCommits.stream(), queue.getPendingCommits().stream())
+                                .toList());
             }
-            log.discardThrough(version);
-            resetFromTables();
-            publishMark();
-            fenceReason = null;
-            LOGGER.info("Started incarnation={} at version={}", incarnation.number(), version);
+            if (hasUnreplayedCommits()) {
+                log.moveSegments(options.logDirectory().resolveSibling("commit-log.before-" + version));
+                unreplayedCommits = List.of();
+            }
+            activateIncarnation();
         });
     }
 
-    /** A fenced store leaves the marker alone, since the marker may be the only evidence of the loss. */
+    private long createIncarnationNumber() {
+        long previous = Math.max(
+                tables.getState().incarnation().number(),
+                Math.max(marker.getMark().incarnation(), highestSeenIncarnation.get()));
+        return Math.max(queue.getWallVersion(), previous + 1);
+    }
+
+    private void activateIncarnation() {
+        StoreState state = tables.getState();
+        log.discardThrough(state.progress().commitVersion());
+        resetFromTables();
+        publishMark();
+        fenceReason = null;
+        applyFailure = null;
+        LOGGER.info(
+                "Started incarnation={} at version={}",
+                state.incarnation().number(),
+                state.progress().commitVersion());
+    }
+
+    /** A fenced or provisional store leaves the marker alone, since the marker may be the only evidence of a loss. */
     void publishMark() {
         StoreState state = tables.getState();
-        marker.advanceTo(state.incarnation().number(), state.progress().commitVersion(), state.closedBound());
+        if (!state.incarnation().isProvisional()) {
+            marker.advanceTo(state.incarnation().number(), state.progress().commitVersion(), state.closedBound());
+        }
     }
 
     @Override
@@ -214,7 +293,7 @@ final class StoreWriter implements AutoCloseable {
     private void resetFromTables() {
         StoreState state = tables.getState();
         long closedBound = Math.max(state.closedBound(), marker.getMark().closedBound());
-        queue.reset(state, closedBound, tables.readIdempotencyKeys(options.idempotencyKeyCount()));
+        queue.reset(state, closedBound);
         readers.raiseOldestVersion(state.oldestVersion());
         readers.raiseClosedVersion(state.closedBound());
         durableVersion.set(state.progress().commitVersion());
@@ -233,9 +312,27 @@ final class StoreWriter implements AutoCloseable {
         }
         try {
             Metrics.timer("carpool.site.apply")
-                    .record(() ->
-                            tables.apply(List.of(batch.commits()).iterator(), batch.sourcePosition(), closedBound));
+                    .record(() -> tables.apply(batch.sourcePosition(), closedBound, target -> {
+                        for (Commit commit : batch.commits()) {
+                            target.addCommit(commit);
+                        }
+                    }));
+            applyFailure = null;
         } catch (RuntimeException e) {
+            if (!batch.commits().isEmpty()) {
+                // The error's message may quote a row, and the failure is public.
+                String failure = "Site %d cannot apply its latest commits: SQLSTATE %s; its log has the cause"
+                        .formatted(
+                                options.siteId(),
+                                CarpoolException.from(e).getCode().getSqlState());
+                if (!failure.equals(applyFailure)) {
+                    LOGGER.error(
+                            "Cannot apply the commits up to version={}",
+                            batch.commits().getLast().version(),
+                            e);
+                }
+                applyFailure = failure;
+            }
             queue.restoreBatch(batch);
             throw e;
         }
@@ -244,6 +341,7 @@ final class StoreWriter implements AutoCloseable {
 
     private void publishProgress() {
         long version = tables.getState().progress().commitVersion();
+        keys.removePendingKeys(version);
         if (fenceReason == null) {
             publishMark();
         }

@@ -3,6 +3,7 @@ package dev.carpool.storage.version;
 import static dev.carpool.core.SqlText.quoteIdentifier;
 
 import dev.carpool.core.SqlText;
+import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.ColumnStates;
 import dev.carpool.core.catalog.ColumnStates.State;
@@ -21,29 +22,28 @@ import java.util.TreeMap;
 import org.duckdb.DuckDBConnection;
 
 /**
- * Alters the store's tables from one catalog to any later one, in the caller's transaction. What a replica must
- * read from its source becomes {@link Status#PENDING}.
+ * Alters the store's tables from one catalog to any later one, in the caller's transaction. The rows are the same as if
+ * each catalog in between had been applied. What must still be read from the source becomes {@link Status#PENDING}.
  */
 final class TableMigration {
     private final DuckDBConnection connection;
-    private final TableLoader loader;
     private final StoreState oldState;
     private final boolean isReplica;
     private final List<State> columnStates = new ArrayList<>();
     private final Map<String, Long> lastChangeVersions = new TreeMap<>();
 
-    TableMigration(DuckDBConnection connection, StoreState oldState, TableLoader loader) {
-        this.loader = loader;
+    TableMigration(DuckDBConnection connection, StoreState oldState) {
         this.connection = connection;
         this.oldState = oldState;
         this.isReplica = oldState.identity().isReplica();
     }
 
     /** Returns the state of the altered store. */
-    StoreState migrate(List<TableSchema> oldTables, List<TableSchema> newTables) throws SQLException {
+    StoreState migrate(List<TableSchema> oldTables, List<TableSchema> newTables, CatalogSnapshot catalog)
+            throws SQLException {
         for (TableSchema old : oldTables) {
             if (newTables.stream().noneMatch(old::isSameTable)) {
-                executeOnBoth("DROP", old, "");
+                new VersionedTable(old).drop(connection);
             }
         }
         for (TableSchema table : newTables) {
@@ -52,10 +52,8 @@ final class TableMigration {
             if (old.isPresent()) {
                 alterTable(old.get(), table);
             } else {
-                VersionedTable added = new VersionedTable(table);
-                added.createEmpty(connection);
-                loader.loadAddedTable(connection, added);
-                if (isReplica) {
+                new VersionedTable(table).createEmpty(connection);
+                if (isReplica || !catalog.isAddedAgain(table)) {
                     columnStates.add(
                             new State(table.name(), ColumnStates.ROWS, Status.PENDING, ColumnStates.NO_VERSION));
                 }
@@ -70,7 +68,7 @@ final class TableMigration {
                         oldState.closedBound());
     }
 
-    private void alterTable(TableSchema old, TableSchema table) throws SQLException {
+    void alterTable(TableSchema old, TableSchema table) throws SQLException {
         for (ColumnSchema column : old.columns()) {
             if (table.columns().stream().noneMatch(column::isSameColumn)) {
                 executeOnBoth("ALTER", old, "DROP COLUMN " + quoteIdentifier(column.name()));
@@ -79,7 +77,20 @@ final class TableMigration {
         for (ColumnSchema column : table.columns()) {
             Optional<ColumnSchema> oldColumn =
                     old.columns().stream().filter(column::isSameColumn).findFirst();
-            State state = oldColumn.isPresent() ? alterColumn(old, oldColumn.get(), column) : addColumn(old, column);
+            List<ColumnSchema> versions = table.getColumnVersions(column);
+            State state;
+            if (oldColumn.isPresent()) {
+                int index = versions.stream()
+                        .map(ColumnSchema::name)
+                        .toList()
+                        .indexOf(oldColumn.get().name());
+                state = alterColumn(old, oldColumn.get(), versions.subList(Math.max(0, index), versions.size()));
+            } else if (isReplica) {
+                state = addColumn(old, column);
+            } else {
+                state = addColumn(old, versions.getFirst());
+                alterColumn(old, versions.getFirst(), versions);
+            }
             columnStates.add(new State(table.name(), column.name(), state.status(), state.firstVersion()));
         }
         if (!table.name().equals(old.name())) {
@@ -109,19 +120,27 @@ final class TableMigration {
                 isFilled ? 0 : ColumnStates.NO_VERSION);
     }
 
-    private State alterColumn(TableSchema table, ColumnSchema old, ColumnSchema column) throws SQLException {
+    /** Converts a column to each of {@code versions} in turn, since a widening can add digits that a later one keeps. */
+    private State alterColumn(TableSchema table, ColumnSchema old, List<ColumnSchema> versions) throws SQLException {
+        ColumnSchema column = versions.getLast();
         String oldSql = quoteIdentifier(old.name());
-        if (!old.type().getDuckDbType().equals(column.type().getDuckDbType())) {
+        String valueSql = oldSql;
+        SqlType type = old.type();
+        for (ColumnSchema version : versions) {
+            valueSql = getConversionSql(valueSql, type, version.type());
+            type = version.type();
+        }
+        if (!valueSql.equals(oldSql)) {
             // Only a new column can have another compression. ALTER TYPE fills it in bulk, unlike UPDATE.
             executeOnBoth("ALTER", table, "ADD COLUMN " + VersionedTable.getDefinitionSql(column));
             executeOnBoth(
                     "ALTER",
                     table,
-                    "ALTER COLUMN %s TYPE %s USING CAST(%s AS %2$s)"
+                    "ALTER COLUMN %s TYPE %s USING %s"
                             .formatted(
                                     quoteIdentifier(column.name()),
                                     column.type().getDuckDbType(),
-                                    getConversionSql(oldSql, column.type())));
+                                    valueSql));
             executeOnBoth("ALTER", table, "DROP COLUMN " + oldSql);
         } else if (!old.name().equals(column.name())) {
             executeOnBoth("ALTER", table, "RENAME COLUMN %s TO %s".formatted(oldSql, quoteIdentifier(column.name())));
@@ -133,12 +152,15 @@ final class TableMigration {
         return hasOtherDefault ? new State(state.table(), state.column(), Status.PENDING, state.firstVersion()) : state;
     }
 
-    private static String getConversionSql(String valueSql, SqlType to) {
-        if (to.scale() == SqlType.VARIABLE_SCALE) {
-            // DuckDB omits the leading zero of a decimal without integer digits.
-            return "regexp_replace(CAST(%s AS VARCHAR), '^(-?)\\.', '\\10.')".formatted(valueSql);
+    private static String getConversionSql(String valueSql, SqlType from, SqlType to) {
+        if (from.getDuckDbType().equals(to.getDuckDbType())) {
+            return valueSql;
         }
-        return valueSql;
+        String castSql = "CAST(%s AS %s)".formatted(valueSql, to.getDuckDbType());
+        // DuckDB omits the leading zero of a decimal without integer digits.
+        return to.scale() == SqlType.VARIABLE_SCALE && from.getIntegerDigits() == 0
+                ? "regexp_replace(%s, '^(-?)\\.', '\\10.')".formatted(castSql)
+                : castSql;
     }
 
     /** Runs a statement on the live table and on its history. */

@@ -96,7 +96,8 @@ final class TableWriter {
     /** Each change ends the previous image of its key. An image that ends in its own version was never visible. */
     private void mergeByKey(DuckDBConnection connection, String stagedSql, Optional<String> lookupFilter)
             throws SQLException {
-        String partition = VersionedTable.joinSql(table.getKeyColumns(), key -> VersionedTable.getKeySql("s", key));
+        String partition = VersionedTable.joinSql(
+                table.getKeyColumns(), key -> key.type().toSortKeySql(VersionedTable.getKeySql("s", key)));
         Database.execute(connection, """
                 CREATE TEMP TABLE images AS
                 SELECT *, lead(%s) OVER by_key AS %s, row_number() OVER by_key = 1 AS %s FROM %s s

@@ -1,9 +1,8 @@
 package dev.carpool.storage.version;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.WriteTracker;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.catalog.ColumnStates;
 import dev.carpool.core.catalog.TableSchema;
@@ -18,6 +17,7 @@ import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,7 +44,6 @@ public final class VersionedStore implements AutoCloseable {
     private final Database database;
     private final StoreOptions options;
     private final @Nullable SourceBarrier source;
-    private final TableLoader addedTableLoader;
     private final StoreTables tables;
     private final StoreMarker marker;
     private final CommitQueue queue;
@@ -53,60 +52,99 @@ public final class VersionedStore implements AutoCloseable {
     private final ReaderRegistry readers = new ReaderRegistry();
     private final List<Runnable> incarnationListeners = new CopyOnWriteArrayList<>();
     private final StoreWriter writer;
+    private final IdempotencyKeys keys;
+    private final RetryCheck retryCheck;
+    private final LargeRowLimit largeRowLimit;
+    private final AddedTables addedTables;
+    private final ImportRecord importRecord;
+    private final HistoryVerifier verifier;
+    private final DiskFaults diskFaults;
 
     private VersionedStore(
             Database database, StoreOptions options, @Nullable SourceBarrier source, TableLoader addedTableLoader) {
-        this.addedTableLoader = addedTableLoader;
         this.database = database;
         this.options = options;
         this.source = source;
         this.tables = new StoreTables(database, options, source != null);
-        this.marker = new StoreMarker(options.markerFile());
+        this.marker = new StoreMarker(options.markerFile(), options.writes());
+        this.keys = new IdempotencyKeys(database);
         this.statistics = new StatisticsCache(database, tables);
         this.queue = new CommitQueue(
-                options, () -> source == null ? OptionalLong.of(System.nanoTime()) : source.getCompleteAtNanos());
-        this.log = LogRecovery.openLog(options.logDirectory(), tables);
-        this.writer = new StoreWriter(options, tables, queue, log, marker, readers);
-        changeCatalog(options.catalog().getSnapshot());
+                options, keys, () -> source == null ? OptionalLong.of(System.nanoTime()) : source.getCompleteAtNanos());
+        LogRecovery recovery = LogRecovery.replayLog(options.logDirectory(), tables, options.writes());
+        this.log = recovery.log();
+        this.writer = new StoreWriter(options, tables, queue, keys, recovery, marker, readers);
+        this.retryCheck = new RetryCheck(database, tables);
+        this.largeRowLimit = new LargeRowLimit(database, writer::flush);
+        this.addedTables = new AddedTables(tables, addedTableLoader);
+        this.importRecord = new ImportRecord(options.markerFile());
+        this.verifier =
+                new HistoryVerifier(database, tables, queue, writer, importRecord, this::notifyIncarnationListeners);
+        this.diskFaults = new DiskFaults(database, options);
     }
 
     /** Opens the store of the embedded source. {@code loader} fills a new store, unless commits would be lost. */
     public static VersionedStore open(Database database, StoreOptions options, TableLoader loader) {
         VersionedStore store = new VersionedStore(database, options, null, loader);
-        StoreState state = store.tables.getState();
-        StoreMarker.Mark mark = store.marker.getMark();
-        // A store from before the marker's incarnation is replaced too, but only if it has no commits of its own.
-        boolean isObsolete = !state.isLoaded() || state.incarnation().number() < mark.incarnation();
-        if (isObsolete
-                && !mark.hasCommits()
-                && state.progress().commitVersion() == IMPORT_VERSION
-                && state.fenceReason() == null) {
-            store.startIncarnation(loader, false, IMPORT_VERSION, null);
+        if (!store.writer.hasUnreplayedCommits()) {
+            if (store.needsImport()) {
+                store.importTables(loader);
+            }
+            store.prepareTables(options.catalog().getSnapshot());
         }
-        store.findUnavailableReason().ifPresent(LOGGER::error);
+        if (!options.hasHubs()) {
+            store.verifier.confirmImport();
+        }
+        if (store.writer.isFenced()) {
+            store.findUnavailableReason().ifPresent(LOGGER::error);
+        }
         return store;
     }
 
     /** Opens the store of an external source. It is unavailable until {@link #replaceWithCopy} has run once. */
     public static VersionedStore openReplica(Database database, StoreOptions options, SourceBarrier source) {
-        return new VersionedStore(database, options, source, TableLoader.EMPTY);
+        VersionedStore store = new VersionedStore(database, options, source, TableLoader.EMPTY);
+        store.prepareTables(options.catalog().getSnapshot());
+        return store;
     }
 
-    /** Commits a transaction, and returns its version once it is durable. A known key returns its first version, or
-     * fails with UNIQUE_VIOLATION if its changes differ. */
+    /**
+     * Commits a transaction, and returns its version once it is durable. A known key returns its first version if the
+     * transaction is a retry, and otherwise fails with UNIQUE_VIOLATION or OBJECT_NOT_IN_PREREQUISITE_STATE.
+     */
     public long commit(Transaction transaction) {
-        if (source != null) {
-            throw new IllegalStateException("A replica's store accepts only replicated transactions");
-        }
-        writer.flushIfFull();
         String key = transaction.idempotencyKey();
-        UUID keyDigest = key == null ? null : UUID.nameUUIDFromBytes(key.getBytes(UTF_8));
-        // As a reader, the commit cannot straddle a change of incarnation.
-        try (StoreReader reader = openReader(Long.MAX_VALUE)) {
-            long version = queue.addTransaction(transaction, keyDigest, log);
-            writer.makeDurable(reader.getIncarnation(), version);
+        UUID keyDigest = key == null ? null : IdempotencyKeys.computeDigest(key);
+        return callAsWriter(() -> {
+            IdempotencyKey known = Optional.ofNullable(keyDigest)
+                    .flatMap(keys::findKey)
+                    .orElseGet(() -> {
+                        addedTables.checkImported(transaction.changes());
+                        return largeRowLimit.commitWithinLimit(
+                                tables, transaction.changes(), () -> queue.addTransaction(transaction, keyDigest, log));
+                    });
+            if (key != null) {
+                retryCheck.checkRetry(key, known, transaction);
+            }
+            writer.makeDurable(known.version());
+            return known.version();
+        });
+    }
+
+    /**
+     * Prepares for a {@link #commit}: it throws if the store takes none, and frees the heap of pending commits. Returns
+     * the version of the key's transaction if that had the same request, which may not fit the schema any more.
+     */
+    public Optional<Long> prepareCommit(@Nullable String key, @Nullable UUID requestDigest) {
+        return callAsWriter(() -> {
+            Optional<Long> version = key == null
+                    ? Optional.empty()
+                    : keys.findKey(IdempotencyKeys.computeDigest(key))
+                            .filter(known -> retryCheck.isSameRequest(key, known, requestDigest))
+                            .map(IdempotencyKey::version);
+            version.ifPresent(writer::makeDurable);
             return version;
-        }
+        });
     }
 
     /** Adds a transaction of the external source. It is durable once {@link #getSourcePosition} has passed it. */
@@ -134,7 +172,17 @@ public final class VersionedStore implements AutoCloseable {
                 if (source != null) {
                     source.awaitCommits();
                 }
-                writer.closeVersion(version);
+                try {
+                    writer.closeVersion(version);
+                } catch (CarpoolException e) {
+                    diskFaults.observeError(e);
+                    // To a query, a site that cannot write is offline.
+                    throw diskFaults
+                            .findWriteFailure()
+                            .or(() -> writer.findApplyFailure().filter(_ -> e.getCode() != ErrorCode.DATA_CORRUPTED))
+                            .map(reason -> new CarpoolException(ErrorCode.CANNOT_CONNECT_NOW, reason, e))
+                            .orElse(e);
+                }
             }
             return new ClosedVersion(
                     reader.getIncarnation(), writer.getDurableVersion(), queue.getCompleteAtNanos(version));
@@ -161,14 +209,10 @@ public final class VersionedStore implements AutoCloseable {
     /** Alters the tables if {@code catalog} is newer than theirs. The source must add no change meanwhile. */
     public synchronized void changeCatalog(CatalogSnapshot catalog) {
         if (catalog.version() > getCatalog().version()) {
-            if (!tables.areColumnsCurrent(catalog)) {
-                readers.awaitNoReaders(READER_TIMEOUT);
+            if (writer.hasUnreplayedCommits()) {
+                checkAvailable();
             }
-            long startNanos = System.nanoTime();
-            writer.changeCatalog(catalog, addedTableLoader);
-            LOGGER.info(
-                    "Altered the tables in elapsed_ms={}",
-                    TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+            prepareTables(catalog);
         }
     }
 
@@ -192,7 +236,7 @@ public final class VersionedStore implements AutoCloseable {
             });
             if (getIncarnation() != incarnation) {
                 LOGGER.info("A column that was served has other values now: incarnation={}", getIncarnation());
-                incarnationListeners.forEach(Runnable::run);
+                notifyIncarnationListeners();
                 writer.publishMark();
             }
         });
@@ -237,14 +281,28 @@ public final class VersionedStore implements AutoCloseable {
         return writer.findUnavailableReason();
     }
 
-    /** Returns the error after which the commit log accepts no commit until the store is opened again. */
-    public Optional<String> findLogFailure() {
-        return log.findFailure();
+    /** Returns why an available store acknowledges no transaction at present. */
+    public Optional<String> findWriteRefusal() {
+        return findCommitRefusal().or(writer::findApplyFailure);
     }
 
-    /** Fences the store if it lacks a commit that another node has seen, in the given incarnation. */
-    public void verifyHighWaterMark(long seenIncarnation, long seenCommitVersion) {
-        writer.verifyHighWaterMark(seenIncarnation, seenCommitVersion);
+    /** Returns a public description of each added table whose file the embedded source has refused. */
+    public List<String> findImportFailures() {
+        return addedTables.findFailures();
+    }
+
+    /** Returns the error after which the store must be opened again, on a writable disk. */
+    public Optional<String> findDiskFailure() {
+        return diskFaults.findWriteFailure().or(log::findFailure);
+    }
+
+    /** Returns the tracker of the writes that show whether the site's disk has stalled. */
+    public WriteTracker getWriteTracker() {
+        return options.writes();
+    }
+
+    public HistoryVerifier getVerifier() {
+        return verifier;
     }
 
     /** Keeps later commits above a version that the cluster has read, which a rolled-back store may have forgotten. */
@@ -265,28 +323,35 @@ public final class VersionedStore implements AutoCloseable {
         incarnationListeners.add(listener);
     }
 
-    /** Recovers a fenced embedded store as a new incarnation: with the loader's rows, or if null with its own. */
+    /**
+     * Recovers a fenced, provisional or corrupt embedded store as a new incarnation: with the loader's rows, or if null
+     * with its own. The source must add no change meanwhile.
+     */
     public synchronized void recover(@Nullable TableLoader loader) {
-        if (source != null
-                || !writer.isFenced()
-                || (loader == null && !tables.getState().isLoaded())) {
+        boolean isFenced = writer.isFenced() || verifier.isProvisional() || diskFaults.isCorrupt();
+        if (source != null || !isFenced || (loader == null && !tables.getState().isLoaded())) {
             throw new CarpoolException(
                     ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
                     "Recovery needs a fenced site with the embedded source, and mode=accept needs data: isFenced=%b, isEmbedded=%b, hasData=%b"
                             .formatted(
-                                    writer.isFenced(),
-                                    source == null,
-                                    tables.getState().isLoaded()));
+                                    isFenced, source == null, tables.getState().isLoaded()));
         }
+        CatalogSnapshot configured = options.catalog().getSnapshot();
+        CatalogSnapshot catalog = configured.version() > getCatalog().version() ? configured : getCatalog();
+        writer.suspend("An operator has begun a recovery, which has not finished.");
         readers.awaitNoReaders();
-        flush();
-        startIncarnation(loader, true, queue.issueStartVersion(0), null);
+        writer.startIncarnation(loader, catalog, 0, null);
+        diskFaults.clearCorruption();
+        prepareTables(catalog);
+        notifyIncarnationListeners();
     }
 
     /** Replaces a fenced replica's rows with a copy that the source took at {@code copyMicros}, on its own clock. */
     public void replaceWithCopy(TableLoader loader, long copyMicros, String sourcePosition) {
         readers.awaitNoReaders();
-        startIncarnation(loader, true, queue.issueStartVersion(copyMicros), sourcePosition);
+        writer.startIncarnation(loader, getCatalog(), copyMicros, sourcePosition);
+        diskFaults.clearCorruption();
+        notifyIncarnationListeners();
     }
 
     /** Applies the pending commits to the tables. */
@@ -297,7 +362,11 @@ public final class VersionedStore implements AutoCloseable {
     /** Deletes the history and the idempotency keys that are past their retention. */
     public void purgeHistory() {
         if (findUnavailableReason().isEmpty()) {
+            if (writer.findApplyFailure().isPresent()) {
+                flush();
+            }
             writer.purgeHistory();
+            largeRowLimit.observePurge();
         }
     }
 
@@ -312,9 +381,91 @@ public final class VersionedStore implements AutoCloseable {
         writer.close();
     }
 
-    private void startIncarnation(
-            @Nullable TableLoader loader, boolean isAuthoritative, long version, @Nullable String sourcePosition) {
-        writer.startIncarnation(loader, isAuthoritative, version, sourcePosition);
+    /** A store from before the marker's incarnation is replaced too, but only if it has no commits of its own. */
+    private boolean needsImport() {
+        StoreState state = tables.getState();
+        StoreMarker.Mark mark = marker.getMark();
+        return (!state.isLoaded() || state.incarnation().number() < mark.incarnation())
+                && !mark.hasCommits()
+                && state.progress().commitVersion() == IMPORT_VERSION
+                && state.fenceReason() == null;
+    }
+
+    /** Repeats an earlier import under its own catalog, so that the later schema changes give the same rows again. */
+    private void importTables(TableLoader loader) {
+        CatalogSnapshot configured = options.catalog().getSnapshot();
+        Optional<CatalogSnapshot> earlier = importRecord
+                .findCatalog()
+                .filter(catalog -> configured.ancestors().contains(catalog.computeId()));
+        if (earlier.isPresent()) {
+            try {
+                writer.startProvisionalImport(loader, earlier.get());
+                return;
+            } catch (CarpoolException e) {
+                LOGGER.warn(
+                        "The files do not fit catalog_version={} any more: {}",
+                        earlier.get().version(),
+                        e.getMessage());
+            }
+        }
+        writer.startProvisionalImport(loader, configured);
+    }
+
+    /** Alters the tables if {@code catalog} is newer than theirs, and imports the added ones. */
+    private void prepareTables(CatalogSnapshot catalog) {
+        if (catalog.version() > getCatalog().version()) {
+            if (!tables.areColumnsCurrent(catalog)) {
+                readers.awaitNoReaders(READER_TIMEOUT);
+            }
+            long startNanos = System.nanoTime();
+            writer.changeCatalog(catalog);
+            LOGGER.info(
+                    "Altered the tables in elapsed_ms={}",
+                    TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+        }
+        if (source == null && tables.getState().isLoaded()) {
+            writer.runLocked(addedTables::importTables);
+            verifier.updateImportSummary();
+        }
+    }
+
+    private <T> T callAsWriter(Supplier<T> action) {
+        if (source != null) {
+            throw new IllegalStateException("A replica's store accepts only replicated transactions");
+        }
+        // As a reader, the commit cannot straddle a change of incarnation.
+        try (var _ = openReader(Long.MAX_VALUE)) {
+            findCommitRefusal().ifPresent(reason -> {
+                throw new CarpoolException(ErrorCode.CANNOT_CONNECT_NOW, reason);
+            });
+            try {
+                if (writer.findApplyFailure().isPresent()) {
+                    flush();
+                }
+                writer.flushIfFull();
+            } catch (CarpoolException e) {
+                diskFaults.observeError(e);
+                // The error is that of earlier commits, so it must not look like a fault of this one.
+                throw new CarpoolException(
+                        ErrorCode.CANNOT_CONNECT_NOW, findWriteRefusal().orElse(e.getMessage()), e);
+            }
+            return action.get();
+        } catch (CarpoolException e) {
+            diskFaults.observeError(e);
+            throw e;
+        }
+    }
+
+    private Optional<String> findCommitRefusal() {
+        return options.writes()
+                .findStall()
+                .or(() -> diskFaults.isCorrupt()
+                        ? Optional.of("Restore this site's data directory: site.duckdb is corrupt."
+                                + (source == null ? StoreWriter.RECOVERY_HINT : ""))
+                        : Optional.empty());
+    }
+
+    private void notifyIncarnationListeners() {
         incarnationListeners.forEach(Runnable::run);
     }
 

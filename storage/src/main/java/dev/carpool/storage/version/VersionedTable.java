@@ -99,7 +99,14 @@ public final class VersionedTable {
     /** Returns the value by which a key column compares. Numerics that are held as text lose their trailing zeros. */
     static String getKeySql(String alias, ColumnSchema column) {
         String sql = alias + "." + quoteIdentifier(column.name());
-        return column.type().scale() == SqlType.VARIABLE_SCALE
+        SqlType type = column.type();
+        if (type.equals(SqlType.JSONB)
+                || (type.isArray() && type.toElementType().scale() == SqlType.VARIABLE_SCALE)) {
+            // The first alternative keeps the strings of a jsonb value as they are.
+            return "regexp_replace(%s, %s, '\\1\\2', 'g')"
+                    .formatted(sql, SqlText.quoteLiteral("(\"(?:[^\"\\\\]|\\\\.)*\")|(\\.\\d*[1-9])0*|\\.0+"));
+        }
+        return type.scale() == SqlType.VARIABLE_SCALE
                 ? "CASE WHEN contains(%1$s, '.') THEN rtrim(rtrim(%1$s, '0'), '.') ELSE %1$s END".formatted(sql)
                 : sql;
     }
@@ -120,6 +127,10 @@ public final class VersionedTable {
                 connection,
                 "CREATE OR REPLACE TABLE %s (%s, %s BIGINT, %s BIGINT)"
                         .formatted(historySql, definitions, ADDED, REMOVED));
+    }
+
+    void drop(Connection connection) throws SQLException {
+        Database.execute(connection, "DROP TABLE IF EXISTS %s; DROP TABLE IF EXISTS %s".formatted(liveSql, historySql));
     }
 
     String getSnapshotSql(long version) {

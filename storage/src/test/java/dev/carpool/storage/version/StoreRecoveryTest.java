@@ -3,21 +3,32 @@ package dev.carpool.storage.version;
 import static dev.carpool.storage.TestingErrors.assertFails;
 import static dev.carpool.storage.version.TestingStore.upsertSale;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.ImportSummary;
+import dev.carpool.core.WriteTracker;
+import dev.carpool.storage.Database;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StoreRecoveryTest {
     private static final TableLoader ONE_ROW = (connection, table) -> {
@@ -48,7 +59,7 @@ class StoreRecoveryTest {
         long closedVersion = site.getWallVersion() + 1_000_000_000;
         site.store.closeVersion(closedVersion);
         restartWithEmptyDisk();
-        site.store.verifyHighWaterMark(incarnation, VersionedStore.IMPORT_VERSION);
+        site.store.getVerifier().verifyCommit(incarnation, VersionedStore.IMPORT_VERSION);
         assertThat(site.store.getIncarnation()).isGreaterThan(incarnation);
         assertThat(site.readRows("sales", 1)).hasSize(1);
         assertThat(commitSale(1)).isGreaterThan(closedVersion);
@@ -65,7 +76,7 @@ class StoreRecoveryTest {
 
         site.store.recover(ONE_ROW);
         site.restart();
-        site.store.verifyHighWaterMark(incarnation, version);
+        site.store.getVerifier().verifyCommit(incarnation, version);
         assertThat(site.store.getIncarnation()).isGreaterThan(incarnation);
         assertThat(site.readRows("sales", commitSale(2))).hasSize(2);
         assertFails(ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE, "isFenced=false", () -> site.store.recover(ONE_ROW));
@@ -88,11 +99,11 @@ class StoreRecoveryTest {
         Files.delete(site.markerFile);
         site.advanceClock(Duration.ofMinutes(1));
         site.open();
-        site.store.verifyHighWaterMark(site.store.getIncarnation(), keptVersion);
-        site.store.verifyHighWaterMark(site.store.getIncarnation(), commitSale(3));
+        site.store.getVerifier().verifyCommit(site.store.getIncarnation(), keptVersion);
+        site.store.getVerifier().verifyCommit(site.store.getIncarnation(), commitSale(3));
         assertThat(site.store.findUnavailableReason()).isEmpty();
 
-        site.store.verifyHighWaterMark(site.store.getIncarnation(), lostVersion);
+        site.store.getVerifier().verifyCommit(site.store.getIncarnation(), lostVersion);
         site.restart();
         assertUnavailable("commit_version=" + lostVersion);
     }
@@ -108,10 +119,10 @@ class StoreRecoveryTest {
             keptVersions.add(commitSale(receiptId));
             site.restart();
         }
-        keptVersions.forEach(version -> site.store.verifyHighWaterMark(site.store.getIncarnation(), version));
+        keptVersions.forEach(version -> site.store.getVerifier().verifyCommit(site.store.getIncarnation(), version));
         assertThat(site.store.findUnavailableReason()).isEmpty();
 
-        site.store.verifyHighWaterMark(site.store.getIncarnation(), lostVersion);
+        site.store.getVerifier().verifyCommit(site.store.getIncarnation(), lostVersion);
         assertUnavailable("commit_version=" + lostVersion);
     }
 
@@ -121,7 +132,7 @@ class StoreRecoveryTest {
         site.advanceClock(Duration.ofMinutes(1));
         commitSale(2);
 
-        site.store.verifyHighWaterMark(site.store.getIncarnation(), version + 5);
+        site.store.getVerifier().verifyCommit(site.store.getIncarnation(), version + 5);
         assertUnavailable("commit_version=" + (version + 5));
     }
 
@@ -132,7 +143,7 @@ class StoreRecoveryTest {
         Files.delete(site.markerFile);
         site.advanceClock(Duration.ofMinutes(1));
         restartWithEmptyDisk();
-        site.store.verifyHighWaterMark(incarnation, version);
+        site.store.getVerifier().verifyCommit(incarnation, version);
         assertUnavailable("incarnation=" + incarnation);
     }
 
@@ -147,14 +158,251 @@ class StoreRecoveryTest {
     }
 
     @Test
-    void refusesLogWithDamagedDurableRecord() throws IOException {
+    void fencesLogWithDamagedDurableRecord() throws IOException {
         commitSale(1);
         commitSale(2);
         site.close();
-        byte[] bytes = Files.readAllBytes(getLogSegment());
-        bytes[20] ^= 1;
-        Files.write(getLogSegment(), bytes);
-        assertFails(ErrorCode.DATA_CORRUPTED, "offset 0", site::open);
+        damageFirstLogRecord();
+        Files.delete(site.markerFile);
+        site.open();
+        assertUnavailable("The commit log lacks the commits after version=1");
+    }
+
+    @Test
+    void ignoresDamagedRecordThatIsAlreadyApplied() throws IOException {
+        site.store.closeVersion(commitSale(1));
+        long version = commitSale(2);
+        site.close();
+        damageFirstLogRecord();
+        Files.writeString(getLogSegment().resolveSibling(".DS_Store"), "");
+        site.open();
+        assertThat(site.readRows("sales", version)).hasSize(3);
+    }
+
+    @Test
+    void acceptsOnlyTheCommitsBeforeAGapInTheLog() throws IOException {
+        List<Transaction> transactions = IntStream.rangeClosed(1, 2)
+                .mapToObj(index ->
+                        new Transaction("k" + index, 0, List.of(upsertSale(1, 1, "2029-12-31", index + ".00"))))
+                .toList();
+        transactions.forEach(site.store::commit);
+        site.close();
+        damageFirstLogRecord();
+        site.open();
+        site.store.recover(null);
+        site.restart();
+        assertThat(site.readRows("sales", site.store.getLatestCommitVersion())).hasSize(1);
+
+        transactions.forEach(site.store::commit);
+        assertThat(site.readRows("sales", site.store.getLatestCommitVersion())).contains("7|1|1|2029-12-31|2.00");
+    }
+
+    @Test
+    void startsFencedWithTheCommitsBeforeOneThatCannotBeApplied() {
+        commitSale(1);
+        commitSale(2);
+        long version = site.commit(upsertSale(3, 1, "2029-12-31", "invalid"));
+        commitSale(4);
+        assertFails(ErrorCode.CANNOT_CONNECT_NOW, "cannot apply", () -> site.store.closeVersion(version));
+        assertFails(ErrorCode.CANNOT_CONNECT_NOW, "cannot apply", () -> commitSale(5));
+        site.restart();
+        assertUnavailable("Cannot apply commit_version=" + version);
+
+        site.store.recover(null);
+        site.restart();
+        assertThat(site.readRows("sales", commitSale(6))).hasSize(4);
+    }
+
+    @Test
+    void replaysAValueAboveTheLimitOfTheJsonReader() {
+        site.close();
+        long version = site.getWallVersion();
+        Change note = new Change("notes", Change.Operation.UPSERT, List.of("7", "1", "x".repeat(20_000_001), ""));
+        site.appendToLog(new Commit(version, VersionedStore.IMPORT_VERSION, List.of(note)));
+        site.open();
+        assertThat(site.database.queryLong("SELECT strlen(note) FROM live.notes"))
+                .isEqualTo(20_000_001);
+    }
+
+    @Test
+    void doesNotReplayTheOldLogAfterAnImport() throws IOException {
+        site.store.commit(new Transaction(
+                "k", site.getWallVersion() + 300_000_000, List.of(upsertSale(1, 1, "2029-12-31", "1"))));
+        site.close();
+        Files.delete(site.dataDirectory.resolve("site.duckdb"));
+        site.open();
+        site.store.recover(ONE_ROW);
+        site.restart();
+        assertThat(site.readRows("sales", commitSale(2))).hasSize(2);
+        assertFails(
+                ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "precedes a recovery",
+                () -> site.store.commit(new Transaction("k", 0, List.of())));
+    }
+
+    @Test
+    void servesANewImportOnlyAfterItsFirstConfirmation() throws IOException {
+        site.hasHubs = true;
+        restartWithEmptyDisk();
+        site.restart();
+        assertFails(ErrorCode.CANNOT_CONNECT_NOW, "waits for its hubs", () -> commitSale(1));
+
+        site.store.getVerifier().confirmImport();
+        site.restart();
+        assertThat(site.readRows("sales", commitSale(1))).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void servesACompleteCopyAfterAStartOnAnEmptyDisk(boolean hasHubs) throws IOException {
+        long incarnation = site.store.getIncarnation();
+        long version = commitSale(1);
+        site.close();
+        Files.move(site.dataDirectory, directory.resolve("copy"));
+        Files.delete(site.markerFile);
+        site.advanceClock(Duration.ofMinutes(1));
+        site.hasHubs = hasHubs;
+        site.open();
+        site.store.getVerifier().verifyCommit(incarnation, version);
+        site.store.getVerifier().confirmImport();
+        assertUnavailable("commit_version=" + version);
+        site.close();
+        PathUtils.deleteDirectory(site.dataDirectory);
+        Files.move(directory.resolve("copy"), site.dataDirectory);
+        site.open();
+        assertThat(site.readRows("sales", version)).hasSize(2);
+
+        restartWithEmptyDisk();
+        assertUnavailable("is empty");
+    }
+
+    @Test
+    void fencesARepeatedImportOfOtherRows() throws IOException {
+        site.loader = TableLoader.EMPTY;
+        restartWithEmptyDisk();
+        site.restart();
+        assertUnavailable("Table sales was imported again, with fewer rows");
+        site.store.recover(ONE_ROW);
+        site.restart();
+        assertThat(site.readRows("sales", commitSale(1))).hasSize(2);
+    }
+
+    @Test
+    void comparesAnImportOnAReplacementMachineWithTheSummaryOfAHub() throws IOException {
+        ImportSummary summary = site.store.getVerifier().getImportSummary();
+        site.close();
+        PathUtils.cleanDirectory(directory);
+        site.hasHubs = true;
+        site.loader = (connection, table) -> {
+            ONE_ROW.load(connection, table);
+            Database.execute(connection, "UPDATE live.sales SET amount = 6");
+        };
+        site.open();
+        site.store.getVerifier().verifyImport(summary);
+        assertUnavailable("Table sales was imported again, with other rows");
+    }
+
+    @Test
+    void renumbersTheIncarnationAfterACommitBelowAClosedVersion() {
+        long incarnation = site.store.getIncarnation();
+        long seenVersion = commitSale(1);
+        site.restart();
+        site.advanceClock(Duration.ofSeconds(10));
+        long version = commitSale(2);
+        site.restart();
+        site.store.getVerifier().verifyClosedVersion(incarnation, seenVersion, version - 1);
+        assertThat(site.store.getIncarnation()).isEqualTo(incarnation);
+
+        for (int hubIndex = 0; hubIndex < 2; hubIndex++) {
+            site.store.getVerifier().verifyCommit(incarnation, seenVersion);
+            site.store.getVerifier().verifyClosedVersion(incarnation, seenVersion, version + 1000);
+        }
+        assertThat(commitSale(3)).isGreaterThan(version + 1000);
+        site.restart();
+        assertThat(site.store.getIncarnation()).isEqualTo(incarnation + 1);
+        assertThat(site.readRows("sales", version)).hasSize(3);
+        site.store.getVerifier().verifyCommit(incarnation, seenVersion + 1);
+        assertUnavailable("commit_version=" + (seenVersion + 1));
+    }
+
+    @ExpectedToFail(value = "site_rollback_commits_below_closed_version", withExceptions = AssertionError.class)
+    @Test
+    void commitsAboveAClosedVersionAfterAnOfflineRollbackWithTheMarker() throws IOException {
+        commitSale(1);
+        site.close();
+        PathUtils.copyDirectory(site.dataDirectory, directory.resolve("backup"));
+        byte[] marker = Files.readAllBytes(site.markerFile);
+        site.open();
+        long closedVersion = site.getWallVersion() + 30_000_000;
+        site.store.closeVersion(closedVersion);
+        restoreBackup();
+        Files.write(site.markerFile, marker);
+        site.open();
+        assertThat(commitSale(2)).isGreaterThan(closedVersion);
+    }
+
+    @ExpectedToFail(value = "site_rollback_omits_commits", withExceptions = AssertionError.class)
+    @Test
+    void detectsARollbackWithTheMarkerOfACommitThatNoHubSaw() throws IOException {
+        commitSale(1);
+        byte[] marker = Files.readAllBytes(site.markerFile);
+        loseNextCommit();
+        Files.write(site.markerFile, marker);
+        site.open();
+        assertThat(site.store.findUnavailableReason()).isPresent();
+    }
+
+    @Test
+    void refusesCommitsAfterACorruptBlockUntilARecovery() {
+        commitSale(1);
+        assertFails(
+                ErrorCode.DATA_CORRUPTED,
+                "checksum",
+                () -> site.database.run(_ -> {
+                    throw new SQLException(
+                            "IO Error: Corrupt database file: computed checksum 1 does not match stored checksum 2");
+                }));
+        assertFails(ErrorCode.CANNOT_CONNECT_NOW, "site.duckdb is corrupt", () -> commitSale(2));
+        assertThat(site.store.findDiskFailure()).isEmpty();
+        site.restart();
+        assertFails(ErrorCode.CANNOT_CONNECT_NOW, "site.duckdb is corrupt", () -> commitSale(2));
+
+        site.store.recover(ONE_ROW);
+        site.restart();
+        assertThat(site.readRows("sales", commitSale(2))).hasSize(2);
+    }
+
+    @Test
+    void reportsAFailedWriteToTheLogAsADiskFailure() throws IOException {
+        Files.delete(site.dataDirectory.resolve("commit-log"));
+        assertFails(ErrorCode.IO_ERROR, "commit-log", () -> commitSale(1));
+        assertThat(site.store.findDiskFailure()).get().asString().contains("commit-log");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Read-only file system", "Disk quota exceeded", "Input/output error"})
+    void reportsAFailedWriteToTheTablesAsADiskFailure(String cause) {
+        assertThatThrownBy(() -> site.database.run(_ -> {
+                    throw new SQLException(
+                            "TransactionContext Error: Failed to commit: Could not write file: " + cause);
+                }))
+                .isInstanceOfSatisfying(
+                        CarpoolException.class,
+                        error -> assertThat(error.getCode()).isIn(ErrorCode.IO_ERROR, ErrorCode.DISK_FULL));
+        assertThat(site.store.findDiskFailure()).get().asString().contains(cause);
+    }
+
+    @Test
+    void refusesCommitsWhileTheDiskIsStalled() {
+        AtomicLong nowNanos = new AtomicLong();
+        site.writes = new WriteTracker(nowNanos::get);
+        site.restart();
+        try (var _ = site.writes.beginWrite()) {
+            nowNanos.set(WriteTracker.STALL_THRESHOLD.toNanos());
+            assertThat(site.store.findWriteRefusal()).get().asString().contains("stalled");
+            assertFails(ErrorCode.CANNOT_CONNECT_NOW, "stalled", () -> commitSale(1));
+        }
+        assertThat(site.readRows("sales", commitSale(1))).hasSize(2);
     }
 
     @Test
@@ -186,10 +434,20 @@ class StoreRecoveryTest {
         PathUtils.copyDirectory(site.dataDirectory, directory.resolve("backup"));
         site.open();
         long version = commitSale(2);
+        restoreBackup();
+        return version;
+    }
+
+    private void restoreBackup() throws IOException {
         site.close();
         PathUtils.deleteDirectory(site.dataDirectory);
         Files.move(directory.resolve("backup"), site.dataDirectory);
-        return version;
+    }
+
+    private void damageFirstLogRecord() throws IOException {
+        byte[] bytes = Files.readAllBytes(getLogSegment());
+        bytes[20] ^= 1;
+        Files.write(getLogSegment(), bytes);
     }
 
     private void restartWithEmptyDisk() throws IOException {

@@ -15,8 +15,11 @@ import dev.carpool.storage.schema.SchemaParser;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -117,16 +120,115 @@ class StoreSchemaChangeTest {
         openStore(catalog);
         Files.writeString(importDirectory.resolve("t.csv"), "id\nx\n");
         catalog = deriveCatalog(otherDdl + createDdl("id int PRIMARY KEY"));
-        assertFails(ErrorCode.INVALID_TEXT_REPRESENTATION, "t.csv", () -> store.changeCatalog(catalog));
-        assertThat(store.getCatalog().version()).isZero();
+        store.changeCatalog(catalog);
+        restartStore(catalog);
+        assertThat(store.findImportFailures()).singleElement().asString().contains("table t ");
+        assertFails(ErrorCode.UNDEFINED_COLUMN, "table t ", () -> store.checkReadable(Map.of("t", List.of()), 1));
+        assertFails(ErrorCode.CANNOT_CONNECT_NOW, "table t ", () -> upsertRow("5"));
+        store.checkReadable(Map.of("other", List.of("id")), 1);
+        store.commit(
+                new Transaction(null, 0, List.of(new Change("other", Change.Operation.UPSERT, List.of("7", "1")))));
 
         Files.writeString(importDirectory.resolve("t.csv"), "id\n1\n");
-        store.changeCatalog(catalog);
+        restartStore(catalog);
+        store.checkReadable(Map.of("t", List.of("id")), 1);
         assertThat(readRows(1)).containsExactly("7|1");
 
         catalog = deriveCatalog(otherDdl);
         changeTable("id int PRIMARY KEY");
         assertThat(readRows(1)).isEmpty();
+    }
+
+    @Test
+    void offlineStoreImportsAnAddedTableWithItsFirstColumns() throws IOException {
+        String otherDdl = "CREATE TABLE other (site_id int, id int PRIMARY KEY);";
+        catalog = parseCatalog(otherDdl);
+        openStore(catalog);
+        Files.writeString(importDirectory.resolve("t.csv"), "id,rate,note\n1,0.1,dropped\n");
+        for (String columns : List.of(
+                "id int PRIMARY KEY, rate real, note text",
+                "id bigint PRIMARY KEY, rate float8",
+                "id bigint PRIMARY KEY, rate float8, note text DEFAULT 'new'")) {
+            catalog = deriveCatalog(otherDdl + createDdl(columns));
+        }
+        restartStore(catalog);
+        assertThat(readRows(1)).containsExactly("7|1|0.10000000149011612|new");
+    }
+
+    @Test
+    void offlineStoreAppliesEachWideningThatItMissed() {
+        createStore("id int PRIMARY KEY, a int");
+        long version = upsertRow("1", "5");
+        catalog = deriveCatalog(
+                createDdl("id int PRIMARY KEY, a numeric(12,2), rate real DEFAULT 0.1, fee numeric(10,2) DEFAULT 0"));
+        changeTable("id int PRIMARY KEY, a numeric, rate float8 DEFAULT 0.1, fee numeric DEFAULT 0");
+        assertThat(readRows(version)).containsExactly("7|1|5.00|0.10000000149011612|0.00");
+    }
+
+    @Test
+    void repeatedImportFollowsTheSchemaChangesSinceTheFirst() throws IOException {
+        Files.writeString(importDirectory.resolve("t.csv"), "id,card\n1,dropped\n");
+        createStore("id int PRIMARY KEY, card text");
+        changeTable("id int PRIMARY KEY");
+        changeTable("id int PRIMARY KEY, card text");
+        closeStore();
+        Files.delete(directory.resolve("site.duckdb"));
+        openStore(catalog);
+        assertThat(readRows(1)).containsExactly("7|1");
+    }
+
+    @Test
+    void keepsTheValuesThatWereCommittedAfterAColumnWasAddedAgain() {
+        createStore("id int PRIMARY KEY, code text");
+        long earlyVersion = upsertRow("1", "10");
+        long firstVersion = upsertRow("2", "20");
+        upsertRow("3", "no number");
+        long version = upsertRow("2", "21");
+        changeOffline(earlyVersion, createDdl("id int PRIMARY KEY"), createDdl("id bigint PRIMARY KEY, code int"));
+
+        assertThat(readRows(firstVersion)).containsExactlyInAnyOrder("7|1", "7|2|20");
+        assertThat(readRows(version)).containsExactlyInAnyOrder("7|1", "7|2|21", "7|3");
+        assertThat(directory.resolve("unconverted/t.2.0.csv")).content().contains("7,3,no number");
+    }
+
+    @Test
+    void keepsTheRowsThatWereCommittedAfterATableWasAddedAgain() {
+        createStore("id int PRIMARY KEY, amount numeric(4,2)");
+        long earlyVersion = upsertRow("1", "1.00");
+        long firstVersion = upsertRow("2", "2.00");
+        long version = upsertRow("2", "3.00");
+        changeOffline(
+                earlyVersion,
+                "CREATE TABLE other (site_id int);",
+                createDdl("amount numeric(3,1), id int, kind text DEFAULT 'sale', PRIMARY KEY (id, kind)"));
+
+        assertThat(readRows(firstVersion)).containsExactly("7|2.0|2|sale");
+        assertThat(readRows(version)).containsExactly("7|3.0|2|sale");
+        assertThat(directory.resolve("unconverted")).doesNotExist();
+    }
+
+    @Test
+    void replaysTheLowestIntervalOfAnEarlierRelease() {
+        createStore("id int PRIMARY KEY, v interval");
+        upsertRow("1", "0 months 0 days " + Long.MIN_VALUE + " microseconds");
+        restartStore(catalog);
+        assertThat(store.findUnavailableReason()).isEmpty();
+        assertThat(database.queryLong(
+                        "SELECT count(*) FROM live.t WHERE v = to_microseconds(%d - 1)".formatted(-Long.MAX_VALUE)))
+                .isOne();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            float8    | 0.0           | -0.0           | 1.0
+            numeric[] | {1.0,10,0.05} | {1.00,10,0.050} | {1.0,1,0.05}
+            jsonb     | ["1.0", 1]    | ["1.0", 1.0]   | ["1.00", 1]
+            """)
+    void replacesTheRowOfAnEqualKeyWithTheNewSpelling(String type, String key, String equalKey, String otherKey) {
+        createStore("v %s PRIMARY KEY".formatted(type));
+        store.closeVersion(upsertRow(key));
+        upsertRow(otherKey);
+        assertThat(readRows(upsertRow(equalKey))).containsExactlyInAnyOrder("7|" + equalKey, "7|" + otherKey);
     }
 
     @Test
@@ -184,6 +286,17 @@ class StoreSchemaChangeTest {
     private void changeTable(String columns) {
         catalog = deriveCatalog(createDdl(columns));
         store.changeCatalog(catalog);
+    }
+
+    /** Derives a catalog from each DDL at the time of {@code version}, and applies only the last. */
+    private void changeOffline(long version, String... ddls) {
+        for (String ddl : ddls) {
+            catalog = SchemaChange.derive(
+                            catalog, parseCatalog(ddl).tables(), Instant.EPOCH.plus(version, ChronoUnit.MICROS))
+                    .catalog();
+        }
+        store.changeCatalog(catalog);
+        restartStore(catalog);
     }
 
     private CatalogSnapshot deriveCatalog(String ddl) {

@@ -1,9 +1,12 @@
 package dev.carpool.storage.version;
 
+import dev.carpool.core.WriteTracker;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.config.Settings;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.schema.SchemaParser;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -26,8 +29,11 @@ final class TestingStore implements AutoCloseable {
     final Path markerFile;
     Database database;
     VersionedStore store;
+    /** These apply from the next start on. */
+    TableLoader loader;
 
-    private final TableLoader loader;
+    boolean hasHubs;
+    WriteTracker writes = new WriteTracker();
 
     TestingStore(Path directory, TableLoader loader) {
         this.dataDirectory = directory.resolve("data");
@@ -37,13 +43,16 @@ final class TestingStore implements AutoCloseable {
     }
 
     void open() {
-        database = Database.open(new Database.Options(dataDirectory.resolve("site.duckdb"), 2, 256, null));
+        database = Database.open(
+                new Database.Options(dataDirectory.resolve("site.duckdb"), 2, 256, dataDirectory.resolve("spill")));
         Settings settings = new Settings(Map.of("site.idempotency_key_count", "100"));
         try {
             store = VersionedStore.open(
                     database,
                     StoreOptions.of(dataDirectory, markerFile, 7, CATALOG, settings)
-                            .withClock(now::get),
+                            .withClock(now::get)
+                            .withHubs(hasHubs)
+                            .withWriteTracker(writes),
                     loader);
         } catch (RuntimeException e) {
             database.close();
@@ -66,6 +75,15 @@ final class TestingStore implements AutoCloseable {
 
     long commit(Change... changes) {
         return store.commit(new Transaction(null, 0, List.of(changes)));
+    }
+
+    /** Logs a commit while the store is closed, as an earlier release may have done. */
+    void appendToLog(Commit commit) {
+        try (CommitLog log = new CommitLog(dataDirectory.resolve("commit-log"), Map.of(), writes)) {
+            log.append(commit);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** Closes a version and returns a table's rows at it. */

@@ -22,6 +22,7 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -162,6 +163,7 @@ class VersionedStoreTest {
 
         IntStream.range(0, 99).forEach(index -> site.store.commit(new Transaction("key" + index, 0, List.of())));
         site.store.flush();
+        site.advanceClock(IdempotencyKeys.MIN_RETENTION.plusSeconds(1));
         site.store.purgeHistory();
         assertThat(site.database.queryLong("SELECT count(*) FROM store.idempotency_keys"))
                 .isEqualTo(100);
@@ -253,5 +255,39 @@ class VersionedStoreTest {
                 (SELECT site_id, receipt_id, line, day, amount, nullif(sum(w), 1)
                  FROM (SELECT *, 1 AS w FROM %s UNION ALL SELECT site_id, receipt_id, line, day, amount, "$weight" FROM %s)
                  GROUP BY site_id, receipt_id, line, day, amount HAVING sum(w) <> 0)""".formatted(snapshotSql, signedSql));
+    }
+
+    @Test
+    void updatesATableWhoseRowsExceedTheMemoryLimit() {
+        site.database.runWithSpareMemory(
+                () -> site.database.execute(
+                        "INSERT INTO live.notes SELECT 7, i, repeat(md5(CAST(i AS VARCHAR)), 10000), '', 1 FROM range(600) t(i); CHECKPOINT"));
+        site.restart();
+        site.store.closeVersion(
+                site.commit(new Change("notes", Change.Operation.UPSERT, List.of("7", "1", "small", ""))));
+        assertThat(site.database.queryLong("SELECT strlen(note) FROM history.notes"))
+                .isEqualTo(320_000);
+        assertThat(site.store.getStatistics().get("notes").rowCount()).isEqualTo(600);
+    }
+
+    @Test
+    void refusesRowsThatACheckpointCouldNotHold() {
+        String text = "x".repeat(4 << 20);
+        IntFunction<Change> createNote =
+                index -> new Change("notes", Change.Operation.UPSERT, List.of("7", "" + index, text, ""));
+        for (int index = 0; index < 12; index++) {
+            site.commit(createNote.apply(index));
+        }
+        assertFails(
+                ErrorCode.PROGRAM_LIMIT_EXCEEDED, "site.memory_limit_mib=256", () -> site.commit(createNote.apply(12)));
+        site.restart();
+        assertFails(
+                ErrorCode.PROGRAM_LIMIT_EXCEEDED, "site.memory_limit_mib=256", () -> site.commit(createNote.apply(12)));
+
+        long version = site.commit(new Change("notes", Change.Operation.UPSERT, List.of("7", "0", "small", "")));
+        site.store.closeVersion(version);
+        site.advanceClock(Duration.ofDays(1));
+        site.store.purgeHistory();
+        assertThat(site.commit(createNote.apply(12))).isGreaterThan(version);
     }
 }

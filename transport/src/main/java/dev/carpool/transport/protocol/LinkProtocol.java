@@ -1,5 +1,7 @@
 package dev.carpool.transport.protocol;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
+import dev.carpool.core.ImportSummary;
 import dev.carpool.core.SourceHealth;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.transport.rpc.Empty;
@@ -10,16 +12,24 @@ import java.util.List;
 
 /** The calls on the connection that a site dials to a hub. docs/internals/transfers.md describes the protocol. */
 public final class LinkProtocol {
-    public static final int VERSION = 4;
+    public static final int VERSION = 5;
 
     /** A hub refuses further requests to a site that has this many unanswered ones. */
     public static final int MAX_PENDING_REQUESTS = 20_000;
 
     public static final long MAX_PAYLOAD_BYTES = 1 << 30;
 
-    /** Hub to site, before any request. It fails while the site is fenced or unavailable. */
-    public static final RpcMethod<Handshake, HighWaterMark> HANDSHAKE =
-            new RpcMethod<>(MethodId.LINK_HANDSHAKE, Handshake.class, HighWaterMark.class, Priority.CONTROL);
+    /** Hub to site, before the catalog, so that a slow migration does not delay the detection of an old disk. */
+    public static final RpcMethod<Handshake, Empty> VERIFY_HISTORY =
+            new RpcMethod<>(MethodId.LINK_VERIFY_HISTORY, Handshake.class, Empty.class, Priority.CONTROL);
+
+    /** Hub to site, after the catalog and before any request. It fails while the site is fenced or unavailable. */
+    public static final RpcMethod<Handshake, HandshakeReply> HANDSHAKE =
+            new RpcMethod<>(MethodId.LINK_HANDSHAKE, Handshake.class, HandshakeReply.class, Priority.CONTROL);
+
+    /** Site to hub, after the handshake and without a reply: the site's latest commit. */
+    public static final RpcMethod<CommitReport, Empty> REPORT_COMMIT =
+            new RpcMethod<>(MethodId.LINK_REPORT_COMMIT, CommitReport.class, Empty.class, Priority.CONTROL);
 
     /** Hub to site: the packet's number on its connection, from 0, and requests encoded by {@link RequestCodec}. */
     public static final RpcMethod<byte[], Empty> REQUESTS =
@@ -54,15 +64,32 @@ public final class LinkProtocol {
     /**
      * The hub's protocol version, and what the cluster remembers of the site.
      *
-     * @param highWaterMark the latest state of the site that this hub has seen; zeros if none
-     * @param peerMarks those of the other hubs
+     * @param marks the latest state of the site that each of its hubs has seen
+     * @param imports what those hubs know of its imported rows
+     * @param isComplete whether the absence of a commit from marks shows that the site has made none
      * @param closedVersion the highest version that any site has confirmed to this hub, or 0
      */
     public record Handshake(
-            int protocolVersion, HighWaterMark highWaterMark, List<HighWaterMark> peerMarks, long closedVersion) {}
+            int protocolVersion,
+            List<HighWaterMark> marks,
+            List<ImportSummary> imports,
+            boolean isComplete,
+            long closedVersion) {}
+
+    /** The site's history. */
+    public record HandshakeReply(CommitReport latestCommit, ImportSummary importSummary) {}
 
     /** A history of a site, and its last commit. */
-    public record HighWaterMark(long incarnation, long latestCommitVersion) {}
+    @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+    public record CommitReport(long incarnation, long commitVersion) {}
+
+    /**
+     * What one hub has seen of a history of a site.
+     *
+     * @param closedVersion the highest version that the site has closed for that hub, or 0. No commit after
+     *     latestCommitVersion is at or below it.
+     */
+    public record HighWaterMark(long incarnation, long latestCommitVersion, long closedVersion) {}
 
     /** One segment of the payload that a {@link SiteReply.Spooled} announced. */
     public record SegmentRequest(long requestId, long attemptId, int index) {}

@@ -1,0 +1,21 @@
+# Commits to a table that was added again are deleted
+
+**Found by:** the operator tester
+
+**Symptom:** An offline site acknowledged writes after a table and a column had been dropped and added again. It deleted
+them when it reconnected.
+
+**Cause:** The migration dropped whatever the site held, however late it was written.
+
+**Fix:** The catalog records the time of each change. If one migration both drops and adds a name, the rows and values
+that were committed after the drop move to the new table or column, at their versions. If some do not fit its types,
+they are also written to a file, and the site warns.
+
+**What failed on the way:** Refusing the addition until every site has seen the drop was rejected, since one offline
+store would block it.
+
+**Cost:** The boundary follows the site's clock. At a site that misses both changes, a clock error can misplace the
+commits within that error of the drop.
+
+**Test:** `StoreSchemaChangeTest.keepsTheRowsThatWereCommittedAfterATableWasAddedAgain` and
+`keepsTheValuesThatWereCommittedAfterAColumnWasAddedAgain`.

@@ -1,0 +1,16 @@
+# Empty hubs make a restored cluster drop a column again
+
+**Found by:** the operator tester
+
+**Symptom:** The restored sites deleted the column that the restore was meant to bring back.
+
+**Cause:** A hub's saved catalog lies outside its data directory, and outlived it.
+
+**Fix:** A hub with an empty data directory starts from the catalog of its `node.json`, and gets any newer one from the
+leader. Hubs that keep their data still pass their catalog on, so a restore must empty or restore them too.
+
+**What failed on the way:** Nothing.
+
+**Cost:** None.
+
+**Test:** `LiveCatalogTest.aHubForgetsItsSavedCatalogWithItsDataDirectory`.

@@ -1,0 +1,16 @@
+# A recovery with import forgets the idempotency keys
+
+**Found by:** the follow-up tester
+
+**Symptom:** A retry of a transaction that the export contained was applied again.
+
+**Cause:** The import deleted the keys.
+
+**Fix:** It keeps them, with those of logged commits that it discards. A transaction under such a key gets 409 with the
+key's version, because the export may or may not have it. Keys that were lost with the disk remain unknown.
+
+**What failed on the way:** Nothing.
+
+**Cost:** The writer must check for the rows, and use a new key if they are missing.
+
+**Test:** `IdempotencyKeysTest.refusesAKeyFromBeforeARecoveryWithAnImport`.

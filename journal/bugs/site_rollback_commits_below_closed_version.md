@@ -1,0 +1,21 @@
+# A rolled-back site commits below a closed version
+
+**Found by:** the records tester
+
+**Symptom:** A restored site with a slow clock committed offline, below a version that had been answered. Retained
+aggregates then omitted that commit for good.
+
+**Cause:** The handshake compared only commit versions.
+
+**Fix:** Each mark also has the highest version that the site closed for that hub. If the site's next commit after the
+mark is at or below it, the site raises its incarnation's number. It keeps its history, and the hubs discard theirs. The
+version that it issued stays too low, and that part has no fix: offline, with its disk, its marker and its clock all in
+the past, the site has nothing that shows what it had closed.
+
+**What failed on the way:** Nothing.
+
+**Cost:** In that case, the site's data crosses its link again.
+
+**Test:** `HighWaterMarkTest.aCommitBelowAClosedVersionGivesTheSiteANewIncarnation` and
+`StoreRecoveryTest.renumbersTheIncarnationAfterACommitBelowAClosedVersion`.
+`commitsAboveAClosedVersionAfterAnOfflineRollbackWithTheMarker` is expected to fail.

@@ -1,0 +1,135 @@
+package dev.carpool.site.transfer;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.storage.version.HistoryVerifier;
+import dev.carpool.storage.version.VersionedStore;
+import dev.carpool.transport.protocol.LinkProtocol;
+import dev.carpool.transport.protocol.LinkProtocol.CommitReport;
+import dev.carpool.transport.protocol.LinkProtocol.Handshake;
+import dev.carpool.transport.protocol.LinkProtocol.HandshakeReply;
+import dev.carpool.transport.rpc.CallOptions;
+import dev.carpool.transport.rpc.ConnectionListener;
+import dev.carpool.transport.rpc.RpcConnection;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+
+/** Checks a site's history against what its hubs remember, and tells them of each commit. It is thread-safe. */
+final class HistoryExchange implements ConnectionListener {
+    private static final Duration REPORT_INTERVAL = Duration.ofSeconds(1);
+    /** A hub that is connected but does not send its marks keeps the writers waiting for at most this long. */
+    private static final Duration MAX_VERIFICATION_WAIT = Duration.ofSeconds(60);
+
+    private final VersionedStore store;
+    private final CompletableFuture<Boolean> firstVerification = new CompletableFuture<>();
+    private final Set<RpcConnection> connections = ConcurrentHashMap.newKeySet();
+    private final Set<RpcConnection> refusedConnections = ConcurrentHashMap.newKeySet();
+    private final Map<RpcConnection, SentReport> lastReports = new ConcurrentHashMap<>();
+
+    private record SentReport(CommitReport report, long sentAtNanos) {}
+
+    HistoryExchange(VersionedStore store) {
+        this.store = store;
+    }
+
+    /** Blocks until a hub has verified the store. It gives up after {@code timeout} unless one is about to. */
+    void awaitFirstVerification(Duration timeout) {
+        long startNanos = System.nanoTime();
+        boolean isVerified;
+        do {
+            isVerified = firstVerification
+                    .copy()
+                    .completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS)
+                    .join();
+        } while (!isVerified
+                && !connections.isEmpty()
+                && store.findUnavailableReason().isEmpty()
+                && System.nanoTime() - startNanos < MAX_VERIFICATION_WAIT.toNanos());
+    }
+
+    /** Fences the store if the hubs contradict it. */
+    void verifyHistory(Handshake handshake, RpcConnection connection) {
+        if (handshake.protocolVersion() != LinkProtocol.VERSION) {
+            throw new CarpoolException(
+                    ErrorCode.PROTOCOL_VIOLATION,
+                    "The hub has protocol_version=%d, expected %d"
+                            .formatted(handshake.protocolVersion(), LinkProtocol.VERSION));
+        }
+        refusedConnections.remove(connection);
+        store.getWriteTracker().findStall().ifPresent(reason -> refuseHub(connection, reason));
+        HistoryVerifier verifier = store.getVerifier();
+        handshake.marks().forEach(seen -> verifier.verifyCommit(seen.incarnation(), seen.latestCommitVersion()));
+        handshake.imports().forEach(verifier::verifyImport);
+        handshake
+                .marks()
+                .forEach(seen -> verifier.verifyClosedVersion(
+                        seen.incarnation(), seen.latestCommitVersion(), seen.closedVersion()));
+        store.advanceClock(handshake.closedVersion());
+        if (!verifier.isProvisional()) {
+            firstVerification.complete(true);
+        }
+    }
+
+    /** Verifies the store under the hub's catalog, and confirms a new import. Throws unless the store is available. */
+    HandshakeReply acceptHandshake(Handshake handshake, RpcConnection connection) {
+        verifyHistory(handshake, connection);
+        if (handshake.isComplete()) {
+            store.getVerifier().confirmImport();
+        }
+        firstVerification.complete(true);
+        store.findUnavailableReason().ifPresent(reason -> refuseHub(connection, reason));
+        CommitReport report = createReport();
+        lastReports.put(connection, new SentReport(report, System.nanoTime() - REPORT_INTERVAL.toNanos()));
+        if (!connection.isOpen()) {
+            onDisconnected(connection);
+        }
+        return new HandshakeReply(report, store.getVerifier().getImportSummary());
+    }
+
+    /** Sends a new commit to the hubs that have verified this incarnation. The owner calls it periodically. */
+    void reportCommits() {
+        if (store.findUnavailableReason().isPresent()
+                || store.getWriteTracker().findStall().isPresent()) {
+            return;
+        }
+        // A new connection gets its handshake at once, while a refused one waits for the hub's backoff.
+        refusedConnections.forEach(RpcConnection::close);
+        refusedConnections.clear();
+        CommitReport report = createReport();
+        lastReports.forEach((connection, last) -> {
+            if (report.incarnation() == last.report.incarnation()
+                    && report.commitVersion() > last.report.commitVersion()
+                    && System.nanoTime() - last.sentAtNanos >= REPORT_INTERVAL.toNanos()) {
+                lastReports.replace(connection, new SentReport(report, System.nanoTime()));
+                var _ = connection.send(LinkProtocol.REPORT_COMMIT, report, CallOptions.of(MAX_VERIFICATION_WAIT));
+            }
+        });
+    }
+
+    @Override
+    public void onConnected(RpcConnection connection) {
+        connections.add(connection);
+    }
+
+    @Override
+    public void onDisconnected(RpcConnection connection) {
+        connections.remove(connection);
+        refusedConnections.remove(connection);
+        lastReports.remove(connection);
+    }
+
+    /** The version is read first, so that it is never that of a later incarnation. */
+    private CommitReport createReport() {
+        long commitVersion = store.getLatestCommitVersion();
+        return new CommitReport(store.getIncarnation(), commitVersion);
+    }
+
+    private void refuseHub(RpcConnection connection, String reason) {
+        refusedConnections.add(connection);
+        throw new CarpoolException(ErrorCode.CANNOT_CONNECT_NOW, reason);
+    }
+}
