@@ -5,9 +5,14 @@ import dev.carpool.core.DurableFiles;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.SqlText;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Objects;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,6 +24,7 @@ import org.slf4j.LoggerFactory;
 public final class DatabaseRecovery {
     private static final Logger LOGGER = LoggerFactory.getLogger(DatabaseRecovery.class);
     private static final Pattern DAMAGED_LOG = Pattern.compile("WAL checkpoint iteration|Corrupt WAL");
+    private static final Pattern DAMAGED_ENTRY = Pattern.compile("Corrupt WAL file: entry at byte position (\\d+)");
     private static final Pattern DAMAGED_FILE =
             Pattern.compile("Corrupt database file|not a valid DuckDB database|Could not read enough bytes");
 
@@ -44,7 +50,11 @@ public final class DatabaseRecovery {
                 throw e;
             }
             if (Files.exists(logFile)) {
-                renameDamagedFile(logFile, e);
+                Path damagedFile = renameDamagedFile(logFile, e);
+                Matcher entry = DAMAGED_ENTRY.matcher(e.getMessage());
+                if (entry.find()) {
+                    copyPrefix(damagedFile, Long.parseLong(entry.group(1)), logFile);
+                }
                 return openDatabase(options);
             }
             renameDamagedFile(file, e);
@@ -76,13 +86,24 @@ public final class DatabaseRecovery {
         }
     }
 
-    private static void renameDamagedFile(Path file, CarpoolException cause) {
-        Path target = file.resolveSibling(file.getFileName() + ".damaged-" + System.currentTimeMillis());
+    private static Path renameDamagedFile(Path file, CarpoolException cause) {
+        Path target = file.resolveSibling(
+                file.getFileName() + ".damaged-" + ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
         LOGGER.error("Renaming {} to {}: {}", file, target, cause.getMessage());
         try {
             DurableFiles.syncParentDirectory(Files.move(file, target));
+            return target;
         } catch (IOException e) {
             throw DurableFiles.translate(e, file);
+        }
+    }
+
+    /** Keeps the transactions before a damaged entry, which a power loss can leave at the end of the log. */
+    private static void copyPrefix(Path source, long length, Path target) {
+        try (FileChannel channel = FileChannel.open(Files.copy(source, target), StandardOpenOption.WRITE)) {
+            channel.truncate(Math.min(length, channel.size() - 1)).force(true);
+        } catch (IOException e) {
+            throw DurableFiles.translate(e, target);
         }
     }
 }

@@ -38,6 +38,22 @@ class DatabaseRecoveryTest {
         assertThat(directory.resolve("copy")).isDirectoryContaining("glob:**/site.duckdb.wal.damaged-*");
     }
 
+    @Test
+    void keepsTheTransactionsBeforeATornEntryOfTheLog() throws IOException {
+        Path logFile = directory.resolve("copy/site.duckdb.wal");
+        long intactLength;
+        try (Database database = createDatabase()) {
+            database.execute("INSERT INTO t VALUES (2)");
+            intactLength = Files.size(directory.resolve("site.duckdb.wal"));
+            database.execute("INSERT INTO t VALUES (3)");
+            copyFiles("site.duckdb", "site.duckdb.wal");
+        }
+        byte[] bytes = Files.readAllBytes(logFile);
+        Arrays.fill(bytes, (int) intactLength + 20, bytes.length, (byte) 0);
+        Files.write(logFile, bytes);
+        assertThat(readCopy("SELECT v FROM t")).containsExactly("1", "2");
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 100, 5000, 13_000})
     void startsEmptyBesideATruncatedFile(int length) throws IOException {

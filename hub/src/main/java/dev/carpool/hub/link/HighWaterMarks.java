@@ -82,6 +82,12 @@ final class HighWaterMarks {
         }
     }
 
+    /** A later site with the same id may import other rows. */
+    void removeImport(int siteId) {
+        imports.remove(siteId);
+        importFile.markDirty();
+    }
+
     void flush() throws IOException {
         markFile.writeIfDirty(() -> {
             Map<String, Map<Integer, HighWaterMark>> copies = selectMarks(IntRanges.ALL);

@@ -108,6 +108,7 @@ final class SiteConnections implements ConnectionListener {
         for (int siteId : List.copyOf(channels.keySet())) {
             if (!siteIds.contains(siteId)) {
                 siteIdsByName.remove(SiteLink.getNodeName(siteId));
+                highWaterMarks.removeImport(siteId);
                 Objects.requireNonNull(channels.remove(siteId)).close();
             }
         }

@@ -106,15 +106,13 @@ public final class ColumnFiller {
             String valueSql,
             String rowsSql)
             throws SQLException {
-        String columnSql = quoteIdentifier(column.name());
         try (Statement statement = connection.createStatement()) {
-            long rowCount = statement.executeLargeUpdate("UPDATE %s t SET %s = %s %s AND %s IS DISTINCT FROM %s"
+            long rowCount = statement.executeLargeUpdate("UPDATE %s t SET %s %s AND %s IS DISTINCT FROM %s"
                     .formatted(
                             tables.getTable(schema.name()).getLiveSql(),
-                            columnSql,
-                            valueSql,
+                            ZeroSigns.getAssignmentSql(column, valueSql),
                             rowsSql,
-                            column.type().toIdentitySql("t." + columnSql),
+                            column.type().toIdentitySql(ZeroSigns.getValueSql("t.", column)),
                             column.type().toIdentitySql(valueSql)));
             return rowCount == 0 ? state : revokeValues(state, schema.name(), column.name());
         }

@@ -41,12 +41,12 @@ final class KeylessChanges {
         }
         Database.execute(
                 connection,
-                "INSERT INTO %s BY NAME SELECT * FROM %s WHERE %s > 0 AND %s > %3$s"
-                        .formatted(table.getHistorySql(), stagedSql, ADDED, REMOVED));
+                "INSERT INTO %s BY NAME SELECT %5$s, %3$s, %4$s FROM %s WHERE %s > 0 AND %s > %3$s"
+                        .formatted(table.getHistorySql(), stagedSql, ADDED, REMOVED, table.getInsertedSql()));
         Database.execute(
                 connection,
                 "INSERT INTO %s BY NAME SELECT %s, %s FROM %s WHERE %s = 0"
-                        .formatted(table.getLiveSql(), table.getColumnsSql(), ADDED, stagedSql, REMOVED));
+                        .formatted(table.getLiveSql(), table.getInsertedSql(), ADDED, stagedSql, REMOVED));
         staging.drop();
     }
 
@@ -90,11 +90,13 @@ final class KeylessChanges {
             throws SQLException {
         List<ColumnSchema> columns = table.getSchema().columns();
         String identitySql = VersionedTable.joinSql(
-                columns, column -> getIdentitySql("s", column) + " AS " + quoteIdentifier(column.name()));
+                columns,
+                column -> column.type().toIdentitySql("s." + quoteIdentifier(column.name())) + " AS "
+                        + quoteIdentifier(column.name()));
         String matchSql = columns.stream()
                 .map(column -> "%s %s d.%s"
                         .formatted(
-                                getIdentitySql("t", column),
+                                column.type().toIdentitySql(ZeroSigns.getValueSql("t.", column)),
                                 column.isNullable() ? "IS NOT DISTINCT FROM" : "=",
                                 quoteIdentifier(column.name())))
                 .collect(Collectors.joining(" AND "));
@@ -118,9 +120,5 @@ final class KeylessChanges {
                 WHERE t.%s < r.version;
                 DELETE FROM %3$s t USING temp.removals r WHERE t.rowid = r.row_id;
                 DROP TABLE temp.removals""".formatted(table.getHistorySql(), REMOVED, table.getLiveSql(), ADDED));
-    }
-
-    private static String getIdentitySql(String alias, ColumnSchema column) {
-        return column.type().toIdentitySql(alias + "." + quoteIdentifier(column.name()));
     }
 }

@@ -159,8 +159,11 @@ final class LateCommits {
         }
         Database.execute(
                 connection,
-                "UPDATE %s t SET %s = s.%2$s FROM %s s WHERE t.rowid = s.\"$row_id\""
-                        .formatted(tableSql, quoteIdentifier(column.name()), staging.finish()));
+                "UPDATE %s t SET %s FROM %s s WHERE t.rowid = s.\"$row_id\""
+                        .formatted(
+                                tableSql,
+                                ZeroSigns.getAssignmentSql(column, "s." + quoteIdentifier(column.name())),
+                                staging.finish()));
         staging.drop();
         releaseRows(savedSql, table, isComplete);
     }
@@ -210,6 +213,6 @@ final class LateCommits {
         return VersionedTable.joinSql(
                 table.columns(),
                 column -> "CAST(%s AS VARCHAR) AS %s"
-                        .formatted(quoteIdentifier(column.name()), quoteIdentifier(column.declaredName())));
+                        .formatted(ZeroSigns.getValueSql("", column), quoteIdentifier(column.declaredName())));
     }
 }

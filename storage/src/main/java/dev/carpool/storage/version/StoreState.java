@@ -25,7 +25,7 @@ record StoreState(
         ColumnStates columnStates) {
     /**
      * Format 2 added the stored catalog, the column states and the digests of transactions. Format 3 added the digests of
-     * requests, and the components of {@link Incarnation} after its second.
+     * requests, the columns of {@link ZeroSigns}, and the components of {@link Incarnation} after its second.
      */
     static final int FORMAT_VERSION = 3;
 

@@ -63,6 +63,13 @@ final class StoreTables {
         layout = createLayout(options, options.catalog().getSnapshot());
         database.query("SELECT json FROM store.state WHERE json IS NOT NULL", row -> row.getString(1))
                 .forEach(this::restoreState);
+        if (state.isLoaded()) {
+            database.runInTransaction(connection -> {
+                for (VersionedTable table : getTables()) {
+                    ZeroSigns.addColumns(connection, table);
+                }
+            });
+        }
     }
 
     CatalogSnapshot getCatalog() {

@@ -10,7 +10,6 @@ import dev.carpool.core.catalog.ColumnStates.State;
 import dev.carpool.core.catalog.ColumnStates.Status;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.TableSchema;
-import dev.carpool.storage.Database;
 import dev.carpool.storage.value.ValueParser;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -71,7 +70,9 @@ final class TableMigration {
     void alterTable(TableSchema old, TableSchema table) throws SQLException {
         for (ColumnSchema column : old.columns()) {
             if (table.columns().stream().noneMatch(column::isSameColumn)) {
-                executeOnBoth("ALTER", old, "DROP COLUMN " + quoteIdentifier(column.name()));
+                new VersionedTable(old).alterBoth(connection, "DROP COLUMN " + quoteIdentifier(column.name()));
+                new VersionedTable(old)
+                        .alterBoth(connection, "DROP COLUMN IF EXISTS " + ZeroSigns.getSignColumnSql(column));
             }
         }
         for (ColumnSchema column : table.columns()) {
@@ -94,8 +95,9 @@ final class TableMigration {
             columnStates.add(new State(table.name(), column.name(), state.status(), state.firstVersion()));
         }
         if (!table.name().equals(old.name())) {
-            executeOnBoth("ALTER", old, "RENAME TO " + quoteIdentifier(table.name()));
+            new VersionedTable(old).alterBoth(connection, "RENAME TO " + quoteIdentifier(table.name()));
         }
+        ZeroSigns.addColumns(connection, new VersionedTable(table));
         State rows = oldState.columnStates().getState(old.name(), ColumnStates.ROWS);
         columnStates.add(new State(table.name(), ColumnStates.ROWS, rows.status(), rows.firstVersion()));
         lastChangeVersions.put(table.name(), oldState.getLastChangeVersion(old.name()));
@@ -105,13 +107,13 @@ final class TableMigration {
         Optional<String> value = Optional.ofNullable(isReplica ? column.defaultValue() : column.initialValue())
                 .map(ColumnSchema.DefaultValue::text)
                 .map(text -> ValueParser.parse(text, column.type()));
-        executeOnBoth(
-                "ALTER",
-                table,
-                "ADD COLUMN %s DEFAULT %s"
-                        .formatted(
-                                VersionedTable.getDefinitionSql(column),
-                                value.map(SqlText::quoteLiteral).orElse("NULL")));
+        new VersionedTable(table)
+                .alterBoth(
+                        connection,
+                        "ADD COLUMN %s DEFAULT %s"
+                                .formatted(
+                                        VersionedTable.getDefinitionSql(column),
+                                        value.map(SqlText::quoteLiteral).orElse("NULL")));
         boolean isFilled = !isReplica && (value.isPresent() || column.isNullable());
         return new State(
                 table.name(),
@@ -132,18 +134,19 @@ final class TableMigration {
         }
         if (!valueSql.equals(oldSql)) {
             // Only a new column can have another compression. ALTER TYPE fills it in bulk, unlike UPDATE.
-            executeOnBoth("ALTER", table, "ADD COLUMN " + VersionedTable.getDefinitionSql(column));
-            executeOnBoth(
-                    "ALTER",
-                    table,
-                    "ALTER COLUMN %s TYPE %s USING %s"
-                            .formatted(
-                                    quoteIdentifier(column.name()),
-                                    column.type().getDuckDbType(),
-                                    valueSql));
-            executeOnBoth("ALTER", table, "DROP COLUMN " + oldSql);
+            new VersionedTable(table).alterBoth(connection, "ADD COLUMN " + VersionedTable.getDefinitionSql(column));
+            new VersionedTable(table)
+                    .alterBoth(
+                            connection,
+                            "ALTER COLUMN %s TYPE %s USING %s"
+                                    .formatted(
+                                            quoteIdentifier(column.name()),
+                                            column.type().getDuckDbType(),
+                                            valueSql));
+            new VersionedTable(table).alterBoth(connection, "DROP COLUMN " + oldSql);
         } else if (!old.name().equals(column.name())) {
-            executeOnBoth("ALTER", table, "RENAME COLUMN %s TO %s".formatted(oldSql, quoteIdentifier(column.name())));
+            new VersionedTable(table)
+                    .alterBoth(connection, "RENAME COLUMN %s TO %s".formatted(oldSql, quoteIdentifier(column.name())));
         }
         State state = oldState.columnStates().getState(table.name(), old.name());
         boolean hasOtherDefault = isReplica
@@ -161,13 +164,5 @@ final class TableMigration {
         return to.scale() == SqlType.VARIABLE_SCALE && from.getIntegerDigits() == 0
                 ? "regexp_replace(%s, '^(-?)\\.', '\\10.')".formatted(castSql)
                 : castSql;
-    }
-
-    /** Runs a statement on the live table and on its history. */
-    private void executeOnBoth(String verb, TableSchema schema, String actionSql) throws SQLException {
-        VersionedTable table = new VersionedTable(schema);
-        for (String tableSql : List.of(table.getLiveSql(), table.getHistorySql())) {
-            Database.execute(connection, verb + " TABLE " + tableSql + " " + actionSql);
-        }
     }
 }

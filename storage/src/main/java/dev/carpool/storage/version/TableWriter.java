@@ -111,7 +111,7 @@ final class TableWriter {
             Database.execute(
                     connection, "DELETE FROM %s t USING temp.images s WHERE %s".formatted(table.getLiveSql(), match));
         }
-        String columns = table.getColumnsSql() + ", " + ADDED;
+        String columns = table.getInsertedSql() + ", " + ADDED;
         Database.execute(
                 connection,
                 "INSERT INTO %s BY NAME SELECT %s, %s FROM temp.images WHERE %s = 0 AND %3$s > %s"

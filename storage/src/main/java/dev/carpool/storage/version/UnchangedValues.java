@@ -71,7 +71,7 @@ final class UnchangedValues {
                 .formatted(
                         SqlText.quoteIdentifier(KEY_INDEX.name()),
                         VersionedTable.joinSql(
-                                columns, column -> "CAST(t." + SqlText.quoteIdentifier(column.name()) + " AS VARCHAR)"),
+                                columns, column -> "CAST(" + ZeroSigns.getValueSql("t.", column) + " AS VARCHAR)"),
                         table.getLiveSql(),
                         staging.finish(),
                         table.getKeyJoinSql("t", "s"));

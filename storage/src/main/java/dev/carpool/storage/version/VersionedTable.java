@@ -33,12 +33,16 @@ public final class VersionedTable {
 
     private final TableSchema schema;
     private final String columnsSql;
+    private final String valuesSql;
     private final String liveSql;
     private final String historySql;
 
     VersionedTable(TableSchema schema) {
         this.schema = schema;
         this.columnsSql = joinSql(schema.columns(), column -> quoteIdentifier(column.name()));
+        this.valuesSql = joinSql(
+                schema.columns(),
+                column -> ZeroSigns.getValueSql("", column) + " AS " + quoteIdentifier(column.name()));
         this.liveSql = "live." + quoteIdentifier(schema.name());
         this.historySql = "history." + quoteIdentifier(schema.name());
     }
@@ -58,8 +62,9 @@ public final class VersionedTable {
                 : " ORDER BY " + joinSql(order, column -> column.type().toSortKeySql(quoteIdentifier(column.name())));
         Database.execute(
                 connection,
-                "INSERT INTO %s SELECT %s, %d FROM %s%s"
-                        .formatted(liveSql, columnsSql, VersionedStore.IMPORT_VERSION, relationSql, orderBy));
+                "INSERT INTO %s BY NAME SELECT %s, %d AS %s FROM %s%s"
+                        .formatted(
+                                liveSql, getInsertedSql(), VersionedStore.IMPORT_VERSION, ADDED, relationSql, orderBy));
     }
 
     /** Returns the values of a primary key that occurs more than once, as text. */
@@ -113,10 +118,8 @@ public final class VersionedTable {
 
     /** DuckDB's run-length encoding would store a -0 that follows a 0 as 0. */
     public static String getDefinitionSql(ColumnSchema column) {
-        boolean isFloat =
-                column.type().kind() == SqlType.Kind.REAL || column.type().kind() == SqlType.Kind.DOUBLE;
         return quoteIdentifier(column.name()) + " " + column.type().getDuckDbType()
-                + (isFloat ? " USING COMPRESSION alp" : "");
+                + (ZeroSigns.isFloat(column) ? " USING COMPRESSION alp" : "");
     }
 
     void createEmpty(Connection connection) throws SQLException {
@@ -127,6 +130,14 @@ public final class VersionedTable {
                 connection,
                 "CREATE OR REPLACE TABLE %s (%s, %s BIGINT, %s BIGINT)"
                         .formatted(historySql, definitions, ADDED, REMOVED));
+        ZeroSigns.addColumns(connection, this);
+    }
+
+    /** Alters the live table and its history. */
+    void alterBoth(Connection connection, String actionSql) throws SQLException {
+        for (String tableSql : List.of(liveSql, historySql)) {
+            Database.execute(connection, "ALTER TABLE " + tableSql + " " + actionSql);
+        }
     }
 
     void drop(Connection connection) throws SQLException {
@@ -193,6 +204,11 @@ public final class VersionedTable {
         return columnsSql;
     }
 
+    /** Returns the select items that store a row of a relation with the table's columns. */
+    String getInsertedSql() {
+        return joinSql(schema.columns(), ZeroSigns::getInsertedSql);
+    }
+
     String getLiveSql() {
         return liveSql;
     }
@@ -239,7 +255,7 @@ public final class VersionedTable {
     }
 
     private String selectSql(String extraColumnsSql, String tableSql, String conditionSql) {
-        return "SELECT " + columnsSql + extraColumnsSql + " FROM " + tableSql + " WHERE " + conditionSql;
+        return "SELECT " + valuesSql + extraColumnsSql + " FROM " + tableSql + " WHERE " + conditionSql;
     }
 
     private static String unionSql(String... selects) {

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Schema changes of a store with the embedded source. */
 class StoreSchemaChangeTest {
@@ -94,6 +95,36 @@ class StoreSchemaChangeTest {
         database.execute("CHECKPOINT");
         restartStore(catalog);
         assertThat(readRows(version).stream().filter(row -> row.contains("-"))).containsExactly("7|9|-0.0|-0.0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"id int PRIMARY KEY", "id int"})
+    void columnsOfOnlyZerosKeepTheirSigns(String key) throws IOException {
+        Files.writeString(importDirectory.resolve("t.csv"), "id,a,b\n1,0,-0\n2,-0,0\n");
+        createStore(key + ", a float8, b real");
+        upsertRow("3", "-0.0", "0.0");
+        long version = upsertRow("4", "0.0", "-0.0");
+        store.commit(new Transaction(
+                null, 0, List.of(new Change("t", Change.Operation.DELETE, List.of("7", "3", "-0.0", "0.0")))));
+        store.flush();
+        database.execute("CHECKPOINT");
+        restartStore(catalog);
+        String[] expectedRows = {"7|1|0.0|-0.0", "7|2|-0.0|0.0", "7|3|-0.0|0.0", "7|4|0.0|-0.0"};
+        assertThat(readRows(version)).containsExactlyInAnyOrder(expectedRows);
+
+        changeTable(key + ", a float8, b float8");
+        restartStore(catalog);
+        assertThat(readRows(version)).containsExactlyInAnyOrder(expectedRows);
+    }
+
+    @Test
+    void addsTheSignColumnsToATableOfAnEarlierFormat() {
+        createStore("id int PRIMARY KEY, a float8");
+        upsertRow("1", "1.5");
+        store.closeVersion(upsertRow("2", "-0.0"));
+        database.execute("ALTER TABLE live.t DROP \"$sign_0_a\"; ALTER TABLE history.t DROP \"$sign_0_a\"");
+        restartStore(catalog);
+        assertThat(readRows(upsertRow("3", "0.0"))).containsExactlyInAnyOrder("7|1|1.5", "7|2|-0.0", "7|3|0.0");
     }
 
     @Test
