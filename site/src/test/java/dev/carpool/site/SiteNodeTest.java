@@ -225,6 +225,21 @@ class SiteNodeTest {
     }
 
     @Test
+    void refusesToRecoverFromAnEmptyImportDirectory() throws Exception {
+        node.close();
+        PathUtils.deleteDirectory(config.dataDirectory());
+        PathUtils.cleanDirectory(config.importDirectory());
+        node = SiteNode.start(config);
+        Reply reply = post("/v1/recovery", "operator", "{'mode': 'import'}");
+        assertThat(reply.status()).isEqualTo(409);
+        assertThat(reply.body().at("/error/message").asText()).contains("has no files");
+
+        Files.writeString(config.importDirectory().resolve("stock.csv"), "product_id,on_hand\n");
+        assertThat(post("/v1/recovery", "operator", "{'mode': 'import'}").status())
+                .isEqualTo(200);
+    }
+
+    @Test
     void listsTableWithoutFileAsAbsentUntilItIsWritten() throws Exception {
         assertThat(readAbsentTables()).containsExactly("waste");
         node = SiteNode.start(config);

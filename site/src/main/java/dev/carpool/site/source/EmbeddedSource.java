@@ -48,6 +48,7 @@ public final class EmbeddedSource implements SiteSource {
     private final TableLoader loader;
     private final StoreOptions options;
     private final RecoveryAudit audit;
+    private final @Nullable Path importDirectory;
     /** A transaction holds the read lock from its parsing to its commit, so both see one catalog. */
     private final ReadWriteLock catalogLock = new ReentrantReadWriteLock();
 
@@ -74,8 +75,9 @@ public final class EmbeddedSource implements SiteSource {
 
     record RecoveryResponse(long incarnation) {}
 
-    private EmbeddedSource(VersionedStore store, TableLoader loader, StoreOptions options, RecoveryAudit audit) {
-        this.audit = audit;
+    private EmbeddedSource(VersionedStore store, TableLoader loader, StoreOptions options, NodeConfig config) {
+        this.audit = new RecoveryAudit(config);
+        this.importDirectory = config.importDirectory();
         this.store = store;
         this.loader = loader;
         this.options = options;
@@ -89,8 +91,7 @@ public final class EmbeddedSource implements SiteSource {
         TableLoader loader = importDirectory == null
                 ? TableLoader.EMPTY
                 : new FileImporter(importDirectory, options, CsvOptions.of(config.settings(), config.siteId()));
-        return new EmbeddedSource(
-                VersionedStore.open(database, options, loader), loader, options, new RecoveryAudit(config));
+        return new EmbeddedSource(VersionedStore.open(database, options, loader), loader, options, config);
     }
 
     @Override
@@ -192,6 +193,9 @@ public final class EmbeddedSource implements SiteSource {
         }
         audit.recordEvent(request, "recovery_requested", "mode=" + mode);
         try {
+            if ("import".equals(mode)) {
+                checkImportFiles();
+            }
             store.recover("import".equals(mode) ? loader : null);
         } catch (CarpoolException e) {
             audit.recordEvent(
@@ -201,6 +205,19 @@ public final class EmbeddedSource implements SiteSource {
         audit.recordEvent(request, "recovery_finished", "incarnation=" + store.getIncarnation());
         inspectTables();
         return new RecoveryResponse(store.getIncarnation());
+    }
+
+    /** An import directory that is not configured, or not mounted, must not replace the site's rows with none. */
+    private void checkImportFiles() {
+        String[] names =
+                importDirectory == null ? null : importDirectory.toFile().list((_, name) -> !name.startsWith("."));
+        if ((names == null || names.length == 0) && store.hasHadRows()) {
+            throw new CarpoolException(
+                    ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    ("mode=import would leave the site without rows, since import_directory=%s has no files."
+                                    + " To empty the site on purpose, give it a CSV file with only a header")
+                            .formatted(importDirectory));
+        }
     }
 
     /** Keeps fsync and DuckDB off the virtual threads' carriers, of which a small site has one. */

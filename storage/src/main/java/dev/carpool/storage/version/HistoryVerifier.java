@@ -19,6 +19,7 @@ public final class HistoryVerifier {
     private final StoreWriter writer;
     private final ImportRecord importRecord;
     private final Runnable incarnationListener;
+    private volatile boolean hasSeenImport;
 
     HistoryVerifier(
             Database database,
@@ -80,6 +81,7 @@ public final class HistoryVerifier {
 
     /** Fences the store if it has imported other rows than the history that it claims to continue. */
     public void verifyImport(ImportSummary seen) {
+        hasSeenImport = true;
         Incarnation own = tables.getState().incarnation();
         if (own.isProvisional() || own.hasHadNumber(seen.incarnation())) {
             getImportSummary().findDifference(seen).ifPresent(writer::fence);
@@ -101,6 +103,14 @@ public final class HistoryVerifier {
 
     public boolean isProvisional() {
         return tables.getState().incarnation().isProvisional();
+    }
+
+    /** Returns whether nobody can have read the store's import, or an earlier one. */
+    boolean isFirstImport() {
+        return isProvisional()
+                && !writer.isFenced()
+                && !hasSeenImport
+                && importRecord.findSummary().isEmpty();
     }
 
     public ImportSummary getImportSummary() {

@@ -152,11 +152,14 @@ final class StoreTables {
                         table.columns().stream().allMatch(column -> catalog.isCurrent(table.name(), column.name())));
     }
 
+    boolean hasRows(VersionedTable table) {
+        return !database.query("SELECT 1 FROM %s LIMIT 1".formatted(table.getLiveSql()), _ -> true)
+                .isEmpty();
+    }
+
     List<TableSchema> findEmptyTables() {
         return getTables().stream()
-                .filter(table -> !state.hasCommits(table.getSchema().name())
-                        && database.query("SELECT 1 FROM %s LIMIT 1".formatted(table.getLiveSql()), _ -> true)
-                                .isEmpty())
+                .filter(table -> !state.hasCommits(table.getSchema().name()) && !hasRows(table))
                 .map(VersionedTable::getSchema)
                 .toList();
     }

@@ -44,6 +44,7 @@ public final class VersionedStore implements AutoCloseable {
     private final Database database;
     private final StoreOptions options;
     private final @Nullable SourceBarrier source;
+    private final TableLoader loader;
     private final StoreTables tables;
     private final StoreMarker marker;
     private final CommitQueue queue;
@@ -61,10 +62,11 @@ public final class VersionedStore implements AutoCloseable {
     private final DiskFaults diskFaults;
 
     private VersionedStore(
-            Database database, StoreOptions options, @Nullable SourceBarrier source, TableLoader addedTableLoader) {
+            Database database, StoreOptions options, @Nullable SourceBarrier source, TableLoader loader) {
         this.database = database;
         this.options = options;
         this.source = source;
+        this.loader = loader;
         this.tables = new StoreTables(database, options, source != null);
         this.marker = new StoreMarker(options.markerFile(), options.writes());
         this.keys = new IdempotencyKeys(database);
@@ -76,7 +78,7 @@ public final class VersionedStore implements AutoCloseable {
         this.writer = new StoreWriter(options, tables, queue, keys, recovery, marker, readers);
         this.retryCheck = new RetryCheck(database, tables);
         this.largeRowLimit = new LargeRowLimit(database, writer::flush);
-        this.addedTables = new AddedTables(tables, addedTableLoader);
+        this.addedTables = new AddedTables(tables, loader);
         this.importRecord = new ImportRecord(options.markerFile());
         this.verifier =
                 new HistoryVerifier(database, tables, queue, writer, importRecord, this::notifyIncarnationListeners);
@@ -88,7 +90,7 @@ public final class VersionedStore implements AutoCloseable {
         VersionedStore store = new VersionedStore(database, options, null, loader);
         if (!store.writer.hasUnreplayedCommits()) {
             if (store.needsImport()) {
-                store.importTables(loader);
+                store.importTables();
             }
             store.prepareTables(options.catalog().getSnapshot());
         }
@@ -271,6 +273,14 @@ public final class VersionedStore implements AutoCloseable {
         return tables.getState().hasCommits(table);
     }
 
+    /** Returns whether a table has rows, or had imported ones before the data directory was lost. */
+    public boolean hasHadRows() {
+        return (tables.getState().isLoaded() && tables.getTables().stream().anyMatch(tables::hasRows))
+                || importRecord.findSummary().stream()
+                        .flatMap(summary -> summary.tables().values().stream())
+                        .anyMatch(table -> table.rowCount() > 0);
+    }
+
     /** Returns the tables that have neither imported rows nor commits, or none while unavailable. */
     public List<TableSchema> findEmptyTables() {
         return findUnavailableReason().isPresent() ? List.of() : tables.findEmptyTables();
@@ -392,7 +402,7 @@ public final class VersionedStore implements AutoCloseable {
     }
 
     /** Repeats an earlier import under its own catalog, so that the later schema changes give the same rows again. */
-    private void importTables(TableLoader loader) {
+    private void importTables() {
         CatalogSnapshot configured = options.catalog().getSnapshot();
         Optional<CatalogSnapshot> earlier = importRecord
                 .findCatalog()
@@ -411,8 +421,27 @@ public final class VersionedStore implements AutoCloseable {
         writer.startProvisionalImport(loader, configured);
     }
 
+    /** The files may have columns that the site's node.json lacked, and that a migration would fill with defaults. */
+    private void repeatFirstImport(CatalogSnapshot catalog) {
+        RepeatedImport repeated = new RepeatedImport(loader, verifier.getImportSummary());
+        try {
+            writer.startProvisionalImport(repeated, catalog);
+        } catch (CarpoolException e) {
+            if (!repeated.hasOtherFiles()) {
+                throw e;
+            }
+            LOGGER.warn(
+                    "Keeping the import under catalog_version={}: {}",
+                    getCatalog().version(),
+                    e.getMessage());
+        }
+    }
+
     /** Alters the tables if {@code catalog} is newer than theirs, and imports the added ones. */
     private void prepareTables(CatalogSnapshot catalog) {
+        if (catalog.version() > getCatalog().version() && verifier.isFirstImport()) {
+            repeatFirstImport(catalog);
+        }
         if (catalog.version() > getCatalog().version()) {
             if (!tables.areColumnsCurrent(catalog)) {
                 readers.awaitNoReaders(READER_TIMEOUT);

@@ -15,6 +15,7 @@ import dev.carpool.storage.schema.SchemaParser;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
@@ -39,6 +40,7 @@ class StoreSchemaChangeTest {
     private CatalogSnapshot catalog;
     private Database database;
     private VersionedStore store;
+    private boolean hasHubs;
 
     @BeforeEach
     void createImportDirectory() throws IOException {
@@ -208,6 +210,41 @@ class StoreSchemaChangeTest {
         assertThat(readRows(1)).containsExactly("7|1");
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, 7|1|5", "true, 7|1|0"})
+    void firstImportIsRepeatedUnderANewerCatalogWhileItsFilesExist(boolean isFileDeleted, String expectedRow)
+            throws IOException {
+        Path file = Files.writeString(importDirectory.resolve("t.csv"), "id,discount\n1,5\n");
+        hasHubs = true;
+        createStore("id int PRIMARY KEY");
+        if (isFileDeleted) {
+            Files.delete(file);
+        }
+        changeTable("id int PRIMARY KEY, discount int DEFAULT 0");
+        store.getVerifier().confirmImport();
+        assertThat(readRows(1)).containsExactly(expectedRow);
+    }
+
+    @Test
+    void fencesABackupThatCannotImportAnAddedTableAgain() throws IOException {
+        String otherDdl = "CREATE TABLE other (site_id int, id int PRIMARY KEY);";
+        catalog = parseCatalog(otherDdl);
+        openStore(catalog);
+        closeStore();
+        Path backup = Files.copy(directory.resolve("site.duckdb"), directory.resolve("backup"));
+        Path file = Files.writeString(importDirectory.resolve("t.csv"), "id\n1\n");
+        catalog = deriveCatalog(otherDdl + createDdl("id int PRIMARY KEY"));
+        openStore(catalog);
+        closeStore();
+        Files.delete(file);
+        Files.move(backup, directory.resolve("site.duckdb"), StandardCopyOption.REPLACE_EXISTING);
+        openStore(catalog);
+        assertThat(store.findUnavailableReason())
+                .get()
+                .asString()
+                .contains("Table t was imported again, with fewer rows");
+    }
+
     @Test
     void keepsTheValuesThatWereCommittedAfterAColumnWasAddedAgain() {
         createStore("id int PRIMARY KEY, code text");
@@ -305,7 +342,7 @@ class StoreSchemaChangeTest {
 
     private void openStore(CatalogSnapshot configured) {
         database = Database.open(new Database.Options(directory.resolve("site.duckdb"), 1, 128, null));
-        StoreOptions options = StoreOptions.of(directory, 7, configured);
+        StoreOptions options = StoreOptions.of(directory, 7, configured).withHubs(hasHubs);
         store = VersionedStore.open(database, options, new FileImporter(importDirectory, options));
     }
 
