@@ -1,15 +1,15 @@
-# `cluster apply` without users.json locked the operator out
+# apply without users.json replaced the operator's token
 
 **Found by:** the operator tester.
 
-**Symptom:** The command failed with 401 after it had written new secrets to `cluster.json`.
+**Symptom:** The command failed with 401 after it had overwritten the only valid token.
 
-**Cause:** A missing `users.json` was read as empty, and a missing authority was created anew.
+**Cause:** A missing file was read as empty.
 
-**Fix:** In a directory that has `cluster.json`, a missing `users.json` is an error. Commands that change nodes check for it and for the authority before they commit anything.
+**Fix:** A change of nodes is refused if `users.json` or `authority` is missing.
 
 **What failed on the way:** nothing.
 
-**Cost:** None.
+**Cost:** none.
 
-**Test:** `AccessIT.refusedApplyChangesNothing`.
+**Test:** `LocalClusterFilesTest.topologyChangeChecksUsersBeforeItContactsTheCluster`, which fails on the earlier code. The reproduction script passes.

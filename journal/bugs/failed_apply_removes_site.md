@@ -1,15 +1,15 @@
-# `cluster apply` failed after it had committed the topology
+# A refused apply had already removed a site
 
 **Found by:** the operator tester.
 
-**Symptom:** A duplicate user name made the command exit with 1, but an omitted site had left the snapshots.
+**Symptom:** `apply` failed on a duplicate user after it had committed the topology.
 
-**Cause:** The users were checked only when their file was written.
+**Cause:** The users were checked only while the files were written.
 
-**Fix:** `apply` and its dry run check the users first.
+**Fix:** They are checked first, also by `--dry-run`, which now lists the added and removed nodes.
 
 **What failed on the way:** nothing.
 
-**Cost:** None.
+**Cost:** none.
 
-**Test:** `AccessIT.refusedApplyChangesNothing`.
+**Test:** `LocalClusterFilesTest.topologyChangeChecksUsersBeforeItContactsTheCluster`, which fails on the earlier code. The reproduction script passes.

@@ -157,7 +157,8 @@ final class ClusterCommand {
             @Option(names = "--topology", required = true, paramLabel = "FILE") Path topologyFile,
             @Option(
                             names = "--dry-run",
-                            description = "Checks and lists the changes of the schema, and changes nothing.")
+                            description =
+                                    "Checks and lists the changes of the schema and the nodes, and changes nothing.")
                     boolean isDryRun,
             @Option(names = "--allow-drop", description = ALLOW_DROP_DESCRIPTION) boolean allowsDrop)
             throws IOException, InterruptedException {
@@ -165,6 +166,9 @@ final class ClusterCommand {
         if (isDryRun) {
             update.planSchemaChange(ClusterSpec.read(topologyFile))
                     .forEach(step -> System.out.println("Schema: " + step));
+            ClusterUpdate.Difference planned = update.planTopologyChange(ClusterSpec.read(topologyFile));
+            planned.added().forEach(name -> System.out.println("Nodes: add " + name));
+            planned.removed().forEach(name -> System.out.println("Nodes: remove " + name));
             System.out.println("Nothing was changed.");
             return;
         }

@@ -7,6 +7,7 @@ import dev.carpool.core.DurableFiles;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.catalog.SchemaChange;
+import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.Role;
@@ -24,6 +25,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -107,10 +109,21 @@ public final class ClusterDirectory {
     static Catalog parseCatalog(ClusterSpec spec) throws IOException {
         Settings settings = new Settings(spec.settings());
         spec.checkSettings();
-        Catalog catalog =
-                SchemaParser.parse(Files.readString(spec.schema()), Set.copyOf(spec.referenceTables()), settings);
+        Set<String> referenceTables = new HashSet<>(spec.referenceTables());
+        referenceTables.addAll(settings.get(ClusterSettings.REFERENCE_TABLES));
+        Catalog catalog = SchemaParser.parse(Files.readString(spec.schema()), referenceTables, settings);
         spec.users().forEach(account -> account.checkTables(catalog));
         return catalog;
+    }
+
+    /** Throws if writing the directories of an existing cluster would fail on its users, or would replace its secrets. */
+    void checkSecrets(ClusterSpec spec) throws IOException {
+        for (String name : List.of("users.json", "authority")) {
+            ClusterSpec.require(
+                    Files.exists(resolve(name)),
+                    resolve(name) + " is missing; restore it, since the cluster accepts no new secrets without it");
+        }
+        var _ = UserFile.read(resolve("users.json")).withAccounts(spec.users());
     }
 
     Path getNodeDirectory(String name) {

@@ -33,6 +33,16 @@ public final class ClusterUpdate {
         }
     }
 
+    /** Checks the specification's nodes and users, and returns the nodes that {@link #apply} would add and remove. */
+    public Difference planTopologyChange(ClusterSpec spec) throws IOException, InterruptedException {
+        directory.checkSecrets(spec);
+        try (ClusterClient client = new ClusterClient(directory.readClusterFile())) {
+            Topology current = client.getMembership().membership().topology();
+            Topology topology = TopologyBuilder.rebuild(spec, current);
+            return new Difference(subtract(topology, current), subtract(current, topology));
+        }
+    }
+
     /** Commits the specification's topology, users and schema. An impossible schema change is refused first. */
     public Difference apply(ClusterSpec spec, boolean allowsDrop, Consumer<String> schemaSteps)
             throws IOException, InterruptedException {
@@ -57,6 +67,7 @@ public final class ClusterUpdate {
         ClusterSpec.require(
                 !new WanNamespace(directory).isConfigured(), "The nodes of a cluster with --wan cannot be changed");
         spec.checkSettings();
+        directory.checkSecrets(spec);
         new ClusterUsers(directory).checkAccounts(spec.users());
         try (ClusterClient client = new ClusterClient(directory.readClusterFile())) {
             CatalogSnapshot catalog = client.getCatalog();

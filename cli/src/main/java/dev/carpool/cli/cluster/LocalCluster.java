@@ -76,6 +76,7 @@ public final class LocalCluster {
                     isUnchanged(existing, options),
                     directory.resolve("")
                             + " holds a cluster with a different schema, data, sources or nodes. Restart it with --directory alone and then use cluster set-schema, or choose a new directory");
+            LocalSpecBuilder.checkNoAddedSite(existing, options.dataDirectory());
             Map<String, String> settings = new TreeMap<>(existing.settings());
             settings.putAll(options.settings());
             if (settings.equals(existing.settings())) {

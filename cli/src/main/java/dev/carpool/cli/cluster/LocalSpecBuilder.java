@@ -27,6 +27,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Derives the specification of a cluster on this machine from a data directory. */
 final class LocalSpecBuilder {
@@ -137,6 +138,19 @@ final class LocalSpecBuilder {
                         .filter(site -> site.importDirectory() != null)
                         .collect(Collectors.toMap(Site::siteId, Site::importDirectory)))
                 && findReferenceTables(options, directories, _ -> {}).equals(spec.referenceTables());
+    }
+
+    /** Throws if a restart would ignore the directory of a site. */
+    static void checkNoAddedSite(ClusterSpec spec, @Nullable Path dataDirectory) throws IOException {
+        if (dataDirectory != null && Files.isDirectory(dataDirectory)) {
+            checkSiteNames(dataDirectory, List.of());
+            for (Matcher match : matchEntries(dataDirectory, SITE_DIRECTORY)) {
+                ClusterSpec.require(
+                        spec.sites().stream().anyMatch(site -> site.siteId() == Integer.parseInt(match.group(1))),
+                        "The cluster has no site for %s. Restart it with --directory alone, and then use cluster add-site"
+                                .formatted(dataDirectory.resolve(match.group())));
+            }
+        }
     }
 
     /** Refuses each entry that looks like a site's, by its name or its files, since ignoring it would leave rows out. */

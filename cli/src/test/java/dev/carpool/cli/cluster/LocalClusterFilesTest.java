@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.carpool.cli.cluster.ClusterSpec.Account;
 import dev.carpool.core.Json;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.catalog.SchemaChange;
@@ -153,6 +154,37 @@ class LocalClusterFilesTest {
             assertThat(forcedPaths).contains(cluster.resolve(name).getParent().toString());
         }
         assertThat(link).hasContent("outdated");
+    }
+
+    @Test
+    void restartRefusesAddedSiteDirectory() throws IOException {
+        configureCluster(Map.of());
+        writeFile("cluster/started.marker", "");
+        writeFile("data/site_2/sales.csv", "");
+
+        assertThatThrownBy(() -> configureCluster(Map.of())).hasMessageContainingAll("site_2", "add-site");
+    }
+
+    @Test
+    void topologyFileTakesReferenceTablesFromItsSettings() throws IOException {
+        ClusterSpec spec = configureCluster(Map.of());
+
+        assertThat(ClusterDirectory.parseCatalog(spec.with(spec.schema(), Map.of("reference_tables", "sales")))
+                        .getTable("sales")
+                        .isReference())
+                .isTrue();
+    }
+
+    @Test
+    void topologyChangeChecksUsersBeforeItContactsTheCluster() throws IOException {
+        ClusterSpec spec = configureCluster(Map.of());
+        Account account = new Account("ana", "analyst", 0, Map.of(), null, null);
+        assertThatThrownBy(() -> new ClusterUpdate(cluster).applyTopology(spec.withUsers(List.of(account, account))))
+                .hasMessageContaining("occurs twice");
+
+        Files.delete(cluster.resolve("users.json"));
+        assertThatThrownBy(() -> new ClusterUpdate(cluster).applyTopology(spec))
+                .hasMessageContaining("users.json is missing");
     }
 
     @Test

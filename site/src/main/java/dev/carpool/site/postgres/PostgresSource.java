@@ -158,7 +158,7 @@ public final class PostgresSource implements SiteSource {
     public void changeCatalog(CatalogSnapshot catalog) {
         try {
             do {
-                Optional.ofNullable(session).ifPresent(current -> current.abort("the schema is changing"));
+                Optional.ofNullable(session).ifPresent(current -> current.restart("the schema is changing"));
             } while (!sessionLock.tryLock(100, TimeUnit.MILLISECONDS));
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();

@@ -121,9 +121,10 @@ final class ReplicationSession {
         return isCopying;
     }
 
-    /** Like {@link #abort()}, with the reason that the site reports until the next session. */
-    void abort(String reason) {
-        fail(new IOException(reason));
+    /** Like {@link #abort()}, but the next session starts at once and no error is logged. */
+    void restart(String reason) {
+        heartbeats.setOutageReason(reason);
+        fail(new SessionRestartException(reason));
     }
 
     /** Ends the session with {@code error}, unless it has ended already. */

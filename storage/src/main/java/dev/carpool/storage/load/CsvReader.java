@@ -80,8 +80,18 @@ final class CsvReader {
                 reader.readLine();
             }
             CSVParser records = createFormat(headerLine).parse(reader);
+            long nullRowLine = 0;
             for (CSVRecord record : records) {
-                if (!isBlankRow(record)) {
+                if (isBlankRow(record)) {
+                    // At the end of a file, where spreadsheets and editors leave such rows, they are taken for empty.
+                    nullRowLine = nullRowLine == 0 && isValidBlankRow(record) ? line : nullRowLine;
+                } else {
+                    if (nullRowLine > 0) {
+                        throw new CarpoolException(
+                                ErrorCode.BAD_COPY_FILE_FORMAT,
+                                "line %d: the row is ambiguous: it may be empty, or a row of NULLs; delete it, or add a column such as a row number"
+                                        .formatted(nullRowLine));
+                    }
                     checkFieldCount(record);
                     consumer.accept(record, line);
                 }
@@ -184,20 +194,31 @@ final class CsvReader {
         }
     }
 
-    /** Spreadsheets write empty rows as separators only. Such a row is data only if it is complete, and no NULL makes it invalid. */
+    /** Spreadsheets write empty rows as separators only. Blank text is a value, unless another field of its row lacks one. */
     private boolean isBlankRow(CSVRecord record) {
-        if (!record.stream().allMatch(field -> field == null || field.isBlank())) {
-            return false;
-        }
-        return IntStream.range(0, fieldIndexes.size())
-                .filter(index -> fieldIndexes.get(index) != Header.OMITTED)
-                .anyMatch(index -> {
-                    ColumnSchema column = table.columns().get(index);
-                    return fieldIndexes.get(index) >= record.size()
-                            || (!column.isNullable()
-                                    && (getField(record, index) == null
-                                            || !column.type().isString()));
-                });
+        return record.stream().allMatch(field -> field == null || field.isBlank())
+                && (!isValidBlankRow(record) || streamImportedIndexes().allMatch(index -> isBlankNull(record, index)));
+    }
+
+    private boolean isValidBlankRow(CSVRecord record) {
+        return streamImportedIndexes()
+                .allMatch(index -> fieldIndexes.get(index) < record.size()
+                        && (table.columns().get(index).isNullable() || !isBlankNull(record, index)));
+    }
+
+    /** Returns whether a blank field stands for NULL. */
+    private boolean isBlankNull(CSVRecord record, int columnIndex) {
+        String field = getField(record, columnIndex);
+        ColumnSchema column = table.columns().get(columnIndex);
+        return field == null || !column.type().isString() || isQuotedNull(field, column);
+    }
+
+    private boolean isQuotedNull(String field, ColumnSchema column) {
+        return field.isEmpty() && column.isNullable() && isAllQuoted();
+    }
+
+    private IntStream streamImportedIndexes() {
+        return IntStream.range(0, fieldIndexes.size()).filter(index -> fieldIndexes.get(index) != Header.OMITTED);
     }
 
     /** Returns whether the file quotes even numbers and missing values, so that quotes cannot tell empty text from NULL. */
@@ -241,8 +262,7 @@ final class CsvReader {
         for (int index = 0; index < fieldIndexes.size(); index++) {
             String field = getField(record, index);
             ColumnSchema column = table.columns().get(index);
-            boolean isQuotedNull = "".equals(field) && column.isNullable() && isAllQuoted();
-            values.add(field == null || isQuotedNull ? null : toPostgresText(field, column, line));
+            values.add(field == null || isQuotedNull(field, column) ? null : toPostgresText(field, column, line));
         }
         return values;
     }
@@ -316,6 +336,9 @@ final class CsvReader {
         Charset charset = input.hasBOM() ? Charset.forName(input.getBOMCharsetName()) : options.encoding();
         return new BufferedReader(new InputStreamReader(
                 input,
-                charset.newDecoder().onMalformedInput(CodingErrorAction.REPLACE).replaceWith("\0")));
+                charset.newDecoder()
+                        .onMalformedInput(CodingErrorAction.REPLACE)
+                        .onUnmappableCharacter(CodingErrorAction.REPLACE)
+                        .replaceWith("\0")));
     }
 }

@@ -8,8 +8,11 @@ import dev.carpool.storage.value.ValueParser;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The column names of a file. They match a table's in any order and case, and with spaces for underscores. */
 record Header(List<String> names) {
@@ -53,16 +56,39 @@ record Header(List<String> names) {
                 .toList();
     }
 
-    /** A file may predate an added column. Otherwise a default applies only if no field could be the misspelled column. */
+    /** A file may predate an added column, unless it has a similar name. Otherwise a default applies only if no field could be the misspelled column. */
     private boolean isOptional(TableSchema table, ColumnSchema column) {
         boolean hasDefault = column.defaultValue() != null;
         return column.name().equals(table.siteColumn())
-                || (column.addedVersion() > 0 && (hasDefault || column.isNullable()))
+                || (column.addedVersion() > 0 && (hasDefault || column.isNullable()) && !hasSimilarField(table, column))
                 || (hasDefault
                         && countMatches(table)
                                 == names.stream()
                                         .filter(name -> !name.isBlank())
                                         .count());
+    }
+
+    /** Only a field that belongs to no current or dropped column counts. */
+    private boolean hasSimilarField(TableSchema table, ColumnSchema column) {
+        Set<Integer> usedIndexes = Stream.concat(table.columns().stream(), table.droppedColumns().stream())
+                .flatMap(other -> findIndexes(other).stream())
+                .collect(Collectors.toSet());
+        String expected = normalize(column.declaredName());
+        return !usedIndexes.containsAll(findIndexes(name -> isSimilar(normalize(name), expected)));
+    }
+
+    /** Returns whether one name starts with the other, or they differ only within two adjacent characters. */
+    private static boolean isSimilar(String left, String right) {
+        int minLength = Math.min(left.length(), right.length());
+        int prefixLength = 0;
+        while (prefixLength < minLength && left.charAt(prefixLength) == right.charAt(prefixLength)) {
+            prefixLength++;
+        }
+        int suffixLength = Math.max(0, Math.max(left.length(), right.length()) - prefixLength - 2);
+        return minLength > 2
+                && (prefixLength == minLength
+                        || left.regionMatches(
+                                left.length() - suffixLength, right, right.length() - suffixLength, suffixLength));
     }
 
     private List<Integer> findIndexes(ColumnSchema column) {

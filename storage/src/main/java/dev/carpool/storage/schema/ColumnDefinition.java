@@ -4,6 +4,7 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.syntax.Token;
+import dev.carpool.core.syntax.TypeName;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -49,12 +50,18 @@ final class ColumnDefinition {
     /** Reads everything that follows the type. */
     void readConstraints(DdlCursor tokens, ColumnTypes types) {
         while (!tokens.isAtEnd() && !tokens.isAtAny(",", ")", ";")) {
-            if (tokens.accept("not", "null") || tokens.accept("as", "identity")) {
+            if (tokens.accept("not", "null")) {
                 isNotNull = true;
+            } else if (tokens.accept("generated", "always", "as", "identity")
+                    || tokens.accept("generated", "by", "default", "as", "identity")) {
+                isNotNull = true;
+                skipParenthesized(tokens);
             } else if (tokens.accept("primary", "key")) {
                 isPrimaryKey = true;
+                skipIndexParameters(tokens);
             } else if (tokens.accept("references")) {
                 referencedTable = tokens.readQualifiedName().name();
+                skipReferenceOptions(tokens);
             } else if (tokens.accept("collate")) {
                 String collation = tokens.readQualifiedName().name();
                 if (type != null) {
@@ -62,11 +69,84 @@ final class ColumnDefinition {
                             ? null
                             : "collation \"%s\" (text is always in the C collation)".formatted(collation);
                 }
-            } else if (!tokens.peek(-1).isAnyOf("set", "by") && tokens.accept("default")) {
+            } else if (tokens.accept("default")) {
                 readDefault(tokens, types);
+                skipExpression(tokens, types);
             } else {
+                skipConstraint(tokens);
+            }
+        }
+    }
+
+    /** Any other token is an error: after a missing comma, skipping it would lose a column or change the key. */
+    private static void skipConstraint(DdlCursor tokens) {
+        if (tokens.accept("check") || tokens.accept("generated", "always", "as")) {
+            skipParenthesized(tokens);
+        } else if (tokens.accept("unique")) {
+            var _ = tokens.accept("nulls", "distinct") || tokens.accept("nulls", "not", "distinct");
+            skipIndexParameters(tokens);
+        } else if (tokens.isAtAny("constraint", "initially", "compression", "storage")
+                || (tokens.isAtAny("not", "no") && tokens.peek(1).isAnyOf("deferrable", "enforced", "inherit"))) {
+            tokens.next();
+            tokens.expectLabel();
+        } else if (tokens.isAtAny("null", "deferrable", "enforced", "stored", "virtual")) {
+            tokens.next();
+        } else {
+            throw tokens.createSyntaxError("a column constraint or \",\"");
+        }
+    }
+
+    private static void skipIndexParameters(DdlCursor tokens) {
+        while (tokens.accept("include") || tokens.accept("with")) {
+            skipParenthesized(tokens);
+        }
+        if (tokens.accept("using", "index", "tablespace")) {
+            tokens.expectLabel();
+        }
+    }
+
+    private static void skipReferenceOptions(DdlCursor tokens) {
+        skipParenthesized(tokens);
+        if (tokens.accept("match")) {
+            tokens.expectLabel();
+        }
+        while (tokens.accept("on", "delete") || tokens.accept("on", "update")) {
+            var _ = tokens.accept("no") || tokens.accept("set");
+            tokens.expectLabel();
+            skipParenthesized(tokens);
+        }
+    }
+
+    /** Stops at the first name that follows a complete operand. */
+    private static void skipExpression(DdlCursor tokens, ColumnTypes types) {
+        boolean needsOperand = true;
+        int caseDepth = 0;
+        while (!tokens.isAtEnd() && !tokens.isAtAny(",", ")", ";")) {
+            Token token = tokens.peek();
+            if (tokens.accept("::")) {
+                types.readType(tokens);
+            } else if (tokens.accept("at", "time", "zone")) {
+                needsOperand = true;
+            } else if (needsOperand
+                    && token.isAnyOf("time", "timestamp", "double", "character")
+                    && !tokens.peek(1).is(".")) {
+                types.readType(tokens);
+            } else if (token.isIdentifier()
+                    && !needsOperand
+                    && caseDepth == 0
+                    && !(TypeName.isIntervalField(token) && tokens.peek(-1).type() == Token.Type.STRING)) {
+                return;
+            } else {
+                caseDepth += token.is("case") ? 1 : token.is("end") ? -1 : 0;
+                needsOperand = token.type() == Token.Type.OPERATOR || token.is(".");
                 tokens.skipGroup();
             }
+        }
+    }
+
+    private static void skipParenthesized(DdlCursor tokens) {
+        if (tokens.isAtAny("(")) {
+            tokens.skipGroup();
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.carpool.storage.schema;
 
+import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.SqlType.Kind;
 import dev.carpool.core.syntax.Token;
@@ -24,6 +25,19 @@ final class ColumnTypes {
         ColumnDefinition domain = readType(tokens);
         domain.readConstraints(tokens, this);
         domains.put(name, domain);
+    }
+
+    /** Reads what follows ALTER DOMAIN. A change of its default or nullability would also apply to earlier columns. */
+    void checkDomainAlteration(DdlCursor tokens) {
+        QualifiedName name = tokens.readQualifiedName();
+        if (findDeclared(domains, name).isPresent()
+                && tokens.isAtAny("set", "drop")
+                && tokens.peek(1).isAnyOf("default", "not")) {
+            throw tokens.createError(
+                    ErrorCode.FEATURE_NOT_SUPPORTED,
+                    "ALTER DOMAIN cannot change a default or NOT NULL; declare domain \"%s\" in its final form"
+                            .formatted(name));
+        }
     }
 
     /** Reads what follows CREATE TYPE. */

@@ -47,6 +47,7 @@ public final class SchemaParser {
     private final DdlCursor tokens;
     private final ColumnTypes types = new ColumnTypes();
     private final List<TableDefinition> tables = new ArrayList<>();
+    private final List<QualifiedName> createdNames = new ArrayList<>();
     private final List<String> excludedNames;
     private final Set<String> declaredNames = new HashSet<>();
 
@@ -108,13 +109,15 @@ public final class SchemaParser {
             readAlterTable();
         } else if (tokens.accept("create", "domain")) {
             types.readDomain(tokens);
+        } else if (tokens.accept("alter", "domain")) {
+            types.checkDomainAlteration(tokens);
         } else if (tokens.accept("create", "type")) {
             types.readEnum(tokens);
         } else if (!tokens.isAtAny(";") && SKIPPED_STATEMENTS.stream().noneMatch(tokens.peek()::is)) {
             throw tokens.createSyntaxError("a DDL statement");
         }
         while (!tokens.isAtEnd() && !tokens.accept(";")) {
-            if (tokens.isAtAny("create") && tokens.peek(1).is("table")) {
+            if (tokens.isAtAny("create", "alter") && tokens.peek(1).is("table")) {
                 throw tokens.createSyntaxError("\";\"");
             }
             if (tokens.accept("begin", "atomic") && !tokens.isAtAny("end")) {
@@ -130,6 +133,7 @@ public final class SchemaParser {
     private void readCreateTable() {
         tokens.accept("if", "not", "exists");
         QualifiedName name = tokens.readQualifiedName();
+        createdNames.add(name);
         if (!tokens.accept("partition", "of")) {
             tables.add(new TableDefinition(name, tokens, types, this::isExcluded));
             tables.getLast().readDefinition();
@@ -137,17 +141,24 @@ public final class SchemaParser {
     }
 
     private void readAlterTable() {
-        tokens.accept("if", "exists");
+        boolean mayBeAbsent = tokens.accept("if", "exists");
         tokens.accept("only");
         QualifiedName name = tokens.readQualifiedName();
         // pg_dump also uses ALTER TABLE for views, sequences and partitions, which may have partitions of their own.
         Optional<TableDefinition> table = tables.stream()
                 .filter(candidate -> candidate.name.matches(name))
                 .findFirst();
+        if (tokens.isAtAny("add") && !mayBeAbsent && createdNames.stream().noneMatch(name::matches)) {
+            throw tokens.createError(
+                    ErrorCode.UNDEFINED_TABLE,
+                    "ALTER TABLE names \"%s\", which the schema has not created".formatted(name));
+        }
         do {
             if (tokens.accept("attach", "partition")) {
                 QualifiedName partition = tokens.readQualifiedName();
-                tables.removeIf(candidate -> candidate.name.matches(partition));
+                if (!tables.removeIf(candidate -> candidate.name.equals(partition))) {
+                    tables.removeIf(candidate -> candidate.name.matches(partition) && !candidate.name.matches(name));
+                }
             } else {
                 table.ifPresent(TableDefinition::readAlteration);
             }

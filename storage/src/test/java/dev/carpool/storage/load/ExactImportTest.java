@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.carpool.core.SqlText;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.SchemaChange;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.config.Settings;
 import dev.carpool.storage.Database;
@@ -64,7 +66,7 @@ class ExactImportTest {
             id text, v text                     | "id","v"/"a","x"/"b",""/c,y             | [x, , y]
             id int, v text                      | "id","v"/"1","a/b"/"2",""//             | [a/b, null]
             id text NOT NULL, v text NOT NULL   | id,v/"",""/"!"," "/,/c,x                | [,  , x]
-            id int, v int                       | id,v/1,2/,//                            | [2, null]
+            id int, v int                       | id,v/1,2/,//                            | [2]
             """)
     void readsCsvExactly(String columnsSql, String content, String expectedValues) throws IOException {
         Files.writeString(importDirectory.resolve("t.csv"), content.replace('/', '\n'));
@@ -83,6 +85,32 @@ class ExactImportTest {
         writeParquet("SELECT 1 AS id, %s AS v".formatted(valueSql));
 
         assertThat(importValues("id int, v " + type)).containsExactly(expected);
+    }
+
+    @Test
+    void refusesRowThatMayBeEmptyOrNulls() throws IOException {
+        Files.writeString(importDirectory.resolve("t.csv"), "id,v\n1,2\n,\n3,4\n");
+
+        assertThatThrownBy(() -> importValues("id int, v int")).hasMessageContaining("line 3: the row is ambiguous");
+        assertThat(importValues("id int NOT NULL, v int")).containsExactly("2", "4");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"discounts, false", "dicsount, false", "Discount EUR, false", "cashier, true"})
+    void omitsAddedColumnUnlessAFieldResemblesIt(String fieldName, boolean isAccepted) {
+        String ddl = "CREATE TABLE t (id int%s)";
+        TableSchema table = SchemaChange.derive(
+                        Catalog.of(SchemaParser.parseTables(ddl.formatted(""), Settings.EMPTY)),
+                        SchemaParser.parseTables(ddl.formatted(", discount int DEFAULT 0"), Settings.EMPTY))
+                .catalog()
+                .getTable("t");
+        Header header = new Header(List.of("id", fieldName));
+
+        if (isAccepted) {
+            assertThat(header.getFieldIndexes(table)).containsExactly(0, Header.OMITTED);
+        } else {
+            assertThatThrownBy(() -> header.getFieldIndexes(table)).hasMessageContaining("\"discount\" is missing");
+        }
     }
 
     @Test

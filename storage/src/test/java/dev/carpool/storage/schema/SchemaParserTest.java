@@ -120,6 +120,43 @@ class SchemaParserTest {
                 .containsExactly("-1", "0", null, "true", "3", "none", "none", "ab", "none");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE TABLE t (id int, amount int NOT NULL PRIMARY KEY (id))",
+                "CREATE TABLE t (id int NOT NULL note text)",
+                "CREATE TABLE t (id int DEFAULT 0 note text)",
+                "CREATE TABLE t (id text DEFAULT 'a'::text note text)",
+                "CREATE TABLE t (id int REFERENCES u (id) note text)",
+                "CREATE TABLE t (id int NOT NULL PRIMRY KEY)",
+                "CREATE TABLE t (id int) ALTER TABLE t ADD PRIMARY KEY (id)",
+                "CREATE TABLE t (id int); ALTER TABLE tt ADD PRIMARY KEY (id)",
+                "CREATE DOMAIN d AS int DEFAULT 1; CREATE TABLE t (id d); ALTER DOMAIN d SET DEFAULT 2"
+            })
+    void refusesTextThatItWouldOtherwiseSkip(String ddl) {
+        assertThatThrownBy(() -> SchemaParser.parseTables(ddl, Settings.EMPTY))
+                .hasMessageStartingWith("Schema line 1: ");
+    }
+
+    @Test
+    void readsEveryFormOfColumnConstraint() {
+        TableSchema table = SchemaParser.parseTables("""
+                CREATE TABLE t (
+                    a int CONSTRAINT pk PRIMARY KEY WITH (fillfactor = 70) USING INDEX TABLESPACE fast NOT DEFERRABLE,
+                    b int NULL UNIQUE NULLS NOT DISTINCT DEFERRABLE INITIALLY DEFERRED CHECK (b > 0) NO INHERIT,
+                    c int REFERENCES u (id) MATCH FULL ON UPDATE NO ACTION ON DELETE SET DEFAULT (c) NOT NULL,
+                    d int GENERATED ALWAYS AS IDENTITY (START WITH 2), e int GENERATED ALWAYS AS (a + 1) STORED NOT NULL,
+                    f text STORAGE external COMPRESSION lz4 DEFAULT 'a'::character varying NOT NULL,
+                    g timestamp DEFAULT now() AT TIME ZONE 'utc' - interval '1' day NOT NULL,
+                    h int DEFAULT CASE WHEN true THEN NULL ELSE 1 END NOT NULL, i int DEFAULT NULL NULL)""", Settings.EMPTY).getFirst();
+
+        assertThat(table.columns())
+                .filteredOn(ColumnSchema::isNullable)
+                .map(ColumnSchema::name)
+                .containsExactly("b", "i");
+        assertThat(table.columns()).hasSize(9);
+    }
+
     @Test
     void evaluatesConstantDefaultsAsPostgresDoes() throws SQLException {
         List<String> definitions = List.of(

@@ -1,0 +1,15 @@
+# Empty CSV rows became rows of NULLs
+
+**Found by:** the operator tester.
+
+**Symptom:** A spreadsheet's trailing rows added NULLs to a table without NOT NULL.
+
+**Cause:** Such a row was kept as data, as by COPY.
+
+**Fix:** Trailing ones are skipped. One that precedes other rows is ambiguous, and is refused with its line.
+
+**What failed on the way:** nothing.
+
+**Cost:** An export whose rows may be wholly NULL needs another column, such as a row number. Without one, its trailing rows of NULLs are skipped.
+
+**Test:** `ExactImportTest.refusesRowThatMayBeEmptyOrNulls` and `readsCsvExactly`, which fails on the earlier code. The reproduction script passes.

@@ -1,0 +1,15 @@
+# An open transaction on an added table stalled the site
+
+**Found by:** the follow-up tester.
+
+**Symptom:** Queries on all tables failed until it ended.
+
+**Cause:** The session waited for the table's writers before it followed anything.
+
+**Fix:** After 1 s the session leaves that table out, reports why, and adds it once those transactions have ended.
+
+**What failed on the way:** Leaving out a table that the site had served as absent started a new incarnation, which `SourceDdlTest` noticed. For such a table the site still waits, and now names the cause.
+
+**Cost:** Queries on the added table fail meanwhile.
+
+**Test:** `SourcePartitionsTest.followsOtherTablesWhileAnAddedOneHasAnOpenTransaction`, which fails on the earlier code. The reproduction script passes.
