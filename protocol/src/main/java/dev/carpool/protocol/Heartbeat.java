@@ -38,6 +38,7 @@ public record Heartbeat(
      *
      * @param latestCommitVersion the highest commit version that any site has reported to the hub, except the future ones
      * @param futureCommitVersions by site id, the latest commits that are implausibly far ahead of the hub's clock
+     * @param recoveryCount grows when a site gets a new incarnation
      * @param epochMicros the hub's clock
      * @param reachedVersion the last announced version for which no site is still awaited
      * @param unreachableHubs the other hubs to which it has no connection
@@ -49,6 +50,7 @@ public record Heartbeat(
             IntRanges connectedSites,
             long latestCommitVersion,
             Map<Integer, Long> futureCommitVersions,
+            long recoveryCount,
             long epochMicros,
             long reachedVersion,
             List<String> unreachableHubs,

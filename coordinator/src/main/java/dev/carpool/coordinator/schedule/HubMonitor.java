@@ -66,6 +66,8 @@ final class HubMonitor {
 
         void onHeartbeatReply(Heartbeat.Reply reply);
 
+        void onSiteRecovered();
+
         void onHubFailure(String hub, Failure failure);
     }
 
@@ -256,6 +258,10 @@ final class HubMonitor {
                     hub.reportedSites = reply.connectedSites();
                     hub.reachedVersion = reply.reachedVersion();
                     hub.isDiskStalled = reply.isDiskStalled();
+                    if (hub.hasReplied && reply.recoveryCount() > hub.recoveryCount) {
+                        listener.onSiteRecovered();
+                    }
+                    hub.recoveryCount = reply.recoveryCount();
                     clock.addReport(hub.name, reply, topology.sites().size());
                     // A busy hub's garbage collections and run queue delay a heartbeat before it is timed.
                     long roundTripNanos = loop.getNanos() - sentAtNanos;

@@ -18,6 +18,7 @@ final class HubState {
     boolean isRemoved;
     boolean isDiskStalled;
     long reachedVersion;
+    long recoveryCount;
     long processId;
     long processSeenAtNanos;
     List<String> unreachableHubs = List.of();

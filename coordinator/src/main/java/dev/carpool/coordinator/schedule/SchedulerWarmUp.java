@@ -79,6 +79,7 @@ final class SchedulerWarmUp implements HubCaller {
                         view.topology().getSiteIds(),
                         0,
                         Map.of(),
+                        0,
                         TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()),
                         heartbeat.announcedVersion(),
                         List.of(),

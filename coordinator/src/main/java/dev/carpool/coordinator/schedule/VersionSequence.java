@@ -20,6 +20,7 @@ final class VersionSequence {
     private final TreeMap<Long, Long> chosenAtNanos = new TreeMap<>();
     private long latestCommitVersion;
     private long announcedVersion;
+    private long expiredVersion;
     private volatile long currentVersion;
 
     VersionSequence(EventLoop loop, ClusterClock clock, Duration interval) {
@@ -37,8 +38,14 @@ final class VersionSequence {
         return commitVersion <= latestCommitVersion;
     }
 
-    /** Returns the version for a window. It moves on when it is below minVersion, or too old without an announced successor. */
-    long chooseVersion(long minVersion) {
+    /** Makes the next window take a new version, since results at the earlier ones may have rows that a site has lost. */
+    void expireVersions() {
+        expiredVersion = Math.max(currentVersion, announcedVersion);
+    }
+
+    /** Returns the version for a window. It moves on when it is below requestedVersion, or too old without an announced successor. */
+    long chooseVersion(long requestedVersion) {
+        long minVersion = Math.max(requestedVersion, expiredVersion + 1);
         if (isAnnouncing() && (currentVersion < minVersion || getAgeNanos(announcedVersion) >= announcementWaitNanos)) {
             useAnnouncedVersion();
         }

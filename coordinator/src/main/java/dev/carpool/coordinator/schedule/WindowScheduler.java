@@ -411,6 +411,11 @@ final class WindowScheduler implements QueryScheduler {
         }
 
         @Override
+        public void onSiteRecovered() {
+            versions.expireVersions();
+        }
+
+        @Override
         public void onHubFailure(String hub, Failure failure) {
             tracker.handleHubFailure(hub);
             List.copyOf(openWindows.values()).forEach(window -> window.handleHubFailure(hub, failure));

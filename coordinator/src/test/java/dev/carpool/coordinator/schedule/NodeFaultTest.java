@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One node's wrong clock or stalled disk affects no other, on virtual time. */
 class NodeFaultTest {
@@ -93,6 +94,38 @@ class NodeFaultTest {
         simulation.runFor(TestingSimulation.TIMEOUT);
 
         assertThat(submission.getError()).hasMessageContaining("Disks have stalled: hubs=[hub-1, hub-2]");
+    }
+
+    @Test
+    void noResultIsReusedAfterASitesRecovery() {
+        Submission before = simulation.submit("SELECT 1", Sites.ALL);
+        simulation.runFor(SECOND);
+        simulation.hubs.recoveryCount++;
+        simulation.runFor(SECOND);
+
+        Submission after = simulation.submit("SELECT 1", Sites.ALL);
+        simulation.runFor(SECOND);
+
+        assertThat(after.outcome.resultNow().snapshotVersion())
+                .isGreaterThan(before.outcome.resultNow().snapshotVersion());
+    }
+
+    @Test
+    @ExpectedToFail(value = "staleness_omits_unread_sites", withExceptions = AssertionError.class)
+    void stalenessCoversAnOfflineSiteThatTheQueryDoesNotRead() {
+        Submission first = simulation.submit("SELECT 1", Sites.FILTERED);
+        simulation.runFor(SECOND);
+        long version = first.outcome.resultNow().snapshotVersion();
+        int unreadSiteId = TestingHubs.selectSites(version).contains(1) ? 2 : 1;
+        simulation.hubs.siteClockOffsets.put(unreadSiteId, Duration.ofMinutes(3));
+        simulation.hubs.setSiteOffline(unreadSiteId, true);
+
+        Submission second = simulation.submit("SELECT 2", Sites.FILTERED);
+        simulation.runFor(SECOND);
+
+        long omittedNanos = second.completedAtNanos - simulation.hubs.getFirstOmittedCommitNanos(unreadSiteId, version);
+        assertThat(second.outcome.resultNow().stalenessMs())
+                .isGreaterThanOrEqualTo(TimeUnit.NANOSECONDS.toMillis(omittedNanos));
     }
 
     private void reportFutureCommits(IntRanges sites, Duration offset) {

@@ -97,6 +97,7 @@ final class TestingHubs implements HubCaller {
     int announcementCount;
     int resolutionCount;
     int fatalCrashCount;
+    int recoveryCount;
     Map<Integer, Long> futureCommitVersions = Map.of();
 
     /** What the evaluation of a site filter reports in place of its sites. */
@@ -285,6 +286,7 @@ final class TestingHubs implements HubCaller {
                                 .subtract(getOfflineSites().subtract(hub.idleSites)),
                         0,
                         futureCommitVersions,
+                        recoveryCount,
                         loop.getTrueEpochMicros() + hub.clockOffset.toNanos() / 1000,
                         hub.reachedVersion,
                         hub.unreachableHubs,

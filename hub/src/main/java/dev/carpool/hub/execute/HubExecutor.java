@@ -225,6 +225,7 @@ public final class HubExecutor implements AutoCloseable {
                 gateway.getConnectedSites().subtract(store.getUnfilledSites()),
                 gateway.getLatestCommitVersion(),
                 gateway.getFutureCommitVersions(),
+                gateway.countRecoveries(),
                 ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()),
                 versions.getReachedVersion(),
                 peers.getUnreachableHubs(),

@@ -101,6 +101,16 @@ public final class ObservedSiteGateway implements SiteGateway {
         return delegate.getFutureCommitVersions();
     }
 
+    @Override
+    public long getIncarnation(int siteId) {
+        return delegate.getIncarnation(siteId);
+    }
+
+    @Override
+    public long countRecoveries() {
+        return delegate.countRecoveries();
+    }
+
     Map<Integer, Long> getConfirmationAgesMs() {
         long now = System.nanoTime();
         Map<Integer, Long> ages = new HashMap<>();

@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +34,9 @@ final class LocalReferences {
     private static final long PRUNE_INTERVAL_MICROS = TimeUnit.HOURS.toMicros(1);
     private static final int MAX_CONFIRMATION_COUNT = 10_000;
 
+    /** A new leader's versions can lie below an earlier leader's, whose confirmation then only grows older. */
+    static final Duration MAX_BORROWED_AGE = Duration.ofSeconds(5);
+
     /** The age reported for a version that site 0 did not confirm, and that omits a change. */
     private static final Duration UNCONFIRMED_AGE = Duration.ofDays(1);
 
@@ -44,6 +48,7 @@ final class LocalReferences {
     private final ConcurrentNavigableMap<Long, Freshness> confirmations = new ConcurrentSkipListMap<>();
     private volatile @Nullable ReferenceCopy copy;
     private volatile boolean hasTables;
+    private volatile long latestIncarnation;
     private @Nullable ReferenceCopy lastCreatedCopy;
 
     LocalReferences(NodeConfig config, Database database) {
@@ -56,7 +61,8 @@ final class LocalReferences {
     }
 
     /** Loads the copy of an earlier process, unless the catalog or site 0's incarnation has changed since. */
-    synchronized void restoreCopy(long latestIncarnation) {
+    synchronized void restoreCopy(long knownIncarnation) {
+        latestIncarnation = knownIncarnation;
         CatalogSnapshot snapshot = catalog.getSnapshot();
         List<ReferenceFiles.Part> parts = files.readParts(snapshot);
         if (!hasTables || parts.isEmpty()) {
@@ -110,7 +116,10 @@ final class LocalReferences {
         return current != null
                 && current.getToVersion() >= version
                 && (version < current.getBaseVersion()
-                        || findFreshness(current, version).isPresent());
+                        || confirmations.containsKey(version)
+                        || findFreshness(current, version)
+                                .filter(LocalReferences::isRecent)
+                                .isPresent());
     }
 
     /** A confirmation holds for every version that has the same reference rows. */
@@ -118,9 +127,25 @@ final class LocalReferences {
         if (!hasTables) {
             return Optional.of(new Freshness(System.nanoTime(), 0, IntRanges.EMPTY));
         }
-        return Optional.ofNullable(confirmations.lowerEntry(current.getNextChangeVersion(version)))
+        Optional<Freshness> latest = Optional.ofNullable(
+                        confirmations.lowerEntry(current.getNextChangeVersion(version)))
                 .filter(entry -> entry.getKey() >= version)
                 .map(Map.Entry::getValue);
+        return Stream.concat(latest.stream(), Stream.ofNullable(confirmations.get(version)))
+                .max((left, right) -> Long.signum(left.completeAtNanos() - right.completeAtNanos()));
+    }
+
+    /** Discards a copy that a recovery of site 0 has replaced. */
+    void observeIncarnation(long incarnation) {
+        if (incarnation > latestIncarnation) {
+            synchronized (this) {
+                latestIncarnation = Math.max(latestIncarnation, incarnation);
+                ReferenceCopy current = copy;
+                if (hasTables && current != null && current.getIncarnation() < incarnation) {
+                    copy = null;
+                }
+            }
+        }
     }
 
     synchronized void updateCopy(long incarnation, ChangeReport report, long toVersion) {
@@ -136,8 +161,9 @@ final class LocalReferences {
             return;
         }
         boolean isNewer = current == null
-                || incarnation > current.getIncarnation()
-                || (incarnation == current.getIncarnation() && toVersion > current.getToVersion());
+                ? incarnation >= latestIncarnation
+                : incarnation > current.getIncarnation()
+                        || (incarnation == current.getIncarnation() && toVersion > current.getToVersion());
         CatalogSnapshot snapshot = catalog.getSnapshot();
         ReferenceLayout layout = Objects.requireNonNull(report.layout());
         if (report.baseVersion() == 0
@@ -196,5 +222,9 @@ final class LocalReferences {
         } else if (current != null && current.getLayout().columnsDigest() != layout.columnsDigest()) {
             copy = null;
         }
+    }
+
+    private static boolean isRecent(Freshness freshness) {
+        return System.nanoTime() - freshness.completeAtNanos() < MAX_BORROWED_AGE.toNanos();
     }
 }

@@ -19,6 +19,7 @@ import dev.carpool.transport.protocol.WireReader;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -34,6 +35,8 @@ final class RemoteSiteGateway implements SiteGateway {
     private final HighWaterMarks marks;
     private final Duration maxClockSkew;
     private final ReplicatedReferenceStore references;
+    private final Map<Integer, Long> countedIncarnations = new HashMap<>();
+    private long recoveryCount;
 
     RemoteSiteGateway(
             NodeConfig config,
@@ -74,6 +77,21 @@ final class RemoteSiteGateway implements SiteGateway {
         return sites.getLatestCommitVersion() <= maxVersion
                 ? Map.of()
                 : getCommitVersions(version -> version > maxVersion);
+    }
+
+    @Override
+    public long getIncarnation(int siteId) {
+        return marks.getMark(siteId).incarnation();
+    }
+
+    @Override
+    public synchronized long countRecoveries() {
+        topology.get().getSiteIds().stream().forEach(siteId -> {
+            long incarnation = getIncarnation(siteId);
+            Long previous = countedIncarnations.put(siteId, incarnation);
+            recoveryCount += previous != null && previous != 0 && previous != incarnation ? 1 : 0;
+        });
+        return recoveryCount;
     }
 
     @Override

@@ -59,6 +59,7 @@ final class ReplicatedReferenceStore implements ReferenceStore {
     private final LocalReferences local;
     private final Executor databaseExecutor;
     private final SiteConnections sites;
+    private final HighWaterMarks marks;
     private final Function<String, ? extends RpcCaller> hubByName;
     private final LiveTopology topology;
     private final Map<Long, CompletableFuture<Snapshot>> pendingOpens = new ConcurrentHashMap<>();
@@ -75,11 +76,13 @@ final class ReplicatedReferenceStore implements ReferenceStore {
             LocalReferences local,
             Executor databaseExecutor,
             SiteConnections sites,
+            HighWaterMarks marks,
             Function<String, ? extends RpcCaller> hubByName) {
         this.hubName = config.name();
         this.catalog = config.catalog();
         this.databaseExecutor = databaseExecutor;
         this.sites = sites;
+        this.marks = marks;
         this.hubByName = hubByName;
         this.topology = topology;
         this.local = local;
@@ -140,6 +143,7 @@ final class ReplicatedReferenceStore implements ReferenceStore {
     }
 
     private CompletableFuture<Snapshot> openSnapshot(long version, boolean needsConfirmation) {
+        local.observeIncarnation(marks.getMark(REFERENCE_SITE_ID).incarnation());
         if (needsConfirmation ? local.isConfirmed(version) : local.getToVersion() >= version) {
             return CompletableFuture.completedFuture(version).thenApply(this::createSnapshot);
         }

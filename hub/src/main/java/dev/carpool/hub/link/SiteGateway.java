@@ -113,4 +113,14 @@ public interface SiteGateway {
     default Map<Integer, Long> getFutureCommitVersions() {
         return Map.of();
     }
+
+    /** Returns the latest incarnation of a site that this hub or the site's other hubs have seen; 0 if unknown. */
+    default long getIncarnation(int siteId) {
+        return 0;
+    }
+
+    /** Returns a count that grows when a site gets a new incarnation. */
+    default long countRecoveries() {
+        return 0;
+    }
 }

@@ -47,8 +47,8 @@ public final class SiteLinks implements AutoCloseable {
                 new HighWaterMarkExchange(config.name(), topology, highWaterMarks, hubByName);
         sites = new SiteConnections(config, topology, highWaterMarks, markExchange, memory);
         localReferences = new LocalReferences(config, database);
-        references =
-                new ReplicatedReferenceStore(config, topology, localReferences, databaseExecutor, sites, hubByName);
+        references = new ReplicatedReferenceStore(
+                config, topology, localReferences, databaseExecutor, sites, highWaterMarks, hubByName);
         localReferences.restoreCopy(
                 highWaterMarks.getMark(SiteLink.REFERENCE_SITE_ID).incarnation());
         prefetcher = new ReferencePrefetcher(references, sites, highWaterMarks);

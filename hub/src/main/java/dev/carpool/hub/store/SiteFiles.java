@@ -3,6 +3,9 @@ package dev.carpool.hub.store;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.Measure;
+import dev.carpool.core.aggregate.Source;
 import dev.carpool.hub.store.disk.JsonSegments;
 import dev.carpool.hub.store.disk.SegmentDirectory;
 import dev.carpool.hub.store.table.ChangedDates;
@@ -110,8 +113,18 @@ final class SiteFiles {
         site.policy.restoreHistory(manifest.policy());
         manifest.importAggregates(content.segments(), site.getState(), services.getNanos());
         if (manifest.formatVersion() == SiteManifest.FIRST_FORMAT_VERSION) {
-            site.getState().aggregates().removeRevisions(this::readsRenamedTable);
+            site.getState()
+                    .aggregates()
+                    .removeRevisions(revision -> readsRenamedTable(revision) || hasUpdatedDistinctCount(revision));
         }
+    }
+
+    /** A site updated such cells from their earlier counts, and recomputed all others. */
+    private static boolean hasUpdatedDistinctCount(AggregateRevision revision) {
+        AggregateDefinition definition = revision.description.definition();
+        return revision.base.getDateName() == null
+                && definition.source() instanceof Source.Table
+                && definition.measures().stream().anyMatch(measure -> measure.kind() == Measure.Kind.COUNT_DISTINCT);
     }
 
     private boolean readsRenamedTable(AggregateRevision revision) {

@@ -39,7 +39,7 @@ record SiteManifest(
         MaterializationPolicy.History policy) {
     static final int FORMAT_VERSION = 2;
 
-    /** It has the same fields, but its aggregates of renamed tables may lack changes. */
+    /** It has the same fields, but its aggregates of renamed tables and its distinct counts may be wrong. */
     static final int FIRST_FORMAT_VERSION = 1;
 
     /** A state that is this much older than another loses to it, unless it has over twice the data. */

@@ -68,6 +68,7 @@ final class SiteReader {
     /** A site whose columns have reached the version is read at once, without a thread or a request. */
     CompletableFuture<SiteInput> readSite(
             RetainedSite site, ColumnDemand demand, IntRanges dates, boolean isConnected) {
+        site.store().observeIncarnation(services.gateway().getIncarnation(site.store().siteId));
         site.store().recordRead(context.version());
         demand.tables().forEach(table -> site.store().getSubscriptions().recordRead(table.table()));
         SiteState state = site.store().getState();

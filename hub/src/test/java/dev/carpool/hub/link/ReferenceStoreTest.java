@@ -183,6 +183,31 @@ class ReferenceStoreTest {
     }
 
     @Test
+    void aCopyOfAnEarlierIncarnationDoesNotServeAnOfflineSite() {
+        long version = cluster.commit(0, List.of(upsert("suppliers", 1, "NL")));
+        long incarnation = open(0, version).getIncarnation();
+        cluster.getGateway(0).countRecoveries();
+        cluster.getSite(0).store().fence("test");
+        cluster.getSite(0).store().recover(TableLoader.EMPTY);
+        waitUntil(() -> cluster.getGateway(0).getIncarnation(0) > incarnation);
+        cluster.stopSite(0);
+
+        assertThatThrownBy(() -> open(0, version)).hasMessageContaining("Sites are unreachable");
+        assertThat(cluster.getGateway(0).countRecoveries()).isEqualTo(1);
+    }
+
+    @Test
+    void anOldConfirmationOfALaterVersionIsRenewed() {
+        long version = cluster.commit(0, List.of(upsert("suppliers", 1, "NL")));
+        long confirmedAtNanos = open(0, version + Duration.ofMinutes(5).toNanos() / 1000)
+                .getFreshness()
+                .completeAtNanos();
+        waitUntil(() -> System.nanoTime() - confirmedAtNanos > LocalReferences.MAX_BORROWED_AGE.toNanos());
+
+        assertThat(open(0, version + 1).getFreshness().completeAtNanos()).isGreaterThan(confirmedAtNanos);
+    }
+
+    @Test
     void aStoredCopyOfAnEarlierIncarnationIsReplaced() {
         open(0, cluster.commit(0, List.of(upsert("suppliers", 1, "NL"))));
         List.of(0, 1, 2).forEach(cluster::stopHub);

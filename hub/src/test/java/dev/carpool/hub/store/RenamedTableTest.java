@@ -78,14 +78,23 @@ class RenamedTableTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, true, false", "1, false, true", "2, true, true"})
-    void upgradeDiscardsOnlyAggregatesOfRenamedTables(int formatVersion, boolean isRenamed, boolean isKept)
-            throws IOException {
+    @CsvSource({
+        "1, true, false, false",
+        "1, false, false, true",
+        "2, true, false, true",
+        "1, false, true, false",
+        "2, false, true, true"
+    })
+    void upgradeDiscardsOnlyAggregatesThatMayBeWrong(
+            int formatVersion, boolean isRenamed, boolean isDistinct, boolean isKept) throws IOException {
         hub = new TestingHub(sources, TestingHub.AGGREGATES, directory);
         if (isRenamed) {
             renameSales();
         }
-        Slice slice = isRenamed ? createRenamedSlice(TestingDefinitions.TOTAL) : TOTAL;
+        AggregateDefinition definition = isDistinct
+                ? TestingDefinitions.define(List.of(), TestingDefinitions.BASKETS)
+                : TestingDefinitions.TOTAL;
+        Slice slice = isRenamed ? createRenamedSlice(definition) : new Slice(definition, SITES, IntRanges.ALL);
         hub.verifyRead(slice, 1);
         hub.runMaintenance();
         CatalogSnapshot catalog = hub.catalog.getSnapshot();

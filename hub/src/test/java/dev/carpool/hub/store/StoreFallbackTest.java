@@ -15,6 +15,7 @@ import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.query.WindowPlan;
+import dev.carpool.hub.link.SitesUnavailableException;
 import dev.carpool.hub.store.table.TableReplica;
 import java.nio.file.Path;
 import java.util.List;
@@ -163,6 +164,21 @@ class StoreFallbackTest {
         assertThatThrownBy(() -> read.get(60, TimeUnit.SECONDS))
                 .cause()
                 .hasFieldOrPropertyWithValue("code", ErrorCode.QUERY_CANCELED);
+    }
+
+    @Test
+    void dataOfAReplacedIncarnationDoesNotServeItsOfflineSite() {
+        hub = new TestingHub(sources, TestingHub.COLUMNS, directory);
+        long version = sources.insert(2, CHANGED_DAY);
+        hub.verifyRead(FINE_SLICE, version);
+        sources.restore(2);
+        hub.gateway.knownIncarnations.put(2, sources.incarnations.get(2));
+        hub.gateway.connectedSites = IntRanges.of(1, 3);
+
+        assertThatThrownBy(() -> hub.verifyRead(FINE_SLICE, version))
+                .isInstanceOfSatisfying(
+                        SitesUnavailableException.class,
+                        error -> assertThat(error.getReadableVersion()).isZero());
     }
 
     private void verifyOnlyTheChangedDayIsTransferred(long version) {

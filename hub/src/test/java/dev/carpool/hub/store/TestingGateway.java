@@ -66,6 +66,9 @@ final class TestingGateway implements SiteGateway, ReferenceStore {
     /** The encoded bytes of all aggregates, columns and change logs. */
     final AtomicLong byteCount = new AtomicLong();
 
+    /** Those that handshakes have revealed. */
+    final Map<Integer, Long> knownIncarnations = new ConcurrentHashMap<>();
+
     volatile IntRanges connectedSites;
     volatile long oldestVersion;
 
@@ -95,6 +98,11 @@ final class TestingGateway implements SiteGateway, ReferenceStore {
     @Override
     public IntRanges getConnectedSites() {
         return connectedSites;
+    }
+
+    @Override
+    public long getIncarnation(int siteId) {
+        return knownIncarnations.getOrDefault(siteId, 0L);
     }
 
     @Override

@@ -25,7 +25,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,8 +47,13 @@ final class DiffBatch {
     private record Selection(long version, List<?> criteria) {}
 
     /** {@code rowsSql} is null for all rows of the targets' dates. */
-    private record SelectedRows(
-            ScanInputs inputs, @Nullable Function<IntRanges, String> rowsSql, List<Target> targets) {}
+    private record SelectedRows(ScanInputs inputs, @Nullable RowsSql rowsSql, List<Target> targets) {}
+
+    /** The rows of a selection. Its targets may need several passes, which differ between the two versions. */
+    private interface RowsSql {
+        /** Returns the rows on the dates of one pass. A target must get the same rows in any pass. */
+        String toSql(IntRanges selectionDates, IntRanges passDates);
+    }
 
     /** One task's operands. An operand stays null if its pass could not compute it. */
     private static final class Diff {
@@ -168,13 +172,18 @@ final class DiffBatch {
 
     private void scanSelection(Selection selection, SelectedRows rows) {
         ScanInputs inputs = rows.inputs();
-        Function<IntRanges, String> rowsSql = rows.rowsSql();
+        RowsSql rowsSql = rows.rowsSql();
         if (rowsSql == null) {
             context.rowScans().scanRows(batch.scope(), inputs, selection.version(), rows.targets());
         } else {
+            IntRanges selectionDates =
+                    rows.targets().stream().map(Target::dates).reduce(IntRanges.EMPTY, IntRanges::union);
             passes.run(
                     inputs.connection(),
-                    new Relation(batch.scope(), rowsSql, inputs.findDateColumn().orElse(null)),
+                    new Relation(
+                            batch.scope(),
+                            dates -> SqlText.toMaterializedSql(rowsSql.toSql(selectionDates, dates)),
+                            inputs.findDateColumn().orElse(null)),
                     rows.targets());
         }
     }
@@ -251,26 +260,22 @@ final class DiffBatch {
                                 key,
                                 key.definition().source().findDatedTable().orElseThrow(),
                                 List.of(counted.name()));
-        Function<IntRanges, String> rowsSql = dates -> {
+        RowsSql rowsSql = (selectionDates, dates) -> {
             AffectedRows rows = affected.withDates(dates);
+            AffectedRows valueRows = affected.withDates(selectionDates);
             return counted == null
                     ? rows.getRowsSql(version)
                     : "(FROM %2$s AS r WHERE %1$s IN (SELECT %1$s FROM %3$s UNION SELECT %1$s FROM %4$s) UNION ALL FROM %5$s AS n WHERE %1$s IS NULL)"
                             .formatted(
                                     Expressions.toSql(counted),
                                     diff.inputs.getRowsSql(version, dates),
-                                    rows.getRowsSql(batch.fromVersion()),
-                                    rows.getRowsSql(batch.toVersion()),
+                                    valueRows.getRowsSql(batch.fromVersion()),
+                                    valueRows.getRowsSql(batch.toVersion()),
                                     rows.getRowsSql(version));
         };
         Selection selection =
                 new Selection(version, List.of(affected.getChangedLookups(), Optional.ofNullable(counted)));
-        addTarget(
-                diff,
-                selection,
-                rowsSql.andThen(SqlText::toMaterializedSql),
-                isOnChangedDates ? getAffectedDates(diff, affected) : key.dates(),
-                operand);
+        addTarget(diff, selection, rowsSql, isOnChangedDates ? getAffectedDates(diff, affected) : key.dates(), operand);
     }
 
     private void selectSnapshot(Diff diff, long version, IntRanges dates, Consumer<CellMap> operand) {
@@ -279,11 +284,7 @@ final class DiffBatch {
     }
 
     private void addTarget(
-            Diff diff,
-            Selection selection,
-            @Nullable Function<IntRanges, String> rowsSql,
-            IntRanges dates,
-            Consumer<CellMap> operand) {
+            Diff diff, Selection selection, @Nullable RowsSql rowsSql, IntRanges dates, Consumer<CellMap> operand) {
         selections
                 .computeIfAbsent(selection, _ -> new SelectedRows(diff.inputs, rowsSql, new ArrayList<>()))
                 .targets()

@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -90,6 +91,31 @@ class SiteScannerTest {
                 site.runMaintenance();
             }
         }
+    }
+
+    /** With so little memory, the diffs take several passes, which they divide differently at the two versions. */
+    @ParameterizedTest
+    @ValueSource(ints = {3200, 6400})
+    void diffsOfDistinctCountsEqualSqlAcrossSeveralPasses(int cacheKib, @TempDir Path directory) {
+        site.close();
+        site = new TestingScanSite(directory, cacheKib << 10);
+        AggregateDefinition customers = new AggregateDefinition(
+                TestingScanSite.SALES,
+                List.of(),
+                List.of(TestingScanSite.RECEIPT),
+                List.of(Measure.of(
+                        Measure.Kind.COUNT_DISTINCT, new Expression.Column("customer_id", SqlType.INTEGER))));
+        site.commitChanges(200);
+        long version = site.addReceipts(1500);
+        List<Task> diffs = Stream.concat(
+                        Stream.of(IntRanges.of(4)), IntStream.range(100, 124).mapToObj(day -> IntRanges.of(1, day)))
+                .map(dates -> site.createTask(customers, dates, 1, version))
+                .toList();
+
+        site.runTasks(diffs);
+
+        diffs.forEach(site::verifyCells);
+        assertThat(countShared(diffs, Input.Changes.class)).isGreaterThan(1);
     }
 
     @Test

@@ -237,6 +237,13 @@ final class TestingScanSite implements AutoCloseable {
                 .toList());
     }
 
+    /** Adds receipts of one line each, on the second date. */
+    long addReceipts(int count) {
+        return commit(IntStream.range(0, count)
+                .mapToObj(index -> createSale(RECEIPT_COUNT + index, LocalDate.ofEpochDay(1)))
+                .toList());
+    }
+
     /** Adds a receipt of one line. */
     long addReceipt() {
         return commit(List.of(createSale(RECEIPT_COUNT + random.nextInt(1_000_000), LocalDate.ofEpochDay(1))));
