@@ -3,6 +3,8 @@ package dev.carpool.cli;
 import dev.carpool.cli.cluster.ClusterDirectory;
 import dev.carpool.cli.cluster.ClusterSpec;
 import dev.carpool.cli.cluster.ClusterUsers;
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
 import dev.carpool.core.config.Privileges;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -47,7 +49,8 @@ abstract class UserCommands implements Callable<Integer> {
         String role = "analyst";
 
         @Option(names = "--site-id", paramLabel = "N", description = "The site that a source writes to.")
-        int siteId;
+        @Nullable
+        Integer siteId;
 
         @Option(
                 names = "--set",
@@ -73,11 +76,16 @@ abstract class UserCommands implements Callable<Integer> {
 
         @Override
         List<String> applyChange(ClusterUsers users) throws IOException, InterruptedException {
+            if (role.equals("source") != (siteId != null)) {
+                throw new CarpoolException(
+                        ErrorCode.INVALID_PARAMETER_VALUE,
+                        "A source needs --site-id, and no other role takes it. To limit an analyst, use --sites");
+            }
             Map<String, Set<String>> tables = new TreeMap<>();
             columnsByTable.forEach(
                     (table, columns) -> tables.put(table, new TreeSet<>(List.of(columns.split(",", -1)))));
-            List<String> pendingNodes = users.setUser(
-                    new ClusterSpec.Account(name, role, siteId, settings, sites, tables.isEmpty() ? null : tables));
+            List<String> pendingNodes = users.setUser(new ClusterSpec.Account(
+                    name, role, siteId == null ? 0 : siteId, settings, sites, tables.isEmpty() ? null : tables));
             System.out.printf("The token and password of %s are in %s%n", name, users.getFile());
             return pendingNodes;
         }

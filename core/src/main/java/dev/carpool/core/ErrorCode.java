@@ -3,6 +3,7 @@ package dev.carpool.core;
 /** The SQLSTATE codes that Carpool reports. Constant names follow PostgreSQL's condition names. */
 public enum ErrorCode {
     CONNECTION_FAILURE("08006"),
+    TRANSACTION_RESOLUTION_UNKNOWN("08007"),
     PROTOCOL_VIOLATION("08P01"),
     FEATURE_NOT_SUPPORTED("0A000"),
     CARDINALITY_VIOLATION("21000"),

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -68,6 +70,20 @@ class FollowerReadTest {
             assertThat(cluster.post(follower, "ann", Map.of("sql", "SELEC 1", "idempotency_key", key))
                             .status())
                     .isEqualTo(409);
+        }
+    }
+
+    @Test
+    void describesViewThatLeaderCommitted() throws SQLException {
+        try (Connection writer = cluster.connect(leader, "");
+                Connection reader = cluster.connect(follower, "prepareThreshold=0")) {
+            for (int round = 0; round < ROUND_COUNT; round++) {
+                writer.createStatement()
+                        .execute("DROP VIEW IF EXISTS latest; CREATE VIEW latest AS SELECT 1 AS c" + round);
+
+                assertThat(reader.prepareStatement("TABLE latest").getMetaData().getColumnName(1))
+                        .isEqualTo("c" + round);
+            }
         }
     }
 }

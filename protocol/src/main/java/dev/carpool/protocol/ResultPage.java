@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.AbstractList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -65,11 +66,43 @@ public record ResultPage(Key key, int checksum, byte[] payload) {
                     "Result page checksum mismatch: result_id=%s, page_index=%d"
                             .formatted(expectedKey.resultId(), expectedKey.pageIndex()));
         }
-        try {
-            byte[] json = Zstd.decompress(payload, Math.toIntExact(Zstd.getFrameContentSize(payload)));
-            return Json.MAPPER.readValue(json, ROWS_TYPE);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        return new Rows(payload);
+    }
+
+    /** The rows of a page. They are decoded at their first use, so that a reader can reserve their memory before. */
+    public static final class Rows extends AbstractList<List<@Nullable String>> {
+        private final byte[] payload;
+        private volatile @Nullable List<List<@Nullable String>> decoded;
+
+        private Rows(byte[] payload) {
+            this.payload = payload;
+        }
+
+        public long getJsonLength() {
+            return Zstd.getFrameContentSize(payload);
+        }
+
+        @Override
+        public List<@Nullable String> get(int index) {
+            return getDecoded().get(index);
+        }
+
+        @Override
+        public int size() {
+            return getDecoded().size();
+        }
+
+        private List<List<@Nullable String>> getDecoded() {
+            List<List<@Nullable String>> rows = decoded;
+            if (rows == null) {
+                try {
+                    rows = Json.MAPPER.readValue(Zstd.decompress(payload, Math.toIntExact(getJsonLength())), ROWS_TYPE);
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
+                decoded = rows;
+            }
+            return rows;
         }
     }
 

@@ -12,12 +12,14 @@ import java.util.Map;
  * @param parameterTypes the declared or inferred types of {@code $1..}
  * @param selectsSnapshot whether a column shows the version or time of the answer's snapshot
  * @param inputs the tables and views that the query names
+ * @param declaredColumns the columns of a table or view that is created from the query
  */
 public record QueryDescription(
         List<ResultColumn> columns,
         List<SqlType> parameterTypes,
         boolean selectsSnapshot,
-        Map<String, View.Input> inputs) {
+        Map<String, View.Input> inputs,
+        List<ResultColumn> declaredColumns) {
     public QueryDescription {
         columns = List.copyOf(columns);
         parameterTypes = List.copyOf(parameterTypes);

@@ -97,7 +97,8 @@ public final class SqlCompiler {
                 bound.columns(),
                 bound.parameterTypes(),
                 SnapshotColumns.isAnySelected(bound.root()),
-                bound.inputs().get());
+                bound.inputs().get(),
+                bound.declaredColumns().get());
     }
 
     private static CacheKey createKey(String sql, QueryContext context, boolean dependsOnTime) {

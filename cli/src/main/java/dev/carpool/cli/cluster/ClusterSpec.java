@@ -1,5 +1,6 @@
 package dev.carpool.cli.cluster;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
@@ -156,6 +157,11 @@ public record ClusterSpec(
 
     public static ClusterSpec read(Path file) throws IOException {
         ClusterSpec spec = JsonFiles.read(file, ClusterSpec.class);
+        for (JsonNode user : JsonFiles.read(file, JsonNode.class).path("users")) {
+            require(
+                    user.hasNonNull("site_id") || !user.path("role").asText().equals("source"),
+                    "user " + user.path("name").asText() + " is a source, and needs a site_id");
+        }
         return spec.with(file.toAbsolutePath().resolveSibling(spec.schema), spec.settings);
     }
 

@@ -171,6 +171,10 @@ record UserFile(int formatVersion, long usersVersion, List<Entry> users) {
                 account.name().length() <= User.MAX_NAME_LENGTH,
                 "A user name has %d characters; the limit is %d"
                         .formatted(account.name().length(), User.MAX_NAME_LENGTH));
+        ClusterSpec.require(
+                account.siteId() == 0 || account.getUserRole() == User.UserRole.SOURCE,
+                "user %s has a site_id, which only a source can have; sites limits an analyst"
+                        .formatted(account.name()));
         Entry secrets = users.stream()
                 .filter(entry -> entry.account().name().equals(account.name())
                         && entry.account().role().equals(account.role())

@@ -4,6 +4,7 @@ import dev.carpool.coordinator.log.Command;
 import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.coordinator.log.ViewState;
 import dev.carpool.coordinator.membership.CatalogService;
+import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.ColumnSchema;
@@ -11,25 +12,35 @@ import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.config.Privileges;
 import dev.carpool.core.query.InlineTable;
 import dev.carpool.core.query.Namespace;
+import dev.carpool.core.query.QueryContext;
 import dev.carpool.core.query.View;
 import dev.carpool.core.syntax.Lexer;
 import dev.carpool.core.syntax.Token;
+import dev.carpool.sql.QueryDescription;
 import dev.carpool.sql.value.SqlErrors;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 
 /** Decides which relations exist for a requester, and commits its changes of views. */
 public final class Namespaces {
     private final Catalog catalog;
     private final CatalogService catalogService;
+    private final ViewTypes viewTypes;
     private final QueryLog log;
 
-    public Namespaces(Catalog catalog, CatalogService catalogService, QueryLog log) {
+    public Namespaces(
+            Catalog catalog,
+            CatalogService catalogService,
+            QueryLog log,
+            BiFunction<String, QueryContext, QueryDescription> describer) {
+        viewTypes = new ViewTypes(catalog, describer);
         this.catalogService = catalogService;
         this.catalog = catalog;
         this.log = log;
@@ -53,6 +64,11 @@ public final class Namespaces {
         return new Namespace(privileges, usedViews.isEmpty() ? 0 : state.version(), usedViews, usedTables);
     }
 
+    /** Returns every table, whoever may read it. */
+    public Catalog getCatalog() {
+        return catalog;
+    }
+
     public VisibleSchema getVisibleSchema(Requester requester) {
         Privileges privileges = requester.user().privileges();
         Map<String, View> views = applyChanges(log.getTable().getViews(), requester);
@@ -63,7 +79,9 @@ public final class Namespaces {
                         .map(table -> restrictTable(table, privileges))
                         .filter(table -> !table.columns().isEmpty())
                         .toList(),
-                List.copyOf(visibleViews.values()),
+                visibleViews.values().stream()
+                        .map(view -> viewTypes.updateTypes(view, views))
+                        .toList(),
                 new TreeMap<>(requester.temporaryTables())
                         .entrySet().stream()
                                 .map(entry -> new TableSchema(
@@ -96,8 +114,10 @@ public final class Namespaces {
         applyChanges(state, requester);
     }
 
-    /** Commits all of the requester's view changes, or none. After CANNOT_CONNECT_NOW the outcome is unknown. */
+    /** Commits all of the requester's view changes, or none. Only after TRANSACTION_RESOLUTION_UNKNOWN may they still commit. */
     public void commitViewChanges(Requester requester) {
+        // Without a majority this fails before anything has been appended.
+        catalogService.synchronizeWithLeader();
         ViewState state = log.getTable().getViews();
         while (true) {
             if (log.getTable().getUsers().getFirstQueryId(requester.user()) == Long.MAX_VALUE) {
@@ -124,16 +144,31 @@ public final class Namespaces {
     }
 
     private ViewState commit(Command command) {
-        log.commit(command);
+        try {
+            log.commit(command);
+        } catch (CarpoolException e) {
+            throw e.getCode() != ErrorCode.CANNOT_CONNECT_NOW
+                    ? e
+                    : new CarpoolException(
+                            ErrorCode.TRANSACTION_RESOLUTION_UNKNOWN,
+                            "the change of views may or may not commit: " + e.getMessage(),
+                            e);
+        }
         return log.getTable().getViews();
     }
 
-    private static Map<String, View> applyChanges(ViewState state, Requester requester) {
+    private Map<String, View> applyChanges(ViewState state, Requester requester) {
         if (requester.viewChanges().isEmpty()) {
             return state.viewsByName();
         }
         Map<String, View> views = new TreeMap<>(state.viewsByName());
-        requester.viewChanges().forEach(change -> change.applyTo(views, requester.user()));
+        for (ViewChange change : requester.viewChanges()) {
+            if (change instanceof ViewChange.Create create) {
+                Optional.ofNullable(views.get(create.view().name()))
+                        .ifPresent(old -> views.put(old.name(), viewTypes.updateTypes(old, Map.copyOf(views))));
+            }
+            change.applyTo(views, requester.user());
+        }
         return views;
     }
 

@@ -51,11 +51,7 @@ public sealed interface ViewChange {
                     throw fail(ErrorCode.SERIALIZATION_FAILURE, "view \"%s\" was dropped concurrently", name);
                 }
             });
-            views.put(
-                    view.name(),
-                    old == null
-                            ? view
-                            : new View(view.name(), old.ownerName(), view.sql(), view.columns(), view.inputs()));
+            views.put(view.name(), old == null ? view : view.withOwnerName(old.ownerName()));
         }
 
         private static void checkCount(Map<String, View> views, User user) {

@@ -18,9 +18,8 @@ public record ViewState(long version, Map<String, View> viewsByName) {
     /** Gives newOwnerName each view whose owner is not in remainingNames, so that no later user of that name owns it. */
     ViewState reassignViews(Set<String> remainingNames, String newOwnerName) {
         Map<String, View> views = new TreeMap<>(viewsByName);
-        views.replaceAll((name, view) -> remainingNames.contains(view.ownerName())
-                ? view
-                : new View(name, newOwnerName, view.sql(), view.columns(), view.inputs()));
+        views.replaceAll(
+                (_, view) -> remainingNames.contains(view.ownerName()) ? view : view.withOwnerName(newOwnerName));
         return views.equals(viewsByName) ? this : new ViewState(version + 1, views);
     }
 

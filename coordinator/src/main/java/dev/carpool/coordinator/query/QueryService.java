@@ -31,14 +31,18 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,14 +51,17 @@ import org.slf4j.LoggerFactory;
 public final class QueryService implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(QueryService.class);
     private static final Duration BACKLOG_POLL_INTERVAL = Duration.ofMillis(250);
+    private static final int MAX_ABANDONED_COUNT = 10_000;
     private static final Set<ErrorCode> SCHEMA_INDEPENDENT_ERRORS =
             Set.of(ErrorCode.CANNOT_CONNECT_NOW, ErrorCode.QUERY_CANCELED, ErrorCode.SYNTAX_ERROR);
 
-    private final ScheduledExecutorService backlogPoller = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofVirtual().name("backlog-poller").factory());
+    private final ScheduledExecutorService backlogPoller = Executors.newScheduledThreadPool(
+            2, Thread.ofVirtual().name("backlog-poller").factory());
+    private final Queue<Supplier<Optional<Long>>> abandonedQueries = new LinkedBlockingQueue<>(MAX_ABANDONED_COUNT);
     private final QueryLog log;
     private final CatalogService catalog;
     private final Namespaces namespaces;
+    private final PageCache pageCache = new PageCache(Runtime.getRuntime().maxMemory() / 8);
     private final PageReader pageReader;
     private final ResultRecomputer recomputer;
     private final InstantSource clock;
@@ -84,7 +91,6 @@ public final class QueryService implements AutoCloseable {
         Settings settings = config.settings();
         this.log = log;
         this.catalog = catalog;
-        namespaces = new Namespaces(config.catalog(), catalog, log);
         pageReader = new PageReader(resultReader);
         recomputer = new ResultRecomputer(log, archive, this::commitRecomputation, clock);
         this.clock = clock;
@@ -92,6 +98,11 @@ public final class QueryService implements AutoCloseable {
         retentionLimit = new RetentionLimit(log.getTable(), settings.get(ClusterSettings.QUERY_MAX_RETAINED));
         admission = new AdmissionController(settings, log.getTable()::getActiveSlotsByUser, createLoad(log, 0));
         compiler = new CompilerPool(config.catalog());
+        namespaces = new Namespaces(
+                config.catalog(),
+                catalog,
+                log,
+                (sql, context) -> CarpoolException.joinOrThrow(compiler.describe(sql, context)));
         Duration retention = settings.get(ClusterSettings.QUERY_RETENTION);
         runner = new QueryRunner(
                 log,
@@ -112,6 +123,8 @@ public final class QueryService implements AutoCloseable {
         Metrics.gauge("carpool.queries.retained", log.getTable(), QueryTable::getRetainedCount);
         var _ = backlogPoller.scheduleWithFixedDelay(
                 this::pollLoad, 0, BACKLOG_POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+        var _ = backlogPoller.scheduleWithFixedDelay(
+                this::cancelAbandonedQueries, 0, BACKLOG_POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     /** Returns the current value of {@code now()}. */
@@ -121,6 +134,10 @@ public final class QueryService implements AutoCloseable {
 
     public Namespaces getNamespaces() {
         return namespaces;
+    }
+
+    public PageCache getPageCache() {
+        return pageCache;
     }
 
     public SchedulerReports getReports() {
@@ -135,7 +152,17 @@ public final class QueryService implements AutoCloseable {
         checkQueryPrivilege(requester.user());
         String key = request.idempotencyKey();
         if (key == null) {
-            return admitQuery(requester, request, UUID.randomUUID().toString());
+            String generatedKey = UUID.randomUUID().toString();
+            try {
+                return admitQuery(requester, request, generatedKey);
+            } catch (CarpoolException e) {
+                if (e.getCode() == ErrorCode.CANNOT_CONNECT_NOW) {
+                    // The submission may still commit, and its client will never learn the id.
+                    cancelInBackground(
+                            () -> log.getTable().findQueryId(requester.user().name(), generatedKey));
+                }
+                throw e;
+            }
         }
         long queryId = findOrAdmitQuery(requester, request, key);
         ExplainPrefix prefix = ExplainPrefix.parse(request.sql());
@@ -178,7 +205,8 @@ public final class QueryService implements AutoCloseable {
                 ExplainPrefix.getResultColumns(prefix.mode(), description.columns()),
                 description.parameterTypes(),
                 description.selectsSnapshot(),
-                description.inputs());
+                description.inputs(),
+                description.declaredColumns());
     }
 
     /**
@@ -224,6 +252,11 @@ public final class QueryService implements AutoCloseable {
             CarpoolException.joinOrThrow(log.append(new Command.Cancel(queryId, clock.millis())));
         }
         return getQuery(user, queryId);
+    }
+
+    /** Cancels a query whose client has been told that it failed, once a majority is reachable again. */
+    public void abandonQuery(long queryId) {
+        cancelInBackground(() -> Optional.of(queryId));
     }
 
     /** Returns one page in PostgreSQL's text format, or throws OBJECT_NOT_IN_PREREQUISITE_STATE if it is gone and cannot be computed again. */
@@ -327,6 +360,29 @@ public final class QueryService implements AutoCloseable {
         }
         Metrics.counter("carpool.queries.admitted").increment();
         return log.getTable().findQueryId(user.name(), key).orElseThrow(() -> explainIgnoredSubmission(submission));
+    }
+
+    private void cancelInBackground(Supplier<Optional<Long>> findQueryId) {
+        // Beyond the limit, a query ends with its outcome or its timeout.
+        var _ = abandonedQueries.offer(findQueryId);
+    }
+
+    private void cancelAbandonedQueries() {
+        int queryCount = abandonedQueries.size();
+        try {
+            if (queryCount > 0) {
+                synchronizeWithLeader();
+            }
+            for (; queryCount > 0; queryCount--) {
+                abandonedQueries
+                        .element()
+                        .get()
+                        .ifPresent(queryId -> log.commit(new Command.Cancel(queryId, clock.millis())));
+                abandonedQueries.remove();
+            }
+        } catch (CarpoolException e) {
+            LOG.debug("Cannot cancel the abandoned queries; retrying", e);
+        }
     }
 
     private void commitRecomputation(Submission submission) {

@@ -29,7 +29,7 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,7 +90,7 @@ public final class CatalogDatabase implements AutoCloseable {
                 hasSessionFunction |= SESSION_FUNCTION.matcher(name).matches();
             } else if (relationNames.contains(name) || columnNames.contains(name)) {
                 hasUserTable |= isAfterFrom && relationNames.contains(name);
-            } else if (name.equals("information_schema") || isCatalogRelation(name, tokens.get(index - 1))) {
+            } else if (name.equals("information_schema") || isCatalogRelation(tokens, index)) {
                 return true;
             }
             hasSessionFunction |= token.type() == Token.Type.WORD
@@ -109,7 +109,13 @@ public final class CatalogDatabase implements AutoCloseable {
     }
 
     public Answer executeQuery(CatalogQuery query) {
-        return callInExecutor(() -> {
+        return executeQuery(query, () -> {});
+    }
+
+    /** Runs interruptionCheck several times a second. If that throws, the query is cancelled. */
+    public Answer executeQuery(CatalogQuery query, Runnable interruptionCheck) {
+        CancellableCall call = new CancellableCall();
+        return call.await(executor, interruptionCheck, () -> {
             CompiledQuery compiled = compiler.compile(query.sql(), query.toContext());
             if (compiled.residualSql().contains(CompiledQuery.SNAPSHOT_VERSION_TOKEN)) {
                 throw new CarpoolException(
@@ -119,7 +125,9 @@ public final class CatalogDatabase implements AutoCloseable {
             try {
                 return new Answer(
                         Field.fromColumns(compiled.columns()),
-                        databases.get(query.schema()).call(connection -> readRows(connection, compiled.residualSql())));
+                        databases
+                                .get(query.schema())
+                                .call(connection -> readRows(connection, compiled.residualSql(), call)));
             } finally {
                 closeLock.readLock().unlock();
             }
@@ -141,10 +149,22 @@ public final class CatalogDatabase implements AutoCloseable {
         }
     }
 
-    private static boolean isCatalogRelation(String name, Token previous) {
-        return name.startsWith("pg_")
-                && !name.matches("pg_catalog|pg_temp")
-                && Stream.of("from", "join", "table", ".").anyMatch(previous::is);
+    /** A WITH query or a column of another relation may have such a name too. */
+    private static boolean isCatalogRelation(List<Token> tokens, int index) {
+        String name = tokens.get(index).text();
+        Token previous = tokens.get(index - 1);
+        if (!name.startsWith("pg_") || name.matches("pg_catalog|pg_temp")) {
+            return false;
+        }
+        if (previous.is(".")) {
+            return index >= 2 && tokens.get(index - 2).text().equals("pg_catalog");
+        }
+        return previous.isAnyOf("from", "join", "table")
+                && IntStream.range(1, Math.min(index, tokens.size() - 2))
+                        .noneMatch(other -> tokens.get(other).text().equals(name)
+                                && (tokens.get(other - 1).isAnyOf("with", "recursive")
+                                        || (tokens.get(other + 1).is("as")
+                                                && tokens.get(other + 2).is("("))));
     }
 
     private <T> T callInExecutor(Supplier<T> task) {
@@ -158,9 +178,11 @@ public final class CatalogDatabase implements AutoCloseable {
         return database;
     }
 
-    private static List<List<@Nullable String>> readRows(Connection connection, String sql) throws SQLException {
+    private static List<List<@Nullable String>> readRows(Connection connection, String sql, CancellableCall call)
+            throws SQLException {
         try (PreparedStatement statement = connection.prepareStatement(sql)) {
             statement.setQueryTimeout(TIMEOUT_SECONDS);
+            call.setStatement(statement);
             try (ResultSet result = statement.executeQuery()) {
                 return readRows(result);
             }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the data of COPY FROM, one row at a time. */
@@ -28,6 +29,8 @@ public final class CopyDecoder {
     private final String data;
 
     private int position;
+    /** The end of the first line, once it has been read. */
+    private String lineEnd = "";
 
     public CopyDecoder(CopyFormat format, List<WireType> types, byte[] bytes) {
         this.format = format;
@@ -95,8 +98,16 @@ public final class CopyDecoder {
             String value = format.kind() == CopyFormat.Kind.CSV ? readCsvValue() : readTextValue();
             row.add(decodeUtf8(data.substring(start, position)).equals(format.nullText()) ? null : decodeUtf8(value));
         } while (accept(String.valueOf(format.delimiter())));
-        accept("\r");
-        accept("\n");
+        String actualEnd =
+                Stream.of("\r\n", "\n", "\r").filter(this::accept).findFirst().orElse(lineEnd);
+        lineEnd = lineEnd.isEmpty() ? actualEnd : lineEnd;
+        if (!actualEnd.equals(lineEnd)) {
+            throw fail(
+                    ErrorCode.BAD_COPY_FILE_FORMAT,
+                    "%s %s found in data; every line must end like the first",
+                    format.kind() == CopyFormat.Kind.CSV ? "unquoted" : "literal",
+                    actualEnd.equals("\n") || lineEnd.equals("\r") ? "newline" : "carriage return");
+        }
         return row;
     }
 
@@ -114,6 +125,9 @@ public final class CopyDecoder {
             return escape.group(1) != null
                     ? Integer.parseInt(escape.group(1), 8) & 0xFF
                     : Integer.parseInt(escape.group(2), 16);
+        }
+        if (escape.group(3).equals(".")) {
+            throw fail(ErrorCode.BAD_COPY_FILE_FORMAT, "end-of-copy marker is not alone on its line");
         }
         int letterIndex = CopyEncoder.ESCAPE_LETTERS.indexOf(escape.group(3));
         return letterIndex < 0 ? escape.group(3).charAt(0) : CopyEncoder.ESCAPED_CHARACTERS.charAt(letterIndex);

@@ -7,6 +7,7 @@ import dev.carpool.coordinator.log.Outcome;
 import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.coordinator.log.QueryRecord;
 import dev.carpool.coordinator.query.OverloadException;
+import dev.carpool.coordinator.query.PageReservation;
 import dev.carpool.coordinator.query.QueryRequest;
 import dev.carpool.coordinator.query.QueryService;
 import dev.carpool.coordinator.query.SchedulerReports;
@@ -54,13 +55,13 @@ public final class QueryRoutes {
 
     public void addTo(Routes routes) {
         routes.add("POST", "/v1/queries", Access.QUERY, this::submitQuery)
-                .add("GET", "/v1/queries/{query_id}", Access.QUERY, request -> respond(() -> getQuery(request)))
+                .add("GET", "/v1/queries/{query_id}", Access.QUERY, this::getQuery)
                 .add(
                         "GET",
                         "/v1/queries/{query_id}/awaited_sites",
                         Access.QUERY,
                         request -> respond(() -> getAwaitedSites(request)))
-                .add("DELETE", "/v1/queries/{query_id}", Access.QUERY, request -> respond(() -> cancelQuery(request)));
+                .add("DELETE", "/v1/queries/{query_id}", Access.QUERY, this::cancelQuery);
     }
 
     private HttpResponse submitQuery(HttpRequest request) {
@@ -95,10 +96,11 @@ public final class QueryRoutes {
         }
     }
 
-    private QueryResponse getQuery(HttpRequest request) {
+    private HttpResponse getQuery(HttpRequest request) {
         Duration maxWait = Duration.ofMillis(Math.clamp(request.getLongParameter("wait_ms", 0), 0, MAX_WAIT_MS));
         long pageIndex = request.getLongParameter("page", 0);
-        return createResponse(service.awaitLatestState(request.getUser(), parseQueryId(request), maxWait), pageIndex);
+        return respondWithPage(
+                () -> service.awaitLatestState(request.getUser(), parseQueryId(request), maxWait), pageIndex);
     }
 
     private JsonNode getAwaitedSites(HttpRequest request) {
@@ -106,11 +108,17 @@ public final class QueryRoutes {
         return service.getReports().getReport(SchedulerReports.Topic.AWAITED_SITES, query.queryId());
     }
 
-    private QueryResponse cancelQuery(HttpRequest request) {
-        return createResponse(service.cancelQuery(request.getUser(), parseQueryId(request)), 0);
+    private HttpResponse cancelQuery(HttpRequest request) {
+        return respondWithPage(() -> service.cancelQuery(request.getUser(), parseQueryId(request)), 0);
     }
 
-    private QueryResponse createResponse(QueryRecord query, long pageIndex) {
+    private HttpResponse respondWithPage(Supplier<QueryRecord> query, long pageIndex) {
+        try (PageReservation reservation = new PageReservation()) {
+            return respond(() -> createResponse(query.get(), pageIndex, reservation));
+        }
+    }
+
+    private QueryResponse createResponse(QueryRecord query, long pageIndex, PageReservation reservation) {
         if (!(query instanceof QueryRecord.Finished finished)) {
             return QueryResponse.ofActive(query.queryId(), log.findLeader().isPresent());
         }
@@ -125,7 +133,8 @@ public final class QueryRoutes {
                             "page=%d is not 0 to %d".formatted(pageIndex, pageCount - 1));
                 }
                 int page = (int) pageIndex;
-                yield QueryResponse.ofPage(query.queryId(), success, page, service.readPage(success, page));
+                yield QueryResponse.ofPage(
+                        query.queryId(), success, page, reservation.reserveRows(service.readPage(success, page)));
             }
         };
     }

@@ -89,8 +89,7 @@ public final class TableRoutes {
         }
         StatementAudit audit = new StatementAudit(auditLog, HistoryRoutes.getActor(request));
         try {
-            service.synchronizeWithLeader();
-            ViewChange change = ViewCommands.createChange(service, Requester.of(request.getUser()), statement);
+            ViewChange change = ViewCommands.createChange(service, Requester.of(request.getUser()), "UTC", statement);
             Requester requester = new Requester(request.getUser(), List.of(change), Map.of());
             service.getNamespaces().checkViewChanges(requester);
             service.getNamespaces().commitViewChanges(requester);

@@ -3,6 +3,7 @@ package dev.carpool.gateway.postgres;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.syntax.SyntaxException;
 import dev.carpool.gateway.session.Notice;
+import dev.carpool.gateway.session.ResultTypeChangedException;
 import dev.carpool.gateway.types.BinaryFormat;
 import dev.carpool.gateway.types.Field;
 import java.io.IOException;
@@ -27,6 +28,10 @@ final class BackendMessage {
         BackendMessage report =
                 startReport('E', isFatal ? "FATAL" : "ERROR", error.getCode().getSqlState(), error.getMessage());
         SyntaxException.findPosition(error, sql).ifPresent(position -> report.addString("P" + position));
+        if (error instanceof ResultTypeChangedException) {
+            // Drivers prepare a statement again by themselves if the error names this routine of PostgreSQL.
+            report.addString("RRevalidateCachedQuery");
+        }
         return report.addByte('\0');
     }
 

@@ -12,6 +12,7 @@ import java.net.Socket;
 import java.net.SocketTimeoutException;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
+import org.jspecify.annotations.Nullable;
 
 /** The framing of the PostgreSQL protocol over a blocking socket. A write blocks while the client does not read. */
 final class MessageStream {
@@ -22,6 +23,7 @@ final class MessageStream {
     private Socket socket;
     private DataInputStream input;
     private OutputStream output;
+    private @Nullable CarpoolException framingError;
     private int maxMessageLength = MAX_HANDSHAKE_MESSAGE_LENGTH;
 
     MessageStream(Socket socket) throws IOException {
@@ -52,7 +54,11 @@ final class MessageStream {
         return new FrontendMessage('\0', readBody());
     }
 
+    /** After an invalid length every call throws, since the next bytes are a body that must not be read as messages. */
     FrontendMessage readMessage() throws IOException {
+        if (framingError != null) {
+            throw framingError;
+        }
         char type = (char) input.readUnsignedByte();
         return new FrontendMessage(type, readBody());
     }
@@ -64,7 +70,14 @@ final class MessageStream {
             input.mark(LOOKAHEAD_LENGTH);
             try {
                 // Messages such as Sync may precede the end of the stream.
-                return input.readNBytes(LOOKAHEAD_LENGTH).length < LOOKAHEAD_LENGTH;
+                if (input.readNBytes(LOOKAHEAD_LENGTH).length < LOOKAHEAD_LENGTH) {
+                    return true;
+                }
+                // Behind a long pipeline only a failing write shows the end. A client accepts ParameterStatus at any
+                // time.
+                write(new BackendMessage('S').addString("server_encoding").addString("UTF8"));
+                flush();
+                return false;
             } finally {
                 input.reset();
                 socket.setSoTimeout(0);
@@ -91,9 +104,10 @@ final class MessageStream {
     private byte[] readBody() throws IOException {
         int length = input.readInt();
         if (length < Integer.BYTES || length > maxMessageLength) {
-            throw new CarpoolException(
+            framingError = new CarpoolException(
                     ErrorCode.PROTOCOL_VIOLATION,
                     "invalid message length %d; the limit is %d".formatted(length, maxMessageLength));
+            throw framingError;
         }
         byte[] body = input.readNBytes(length - Integer.BYTES);
         if (body.length < length - Integer.BYTES) {

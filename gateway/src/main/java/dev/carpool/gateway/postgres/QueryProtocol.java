@@ -98,6 +98,10 @@ final class QueryProtocol {
                 LOG.warn("A statement failed", error);
             }
             session.abortTransaction(error);
+            if (error.getCode() == ErrorCode.TRANSACTION_RESOLUTION_UNKNOWN) {
+                // An ordinary error would tell the client that the transaction was rolled back.
+                throw error;
+            }
             isSkippingUntilSync = true;
             stream.write(BackendMessage.createError(error, false, latestSql));
             stream.flush();
@@ -219,6 +223,7 @@ final class QueryProtocol {
         } else {
             stream.write(new BackendMessage('C').addString(result.tag().apply(rowCount)));
         }
+        session.finishStatement();
     }
 
     private void sendReadyForQuery() throws IOException {

@@ -2,6 +2,8 @@ package dev.carpool.gateway.session;
 
 import dev.carpool.coordinator.log.Outcome;
 import dev.carpool.coordinator.log.QueryRecord;
+import dev.carpool.coordinator.query.PageCache;
+import dev.carpool.coordinator.query.PageReservation;
 import dev.carpool.coordinator.query.QueryRequest;
 import dev.carpool.coordinator.query.QueryService;
 import dev.carpool.coordinator.query.SchedulerReports;
@@ -9,23 +11,35 @@ import dev.carpool.coordinator.schedule.QueryScheduler.QueryOutcome;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.SqlText;
+import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.config.User;
 import dev.carpool.core.query.QueryContext;
+import dev.carpool.core.syntax.Lexer;
 import dev.carpool.gateway.types.Argument;
 import dev.carpool.gateway.types.Field;
+import dev.carpool.gateway.types.WireType;
+import dev.carpool.protocol.ResultPage;
 import dev.carpool.sql.QueryDescription;
+import dev.carpool.sql.value.Types;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one session's queries on the cluster, one at a time. */
 final class ClusterQueries {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+    private static final Pattern SCHEMA_WORD = Pattern.compile("from|table|(to_)?reg.*|pg_.*|has_.*|format_type");
+    private static final int MAX_BATCH_BYTES = 32 << 10;
     private static final int MAX_DESCRIBED_STALL_COUNT = 5;
 
     private final QueryService service;
@@ -33,6 +47,9 @@ final class ClusterQueries {
     private final SessionSettings settings;
     private final SessionTransaction transaction;
     private final BooleanSupplier isClientGone;
+    private final PageReservation reservation = new PageReservation();
+    private @Nullable RowIterator batchOwner;
+    private Iterator<List<@Nullable String>> batch = Collections.emptyIterator();
     private volatile boolean isCancelRequested;
 
     ClusterQueries(
@@ -53,7 +70,24 @@ final class ClusterQueries {
     }
 
     QueryDescription describeQuery(String sql, List<Argument> arguments) {
+        synchronizeSchema(sql);
         return service.describeQuery(transaction.getRequester(), sql, createContext(arguments));
+    }
+
+    /** Waits for every acknowledged change of tables and views, unless the statement cannot refer to one. */
+    void synchronizeSchema(String sql) {
+        if (Lexer.tokenize(sql).stream()
+                .anyMatch(token -> token.isIdentifier()
+                        && SCHEMA_WORD.matcher(token.text()).matches())) {
+            service.synchronizeWithLeader();
+        }
+    }
+
+    /** Drops the rows that the current statement has read ahead. Only a running statement holds rows. */
+    void releaseRows() {
+        batchOwner = null;
+        reservation.close();
+        batch = Collections.emptyIterator();
     }
 
     Result executeQuery(String sql, List<Argument> arguments) {
@@ -71,7 +105,10 @@ final class ClusterQueries {
             case Outcome.Cancelled _ -> throw createCancellation();
             case Outcome.Succeeded success ->
                 createResult(
-                        queryId, success, () -> describeQuery(sql, arguments).selectsSnapshot());
+                        queryId,
+                        success,
+                        () -> service.describeQuery(transaction.getRequester(), sql, createContext(arguments))
+                                .selectsSnapshot());
         };
     }
 
@@ -79,17 +116,83 @@ final class ClusterQueries {
         return new QueryContext(
                 transaction.getNowMicros(service.getNowMicros()),
                 settings.getValue("timezone"),
-                arguments.stream().map(Argument::toParameter).toList());
+                arguments.stream().map(this::toParameter).toList());
+    }
+
+    /** Returns the SQL name of a type, without modifiers. */
+    String formatType(WireType type) {
+        String name = type.isEnum()
+                ? SqlText.quoteIdentifier(findEnum(type).getPostgresName())
+                : type.scalar().getInternalName();
+        return name + (type.isArray() ? "[]" : "");
+    }
+
+    private QueryContext.Parameter toParameter(Argument argument) {
+        WireType type = argument.declaredType();
+        if (type == null || !type.isEnum()) {
+            return argument.toParameter();
+        }
+        SqlType element = findEnum(type);
+        return new QueryContext.Parameter(argument.text(), type.isArray() ? element.toArrayType() : element);
+    }
+
+    /** Returns an enum, or the element of an array, with its current labels. */
+    private SqlType findEnum(WireType type) {
+        return service.getNamespaces().getCatalog().tables().stream()
+                .flatMap(table -> table.columns().stream())
+                .map(column -> column.type().isArray() ? column.type().toElementType() : column.type())
+                .filter(element -> Types.isEnum(element)
+                        && WireType.of(type.isArray() ? element.toArrayType() : element)
+                                .equals(type))
+                .findFirst()
+                .orElseThrow(() -> new CarpoolException(
+                        ErrorCode.UNDEFINED_OBJECT, "the type with OID %d does not exist".formatted(type.oid())));
     }
 
     private Outcome awaitOutcome(long queryId) {
-        QueryRecord query = service.awaitQuery(user, queryId, POLL_INTERVAL);
-        while (!(query instanceof QueryRecord.Finished finished)) {
-            query = isCancelRequested || isClientGone.getAsBoolean()
-                    ? service.cancelQuery(user, queryId)
-                    : service.awaitQuery(user, queryId, POLL_INTERVAL);
+        long startNanos = System.nanoTime();
+        try {
+            for (boolean isCancelled = false; ; isCancelled = isCancelRequested || isClientGone.getAsBoolean()) {
+                boolean cancelsQuery = isCancelled;
+                QueryRecord query = callUntilAvailable(
+                        startNanos,
+                        () -> cancelsQuery
+                                ? service.cancelQuery(user, queryId)
+                                : service.awaitQuery(user, queryId, POLL_INTERVAL));
+                if (query instanceof QueryRecord.Finished finished) {
+                    return finished.outcome();
+                }
+            }
+        } catch (CarpoolException e) {
+            service.abandonQuery(queryId);
+            throw e;
         }
-        return finished.outcome();
+    }
+
+    /** Waits through an outage until the statement's timeout: the client has no query id, so it cannot ask again. */
+    private <T> T callUntilAvailable(long startNanos, Supplier<T> call) {
+        while (true) {
+            try {
+                return call.get();
+            } catch (CarpoolException e) {
+                if (e.getCode() != ErrorCode.CANNOT_CONNECT_NOW && e.getCode() != ErrorCode.CONNECTION_FAILURE) {
+                    throw e;
+                }
+                checkInterruption(startNanos, ": " + e.getMessage());
+                LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+            }
+        }
+    }
+
+    /** Throws QUERY_CANCELED after a cancel request, the end of the connection, or the timeout from startNanos. */
+    void checkInterruption(long startNanos, String timeoutDetail) {
+        if (isCancelRequested || isClientGone.getAsBoolean()) {
+            throw createCancellation();
+        }
+        if (System.nanoTime() - startNanos > TimeUnit.MILLISECONDS.toNanos(settings.getTimeoutMs())) {
+            throw new CarpoolException(
+                    ErrorCode.QUERY_CANCELED, "canceling statement due to statement timeout" + timeoutDetail);
+        }
     }
 
     private Result createResult(long queryId, Outcome.Succeeded success, BooleanSupplier selectsSnapshot) {
@@ -144,10 +247,12 @@ final class ClusterQueries {
         return new CarpoolException(ErrorCode.QUERY_CANCELED, Outcome.Cancelled.MESSAGE);
     }
 
+    /** A position in a result. It holds no rows, so an open cursor takes no memory that the page cache does not bound. */
     private final class RowIterator implements Iterator<List<@Nullable String>> {
         private final Outcome.Succeeded success;
-        private Iterator<List<@Nullable String>> page = Collections.emptyIterator();
-        private int nextPageIndex;
+        private int pageIndex;
+        private int rowIndex;
+        private int pageRowCount = Integer.MAX_VALUE;
 
         RowIterator(Outcome.Succeeded success) {
             this.success = success;
@@ -155,14 +260,38 @@ final class ClusterQueries {
 
         @Override
         public boolean hasNext() {
-            while (!page.hasNext() && nextPageIndex < success.answer().result().pageCount()) {
+            while (!equals(batchOwner) || !batch.hasNext()) {
+                releaseRows();
+                if (rowIndex == pageRowCount) {
+                    pageIndex++;
+                    rowIndex = 0;
+                    pageRowCount = Integer.MAX_VALUE;
+                }
+                if (pageIndex >= success.answer().result().pageCount()) {
+                    return false;
+                }
                 if (isCancelRequested) {
                     throw createCancellation();
                 }
-                page = service.readPage(success, nextPageIndex).iterator();
-                nextPageIndex++;
+                readBatch();
             }
-            return page.hasNext();
+            return true;
+        }
+
+        private void readBatch() {
+            PageCache cache = service.getPageCache();
+            ResultPage.Key key = new ResultPage.Key(success.answer().result().resultId(), pageIndex);
+            List<List<@Nullable String>> page = cache.getPage(
+                    key,
+                    reservation,
+                    () -> callUntilAvailable(System.nanoTime(), () -> service.readPage(success, pageIndex)));
+            pageRowCount = page.size();
+            int endIndex = rowIndex;
+            for (long byteCount = 0; endIndex < page.size() && byteCount < MAX_BATCH_BYTES; endIndex++) {
+                byteCount += PageCache.estimateBytes(page.get(endIndex));
+            }
+            batch = List.copyOf(page.subList(rowIndex, endIndex)).iterator();
+            batchOwner = this;
         }
 
         @Override
@@ -170,7 +299,12 @@ final class ClusterQueries {
             if (!hasNext()) {
                 throw new NoSuchElementException();
             }
-            return page.next();
+            if (++rowIndex == pageRowCount) {
+                service.getPageCache()
+                        .releasePage(
+                                new ResultPage.Key(success.answer().result().resultId(), pageIndex));
+            }
+            return batch.next();
         }
     }
 }

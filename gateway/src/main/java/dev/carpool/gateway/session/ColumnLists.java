@@ -4,7 +4,6 @@ import static dev.carpool.sql.value.SqlErrors.fail;
 
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.query.ResultColumn;
-import dev.carpool.sql.value.Types;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -30,15 +29,6 @@ final class ColumnLists {
                 .toList();
         checkDistinct(renamed.stream().map(ResultColumn::name).toList());
         return renamed;
-    }
-
-    /** The compiler derives a precision for every numeric expression, where PostgreSQL declares none. */
-    static List<ResultColumn> removeModifiers(List<ResultColumn> columns) {
-        return columns.stream()
-                .map(column -> column.type().isString()
-                        ? column
-                        : new ResultColumn(column.name(), Types.removeModifiers(column.type())))
-                .toList();
     }
 
     static void checkDistinct(List<String> names) {

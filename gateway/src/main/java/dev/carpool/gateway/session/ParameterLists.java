@@ -36,10 +36,6 @@ final class ParameterLists {
         return clusterQueries.describeQuery(sql, List.of()).columns();
     }
 
-    static String formatType(WireType type) {
-        return type.scalar().getInternalName() + (type.isArray() ? "[]" : "");
-    }
-
     /** The arguments are expressions, so a query of their own evaluates them first. */
     static List<Argument> evaluateArguments(ClusterQueries clusterQueries, Execute execute, PreparedQuery prepared) {
         List<WireType> types = prepared.parameterTypes();
@@ -55,8 +51,8 @@ final class ParameterLists {
         List<Argument> arguments = new ArrayList<>();
         if (!types.isEmpty()) {
             String sql = IntStream.range(0, types.size())
-                    .mapToObj(index ->
-                            "CAST((%s) AS %s)".formatted(execute.arguments().get(index), formatType(types.get(index))))
+                    .mapToObj(index -> "CAST((%s) AS %s)"
+                            .formatted(execute.arguments().get(index), clusterQueries.formatType(types.get(index))))
                     .collect(Collectors.joining(", ", "SELECT ", ""));
             Iterator<List<@Nullable String>> rows =
                     clusterQueries.executeQuery(sql, List.of()).rows();

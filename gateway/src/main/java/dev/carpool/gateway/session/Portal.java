@@ -1,20 +1,27 @@
 package dev.carpool.gateway.session;
 
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
 import dev.carpool.gateway.types.Argument;
 import dev.carpool.gateway.types.Field;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** A statement with its arguments, and its position in the rows once it has run. A cursor is a portal too. */
 public final class Portal {
+    private static final AtomicLong SEQUENCE = new AtomicLong();
+
+    private final long sequence = SEQUENCE.incrementAndGet();
     private final SessionStatement statement;
     private final List<Argument> arguments;
     private final @Nullable List<Field> fields;
     private final BitSet binaryColumns;
     private @Nullable Result result;
     private boolean isHoldable;
+    private boolean hasFailed;
 
     public Portal(
             SessionStatement statement, List<Argument> arguments, @Nullable List<Field> fields, BitSet binaryColumns) {
@@ -47,12 +54,53 @@ public final class Portal {
 
     /** Runs the statement at the first call. Later calls return the remaining rows, without the notices. */
     public Result getResult(Session session) {
+        session.checkUsable(statement);
+        if (hasFailed) {
+            throw new CarpoolException(
+                    ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "the portal cannot be run, since an earlier read of it failed");
+        }
+        session.addRunningPortal(this);
         if (result != null) {
-            session.checkUsable(statement);
             return new Result(result.fields(), result.rows(), result.tag(), List.of());
         }
-        result = session.executeStatement(statement, arguments);
-        return result;
+        Result executed = session.executeStatement(statement, arguments);
+        // The SQL is compiled again for each execution, with the current tables and views.
+        if (fields != null && !fields.equals(executed.fields()) && hasDescriptionChanged(session, fields, executed)) {
+            throw new ResultTypeChangedException();
+        }
+        result = executed;
+        return executed;
+    }
+
+    /** A parameter's value can also give a column another type, whose text is valid in the described one. */
+    private boolean hasDescriptionChanged(Session session, List<Field> described, Result executed) {
+        List<Field> actual = executed.fields();
+        return actual == null
+                || arguments.isEmpty()
+                || !actual.stream()
+                        .map(Field::name)
+                        .toList()
+                        .equals(described.stream().map(Field::name).toList())
+                || !described.equals(session.describeStatement(
+                                statement,
+                                arguments.stream().map(Argument::declaredType).toList(),
+                                0)
+                        .fields());
+    }
+
+    /** A client discards the rows of a statement that fails, so the position no longer tells what it has. */
+    void markFailed() {
+        hasFailed = true;
+    }
+
+    /** Returns a number that is below the {@link #getSequence} of every later portal. */
+    static long getLatestSequence() {
+        return SEQUENCE.get();
+    }
+
+    long getSequence() {
+        return sequence;
     }
 
     /** Returns whether the portal outlives its transaction. */

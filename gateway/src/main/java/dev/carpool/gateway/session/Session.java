@@ -51,6 +51,7 @@ import org.jspecify.annotations.Nullable;
 public final class Session {
     private final NamedObjects<PreparedQuery> statements = NamedObjects.forStatements();
     private final NamedObjects<Portal> portals = NamedObjects.forPortals();
+    private final List<Portal> runningPortals = new ArrayList<>();
     private final QueryService service;
     private final CatalogDatabase catalog;
     private final Client client;
@@ -97,7 +98,7 @@ public final class Session {
         initialSettings.putAll(client.startupSettings());
         settings = new SessionSettings(client.user().name(), initialSettings);
         relations = new SessionRelations(client.user(), service.getNamespaces(), client.audit());
-        transaction = new SessionTransaction(settings, relations);
+        transaction = new SessionTransaction(settings, relations, portals);
         clusterQueries = new ClusterQueries(service, client.user(), settings, transaction, client.isGone());
         tableCommands = new TableCommands(relations, clusterQueries, client.copyInput());
     }
@@ -142,15 +143,28 @@ public final class Session {
     /** Ends the implicit transaction, unless a transaction block is open. */
     public void commitImplicitTransaction() {
         if (getStatus() == TransactionStatus.IDLE) {
-            endTransaction(true);
+            transaction.endTransaction(true);
         }
+    }
+
+    /** Call it once a statement's rows have been sent, and when the connection ends. */
+    public void finishStatement() {
+        runningPortals.clear();
+        clusterQueries.releaseRows();
+    }
+
+    /** Records a portal that the current statement reads. */
+    void addRunningPortal(Portal portal) {
+        runningPortals.add(portal);
     }
 
     /** Aborts the current transaction after an error. */
     public void abortTransaction(CarpoolException error) {
         client.audit().recordError(error);
+        runningPortals.forEach(Portal::markFailed);
+        finishStatement();
         if (getStatus() == TransactionStatus.IDLE) {
-            endTransaction(false);
+            transaction.endTransaction(false);
         } else {
             transaction.markFailed();
         }
@@ -166,8 +180,7 @@ public final class Session {
         return describeStatement(parsed.getFirst(), declaredTypes, sql.length());
     }
 
-    private PreparedQuery describeStatement(
-            SessionStatement statement, List<@Nullable WireType> declaredTypes, int sqlLength) {
+    PreparedQuery describeStatement(SessionStatement statement, List<@Nullable WireType> declaredTypes, int sqlLength) {
         checkUsable(statement);
         List<Argument> placeholders =
                 declaredTypes.stream().map(type -> new Argument(null, type)).toList();
@@ -247,7 +260,7 @@ public final class Session {
                 });
             case End end -> {
                 boolean isCommit = end.isCommit() && getStatus() != TransactionStatus.FAILED;
-                yield runCommand(isCommit ? "COMMIT" : "ROLLBACK", () -> endTransaction(isCommit));
+                yield runCommand(isCommit ? "COMMIT" : "ROLLBACK", () -> transaction.endTransaction(isCommit));
             }
             case Savepoint(String name) -> runCommand("SAVEPOINT", () -> transaction.addSavepoint(name));
             case Release(String name) -> runCommand("RELEASE", () -> transaction.releaseSavepoint(name));
@@ -295,7 +308,9 @@ public final class Session {
         if (!catalog.isCatalogQuery(query.sql(), relations::getVisibleSchema)) {
             return clusterQueries.executeQuery(query.sql(), arguments);
         }
-        CatalogDatabase.Answer answer = catalog.executeQuery(createCatalogQuery(query, arguments));
+        long startNanos = System.nanoTime();
+        CatalogDatabase.Answer answer = catalog.executeQuery(
+                createCatalogQuery(query, arguments), () -> clusterQueries.checkInterruption(startNanos, ""));
         return Result.ofSelect(answer.fields(), answer.rows().iterator(), List.of());
     }
 
@@ -305,7 +320,8 @@ public final class Session {
                     ErrorCode.READ_ONLY_SQL_TRANSACTION,
                     "cannot execute %s in a read-only transaction".formatted(ViewCommands.getTag(command)));
         }
-        relations.addViewChange(ViewCommands.createChange(service, relations.getRequester(), command));
+        relations.addViewChange(
+                ViewCommands.createChange(service, relations.getRequester(), settings.getValue("timezone"), command));
     }
 
     private void addPreparedQuery(Prepare prepare) {
@@ -343,6 +359,7 @@ public final class Session {
     }
 
     private CatalogQuery createCatalogQuery(Query query, List<Argument> arguments) {
+        clusterQueries.synchronizeSchema(query.sql());
         return new CatalogQuery(
                 query.sql(),
                 arguments,
@@ -360,11 +377,6 @@ public final class Session {
             }
             settings.assignValue(name, value, isLocal || name.startsWith("transaction_"));
         });
-    }
-
-    private void endTransaction(boolean isCommit) {
-        transaction.endTransaction(isCommit);
-        portals.removeIf(portal -> !portal.isHoldable());
     }
 
     private void discardAll() {

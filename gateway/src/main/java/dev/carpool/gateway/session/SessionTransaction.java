@@ -3,24 +3,21 @@ package dev.carpool.gateway.session;
 import dev.carpool.coordinator.access.Requester;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
 
-/** The transaction state of a session. It governs settings, views, temporary tables, now() and the snapshot. */
+/** The transaction state of a session. It governs settings, views, temporary tables, portals, now() and the snapshot. */
 final class SessionTransaction {
-    private static final int MAX_SAVEPOINT_COUNT = 1000;
-
     private final SessionSettings settings;
     private final SessionRelations relations;
-    private final List<Savepoint> savepoints = new ArrayList<>();
+    private final NamedObjects<Portal> portals;
+    private final Savepoints savepoints = new Savepoints();
+    private long startPortalSequence;
     private Session.TransactionStatus status = Session.TransactionStatus.IDLE;
     private long startMicros;
     private long firstSnapshotVersion;
 
-    private record Savepoint(String name, SessionSettings.State settings, SessionRelations.State relations) {}
-
-    SessionTransaction(SessionSettings settings, SessionRelations relations) {
+    SessionTransaction(SessionSettings settings, SessionRelations relations, NamedObjects<Portal> portals) {
+        this.portals = portals;
         this.relations = relations;
         this.settings = settings;
     }
@@ -32,7 +29,7 @@ final class SessionTransaction {
     void beginBlock(long nowMicros) {
         if (status == Session.TransactionStatus.IDLE) {
             status = Session.TransactionStatus.IN_TRANSACTION;
-            startMicros = nowMicros;
+            getNowMicros(nowMicros);
             // Fixes the level, so that a later change of the default does not affect this transaction.
             settings.assignValue(
                     "transaction_isolation", Optional.of(settings.getValue("transaction_isolation")), true);
@@ -52,17 +49,22 @@ final class SessionTransaction {
         savepoints.clear();
         status = Session.TransactionStatus.IDLE;
         firstSnapshotVersion = 0;
+        startMicros = 0;
         if (isCommit) {
             relations.commit();
         } else {
             relations.rollBack();
+            closePortalsAfter(startPortalSequence);
         }
+        portals.removeIf(portal -> !portal.isHoldable());
+        startPortalSequence = Portal.getLatestSequence();
         settings.endTransaction(isCommit);
     }
 
-    /** Returns the value of now(): the start of the transaction block, if there is one. */
+    /** Returns the value of now(): the time of the first call in the transaction, explicit or implicit. */
     long getNowMicros(long currentMicros) {
-        return status == Session.TransactionStatus.IDLE ? currentMicros : startMicros;
+        startMicros = startMicros == 0 ? currentMicros : startMicros;
+        return startMicros;
     }
 
     /** Returns the version that the next query must read, or 0 for the newest. */
@@ -93,33 +95,25 @@ final class SessionTransaction {
 
     void addSavepoint(String name) {
         checkInBlock("SAVEPOINT");
-        // Drivers that set a savepoint before each statement never release it, so the oldest is dropped.
-        if (savepoints.size() == MAX_SAVEPOINT_COUNT) {
-            savepoints.removeFirst();
-        }
-        savepoints.add(new Savepoint(name, settings.getState(), relations.getState()));
+        savepoints.add(
+                new Savepoints.Savepoint(name, settings.getState(), relations.getState(), Portal.getLatestSequence()));
     }
 
     void releaseSavepoint(String name) {
         checkInBlock("RELEASE SAVEPOINT");
-        savepoints.subList(getSavepointIndex(name), savepoints.size()).clear();
+        savepoints.release(name);
     }
 
     void rollBackToSavepoint(String name) {
         checkInBlock("ROLLBACK TO SAVEPOINT");
-        savepoints.subList(getSavepointIndex(name) + 1, savepoints.size()).clear();
-        settings.restoreState(savepoints.getLast().settings());
-        relations.restoreState(savepoints.getLast().relations());
+        Savepoints.Savepoint savepoint = savepoints.rollBackTo(name);
+        settings.restoreState(savepoint.settings());
+        relations.restoreState(savepoint.relations());
+        closePortalsAfter(savepoint.portalSequence());
         status = Session.TransactionStatus.IN_TRANSACTION;
     }
 
-    private int getSavepointIndex(String name) {
-        for (int index = savepoints.size() - 1; index >= 0; index--) {
-            if (savepoints.get(index).name().equals(name)) {
-                return index;
-            }
-        }
-        throw new CarpoolException(
-                ErrorCode.INVALID_SAVEPOINT_SPECIFICATION, "savepoint \"%s\" does not exist".formatted(name));
+    private void closePortalsAfter(long sequence) {
+        portals.removeIf(portal -> portal.getSequence() > sequence);
     }
 }

@@ -31,6 +31,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Splits a query string into statements and parses the session commands among them. */
@@ -159,8 +161,31 @@ public final class StatementParser {
                 throw cursor.createSyntaxError();
             }
         }
+        if (name.equals("timezone") && accept("interval")) {
+            return new Assign(Map.of(name, Optional.of(parseIntervalZone())), isLocal, "SET");
+        }
         boolean isDefault = accept("default") || (name.equals("timezone") && accept("local"));
         return new Assign(Map.of(name, isDefault ? Optional.empty() : Optional.of(parseValues())), isLocal, "SET");
+    }
+
+    /** Returns the POSIX zone of an interval east of Greenwich, as PostgreSQL shows it. A POSIX offset counts west. */
+    private String parseIntervalZone() {
+        String text = cursor.readToken().text().strip();
+        if (accept("hour") && accept("to") && !accept("minute")) {
+            throw cursor.createSyntaxError();
+        }
+        Matcher offset = Pattern.compile("([+-]?)(\\d{1,2})(?::([0-5]\\d)(?::00)?| hours?)?")
+                .matcher(text);
+        if (!offset.matches()) {
+            throw new CarpoolException(
+                    ErrorCode.INVALID_PARAMETER_VALUE,
+                    "time zone interval \"%s\" is not hours and minutes".formatted(text));
+        }
+        boolean isWest = offset.group(1).equals("-");
+        String digits = (offset.group(2).length() == 1 ? "0" : "")
+                + offset.group(2)
+                + (offset.group(3) == null || offset.group(3).equals("00") ? "" : ":" + offset.group(3));
+        return isWest ? "<-" + digits + ">+" + digits : "<+" + digits + ">-" + digits;
     }
 
     private String parseValues() {

@@ -4,6 +4,7 @@ import static dev.carpool.sql.value.SqlErrors.fail;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.query.InlineTable;
 import dev.carpool.core.query.QueryContext;
 import dev.carpool.core.query.ResultColumn;
@@ -25,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -115,14 +117,12 @@ final class TableCommands {
                                 create.columns().stream()
                                         .map(ColumnDefinition::typeSql)
                                         .toList())
-                        : ColumnLists.removeModifiers(
-                                queries.describeQuery(query.sql(), arguments).columns()),
+                        : queries.describeQuery(query.sql(), arguments).declaredColumns(),
                 create.columns().stream().map(ColumnDefinition::name).toList());
         List<ColumnDefinition> definitions = query == null
                 ? create.columns()
                 : columns.stream()
-                        .map(column -> new ColumnDefinition(
-                                column.name(), ParameterLists.formatType(WireType.of(column.type())), true))
+                        .map(column -> new ColumnDefinition(column.name(), formatColumnType(column.type()), true))
                         .toList();
         InlineTable content = new InlineTable(columns, List.of());
         Function<List<Integer>, TemporaryTable> withKey =
@@ -134,6 +134,12 @@ final class TableCommands {
         return query == null
                 ? Result.ofCommand("CREATE TABLE")
                 : insertRows(new Insert(create.name(), List.of(), query, List.of()), arguments, "SELECT ");
+    }
+
+    private String formatColumnType(SqlType type) {
+        return type.kind() == SqlType.Kind.NUMERIC && type.isExactNumber()
+                ? String.format(Locale.ROOT, "numeric(%d,%d)", type.precision(), type.scale())
+                : queries.formatType(WireType.of(type));
     }
 
     /** A list of constants needs no query on the cluster. */
@@ -161,7 +167,9 @@ final class TableCommands {
                                 table,
                                 columnIndexes,
                                 row,
-                                index -> "::" + ParameterLists.formatType(types.get(index)))));
+                                index -> types.get(index).isEnum()
+                                        ? "::text"
+                                        : "::" + queries.formatType(types.get(index)))));
         return new Result(null, Collections.emptyIterator(), _ -> tagPrefix + rowCount, source.notices());
     }
 

@@ -7,6 +7,7 @@ import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.query.InlineTable;
 import dev.carpool.gateway.session.SessionStatement.ColumnDefinition;
 import dev.carpool.gateway.session.SessionStatement.CommitAction;
+import dev.carpool.gateway.types.WireType;
 import dev.carpool.sql.value.Values;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -53,13 +54,15 @@ record TemporaryTable(
         return content.columns().get(columnIndex).type();
     }
 
-    /** Returns the list that casts values to the given columns. A cast would cut a long string, so strings become text. */
+    /** Returns the list that casts values to the given columns. A cast would cut a long string, so strings become text. So do enums, whose labels are checked later. */
     String formatCasts(List<Integer> columnIndexes, List<String> valueSqls) {
         return IntStream.range(0, valueSqls.size())
                 .mapToObj(index -> "CAST((%s) AS %s)"
                         .formatted(
                                 valueSqls.get(index),
                                 hasMaxLength(getType(columnIndexes.get(index)))
+                                                || WireType.of(getType(columnIndexes.get(index)))
+                                                        .isEnum()
                                         ? "text"
                                         : definitions
                                                 .get(columnIndexes.get(index))
@@ -96,6 +99,9 @@ record TemporaryTable(
                     ErrorCode.NOT_NULL_VIOLATION,
                     "null value in column \"%s\" violates not-null constraint",
                     column.name());
+        }
+        if (value != null && WireType.of(type).isEnum()) {
+            return Values.formatOutput(Values.parseInput(value, type, ZoneOffset.UTC), type, ZoneOffset.UTC);
         }
         if (value == null || !hasMaxLength(type)) {
             return value;

@@ -22,11 +22,12 @@ public final class ViewCommands {
     private ViewCommands() {}
 
     /** Binds a new view's query as the requester, who therefore cannot name anything that it may not read. */
-    public static ViewChange createChange(QueryService service, Requester requester, ViewStatement statement) {
+    public static ViewChange createChange(
+            QueryService service, Requester requester, String timeZone, ViewStatement statement) {
         return switch (statement) {
             case DropViews drop -> drop.change();
             case CreateView create ->
-                new ViewChange.Create(describeView(service, requester, create), create.allowsReplacement());
+                new ViewChange.Create(describeView(service, requester, timeZone, create), create.allowsReplacement());
         };
     }
 
@@ -34,12 +35,13 @@ public final class ViewCommands {
         return statement instanceof CreateView ? "CREATE VIEW" : "DROP VIEW";
     }
 
-    private static View describeView(QueryService service, Requester requester, CreateView create) {
+    private static View describeView(QueryService service, Requester requester, String timeZone, CreateView create) {
         String sql = create.query().sql();
         // The service would accept an EXPLAIN prefix.
         var _ = SqlParser.parse(sql);
+        service.synchronizeWithLeader();
         QueryDescription description =
-                service.describeQuery(requester, sql, new QueryContext(service.getNowMicros(), "UTC", List.of()));
+                service.describeQuery(requester, sql, new QueryContext(service.getNowMicros(), timeZone, List.of()));
         if (!description.parameterTypes().isEmpty()) {
             throw fail(ErrorCode.UNDEFINED_PARAMETER, "a view cannot have parameters");
         }
@@ -50,8 +52,9 @@ public final class ViewCommands {
                 create.name(),
                 requester.user().name(),
                 sql,
-                ColumnLists.renameColumns(ColumnLists.removeModifiers(description.columns()), create.columnNames()),
-                description.inputs());
+                ColumnLists.renameColumns(description.declaredColumns(), create.columnNames()),
+                description.inputs(),
+                timeZone);
         for (String name : Stream.concat(Stream.of(view.name()), view.getColumnNames().stream())
                 .toList()) {
             if (CatalogDatabase.isReservedName(name)) {

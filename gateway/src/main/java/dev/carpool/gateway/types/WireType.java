@@ -37,10 +37,13 @@ public record WireType(ScalarType scalar, boolean isArray, int oid) {
         return new WireType(ScalarType.valueOf(Types.getName(element).toUpperCase(Locale.ROOT)), type.isArray());
     }
 
-    /** Returns the type that a client declared for a parameter, or null if it left the type open or named an enum. */
+    /** Returns the type that a client declared for a parameter, or null if it left the type open. */
     public static @Nullable WireType fromOid(int oid) {
-        if (oid == 0 || oid == UNKNOWN_OID || oid >= FIRST_ENUM_OID) {
+        if (oid == 0 || oid == UNKNOWN_OID) {
             return null;
+        }
+        if (oid >= FIRST_ENUM_OID) {
+            return new WireType(ScalarType.TEXT, oid % 2 == 1, oid);
         }
         for (ScalarType scalar : ScalarType.values()) {
             if (scalar.getOid() == oid || scalar.getArrayOid() == oid) {
@@ -49,6 +52,11 @@ public record WireType(ScalarType scalar, boolean isArray, int oid) {
         }
         throw new CarpoolException(
                 ErrorCode.FEATURE_NOT_SUPPORTED, "the type with OID %d is not supported".formatted(oid));
+    }
+
+    /** Returns whether this is an enum or an array of one. Only a schema can tell which. */
+    public boolean isEnum() {
+        return oid >= FIRST_ENUM_OID;
     }
 
     public int getLength() {

@@ -21,6 +21,8 @@ public record EncodedResult(List<byte[]> payloads, long rowCount, long digest) {
     public static final class Builder {
         private static final int MAX_PAGE_ROWS = 10_000;
         private static final int MAX_PAGE_SIZE = 1 << 20;
+        /** A row is never split, so this bounds what a coordinator needs to read one page. */
+        private static final int MAX_ROW_SIZE = 20 << 20;
 
         private final long maxSize;
         private final List<byte[]> payloads = new ArrayList<>();
@@ -38,6 +40,11 @@ public record EncodedResult(List<byte[]> payloads, long rowCount, long digest) {
             long size = 0;
             for (String value : row) {
                 size += ResultPage.VALUE_OVERHEAD_BYTES + (value == null ? 0 : value.length());
+            }
+            if (size > MAX_ROW_SIZE) {
+                throw new CarpoolException(
+                        ErrorCode.PROGRAM_LIMIT_EXCEEDED,
+                        "A row of the result has %d characters; the limit is %d".formatted(size, MAX_ROW_SIZE));
             }
             totalSize += Math.max(ResultPage.VALUE_OVERHEAD_BYTES, size);
             if (totalSize > maxSize) {

@@ -157,7 +157,9 @@ final class BindContext {
     private Optional<SqlType> findParameterType(int number) {
         SqlType declared =
                 number <= parameters.size() ? parameters.get(number - 1).type() : null;
-        return Optional.ofNullable(declared).map(Types::removeModifiers).or(() -> session.findParameterType(number));
+        return Optional.ofNullable(declared)
+                .map(type -> type.isBlankPadded() ? Types.CHARACTER : Types.removeModifiers(type))
+                .or(() -> session.findParameterType(number));
     }
 
     List<SqlType> getParameterTypes() {

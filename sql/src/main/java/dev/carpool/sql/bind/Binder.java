@@ -62,7 +62,8 @@ public final class Binder {
                     columns,
                     bindContext.getParameterTypes(),
                     session.dependsOnTime(),
-                    () -> tables.getInputs(plan.relation()));
+                    () -> tables.getInputs(plan.relation(), session.getNamedValues()),
+                    () -> new DeclaredTypes(plan.relation(), session).getColumns(columns));
         } catch (StackOverflowError _) {
             throw fail(STATEMENT_TOO_COMPLEX, "stack depth limit exceeded");
         }

@@ -14,6 +14,7 @@ import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.SqlType.Kind;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Literal;
+import dev.carpool.sql.function.BindingSession;
 import dev.carpool.sql.function.Casts;
 import dev.carpool.sql.function.Literals;
 import dev.carpool.sql.parser.Node;
@@ -53,7 +54,7 @@ final class CastBinder {
         }
         List<Integer> modifiers = cast.modifiers();
         if (modifiers.isEmpty()) {
-            return Casts.convertExplicitly(value, type);
+            return BindingSession.recordScale(Casts.convertExplicitly(value, type), false);
         }
         int first = modifiers.getFirst();
         return switch (modifiers.size() > (type.kind() == Kind.NUMERIC ? 2 : 1) ? "" : name) {
@@ -103,7 +104,7 @@ final class CastBinder {
                     MAX_NUMERIC_PRECISION);
         }
         if (precision <= SqlType.MAX_PRECISION && scale >= 0 && scale <= precision) {
-            return Casts.convert(value, SqlType.numeric(precision, scale));
+            return BindingSession.recordScale(Casts.convert(value, SqlType.numeric(precision, scale)), true);
         }
         return call("$fit", Casts.convert(value, Types.NUMERIC), literal(precision), literal(scale));
     }

@@ -8,6 +8,7 @@ import static dev.carpool.sql.value.SqlErrors.fail;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.expression.Expression;
+import dev.carpool.sql.function.BindingSession;
 import dev.carpool.sql.parser.Node;
 import java.util.ArrayList;
 import java.util.List;
@@ -117,6 +118,9 @@ final class Scope {
                 .filter(index -> fields.get(index).name().equals(parts.getLast()))
                 .toList();
         if (matches.size() == 1) {
+            Field field = fields.get(matches.getFirst());
+            TableBinder.checkExists(field);
+            BindingSession.recordNamedValue(field.value());
             return resolve(matches.getFirst());
         }
         if (matches.size() > 1) {

@@ -14,6 +14,7 @@ import dev.carpool.core.query.InlineTable;
 import dev.carpool.core.query.Namespace;
 import dev.carpool.core.query.ResultColumn;
 import dev.carpool.core.query.View;
+import dev.carpool.sql.function.BindingSession;
 import dev.carpool.sql.function.ExpressionFactory;
 import dev.carpool.sql.parser.Query;
 import dev.carpool.sql.parser.SqlParser;
@@ -34,6 +35,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +43,8 @@ import org.jspecify.annotations.Nullable;
  * the user may not read is in none of them, so no later stage can expose it.
  */
 final class TableBinder {
+    private static final Expression MISSING_COLUMN = new Literal(null, Types.UNKNOWN);
+
     private final BindContext context;
     private final Namespace namespace;
 
@@ -67,9 +71,9 @@ final class TableBinder {
     }
 
     /** Returns the relations that this binder has resolved for {@code root}. */
-    Map<String, View.Input> getInputs(Relation root) {
-        Set<Column> usedColumns = Relations.streamNodes(root)
-                .flatMap(Relations::streamExpressions)
+    Map<String, View.Input> getInputs(Relation root, Set<Expression> namedValues) {
+        Set<Column> usedColumns = Stream.concat(
+                        Relations.streamNodes(root).flatMap(Relations::streamExpressions), namedValues.stream())
                 .flatMap(Expressions::streamColumns)
                 .collect(Collectors.toSet());
         Map<String, View.Input> inputs = new TreeMap<>();
@@ -83,6 +87,17 @@ final class TableBinder {
                     .forEach(index -> input.usedColumnNames().add(plan.names().get(index)));
         }
         return inputs;
+    }
+
+    /** Throws for the placeholder of a column that a view names, although its stored inputs do not list it as used. */
+    @SuppressWarnings("ReferenceEquality") // The placeholder equals any other NULL.
+    static void checkExists(Field field) {
+        if (field.value() == MISSING_COLUMN) {
+            throw fail(
+                    ErrorCode.UNDEFINED_COLUMN,
+                    "a view reads the column %s, which does not exist",
+                    field.getQualifiedName());
+        }
     }
 
     private Optional<Reference> findName(List<String> parts) {
@@ -149,9 +164,7 @@ final class TableBinder {
         Plan plan = current.plan();
         List<Expression> values = input.columnNames().stream()
                 .map(plan.names()::indexOf)
-                .map(index -> index < 0
-                        ? ExpressionFactory.nullOf(Types.UNKNOWN)
-                        : plan.values().get(index))
+                .map(index -> index < 0 ? MISSING_COLUMN : plan.values().get(index))
                 .toList();
         return new Reference(
                 name,
@@ -172,7 +185,8 @@ final class TableBinder {
         Relation.Scan scan = new Relation.Scan(
                 table.name(),
                 columns.stream()
-                        .map(column -> new ScanColumn(context.createColumn(column.type()), column.name()))
+                        .map(column -> new ScanColumn(
+                                BindingSession.recordScale(context.createColumn(column.type()), true), column.name()))
                         .toList());
         List<Expression> primaryKey = table.primaryKey().stream()
                 .<Expression>flatMap(name -> Relations.findScanColumn(scan, name).stream())
@@ -186,8 +200,10 @@ final class TableBinder {
     }
 
     private Reference bindView(View view) {
-        Plan plan = new QueryBinder(context, new TableBinder(context, namespace, view))
-                .bind(SqlParser.parse(view.sql()), null)
+        Plan plan = BindingSession.runWithLiteralZone(
+                        view.timeZone(),
+                        () -> new QueryBinder(context, new TableBinder(context, namespace, view))
+                                .bind(SqlParser.parse(view.sql()), null))
                 .rename(view.name(), view.getColumnNames());
         return new Reference(view.name(), true, plan.project(context), List.of());
     }
@@ -195,7 +211,7 @@ final class TableBinder {
     private Plan bindRows(InlineTable table) {
         context.countSteps(table.rows().size() * table.columns().size());
         List<Column> output = table.columns().stream()
-                .map(column -> context.createColumn(column.type()))
+                .map(column -> BindingSession.recordScale(context.createColumn(column.type()), true))
                 .toList();
         List<List<Expression>> rows = table.rows().stream()
                 .map(row -> IntStream.range(0, output.size())

@@ -4,6 +4,7 @@ import static dev.carpool.core.ErrorCode.STATEMENT_TOO_COMPLEX;
 import static dev.carpool.sql.value.SqlErrors.fail;
 
 import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Literal;
 import dev.carpool.sql.value.DateTimes;
 import dev.carpool.sql.value.Types;
@@ -11,10 +12,14 @@ import java.time.Duration;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state of one statement that expression construction reads and records. It is a scoped value, since any
@@ -29,12 +34,16 @@ public final class BindingSession {
     private final ZoneId zone;
     private final long nowMicros;
     private final Map<Integer, SqlType> inferredParameterTypes = new HashMap<>();
+    private final Set<Expression> namedValues = Collections.newSetFromMap(new IdentityHashMap<>());
+    private final IdentityHashMap<Expression, Boolean> scaleDeclarations = new IdentityHashMap<>();
+    private ZoneId literalZone;
     private boolean dependsOnTime;
     private long foldedLength;
     private long foldingNanos;
 
     public BindingSession(String timeZone, long nowMicros) {
         this.zone = DateTimes.parseSessionZone(timeZone);
+        literalZone = zone;
         this.nowMicros = nowMicros;
     }
 
@@ -46,6 +55,42 @@ public final class BindingSession {
     /** Returns the time zone of the current session, or UTC outside a session. */
     static ZoneId getZone() {
         return CURRENT.isBound() ? CURRENT.get().zone : ZoneOffset.UTC;
+    }
+
+    /** Returns the zone of a timestamptz literal without an offset. In a view, it is that of the view's creator. */
+    static ZoneId getLiteralZone() {
+        return CURRENT.isBound() ? CURRENT.get().literalZone : ZoneOffset.UTC;
+    }
+
+    /** Runs an action with another {@link #getLiteralZone}, or with the session's zone if timeZone is null. */
+    public static <T> T runWithLiteralZone(@Nullable String timeZone, Supplier<T> action) {
+        BindingSession session = CURRENT.get();
+        ZoneId previous = session.literalZone;
+        session.literalZone = timeZone == null ? session.zone : DateTimes.parseSessionZone(timeZone);
+        try {
+            return action.get();
+        } finally {
+            session.literalZone = previous;
+        }
+    }
+
+    /** Records a column that the text names. Folding may remove it from the plan. */
+    public static void recordNamedValue(Expression value) {
+        CURRENT.get().namedValues.add(value);
+    }
+
+    public Set<Expression> getNamedValues() {
+        return namedValues;
+    }
+
+    /** Records whether a column or a cast declares the precision and scale of a value. A removal prevails. */
+    public static <T extends Expression> T recordScale(T value, boolean isDeclared) {
+        CURRENT.get().scaleDeclarations.merge(value, isDeclared, Boolean::logicalAnd);
+        return value;
+    }
+
+    public Optional<Boolean> findScaleDeclaration(Expression value) {
+        return Optional.ofNullable(scaleDeclarations.get(value));
     }
 
     public static boolean isUtc() {

@@ -162,7 +162,7 @@ public final class Casts {
                 return convert(Literals.of(today.plusDays(RELATIVE_DAYS.get(word)), SqlType.DATE), target);
             }
         }
-        return Literals.of(Values.parseInput(text, target, zone), target);
+        return Literals.of(Values.parseInput(text, target, BindingSession.getLiteralZone()), target);
     }
 
     private static boolean isCastable(SqlType source, SqlType target) {

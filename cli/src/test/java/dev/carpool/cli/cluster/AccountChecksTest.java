@@ -1,0 +1,34 @@
+package dev.carpool.cli.cluster;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class AccountChecksTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void sourceNeedsASiteId() throws IOException {
+        Path file = Files.writeString(directory.resolve("topology.json"), """
+                {"schema": "schema.sql", "coordinators": [{"host": "a"}], "hubs": [{"host": "b"}],
+                 "sites": [{"site_id": 0, "host": "c"}], "users": [{"name": "till", "role": "source"}]}""");
+
+        assertThatThrownBy(() -> ClusterSpec.read(file)).hasMessageContaining("needs a site_id");
+    }
+
+    @Test
+    void analystHasNoSiteId() {
+        List<ClusterSpec.Account> accounts =
+                List.of(new ClusterSpec.Account("manager", "analyst", 2, Map.of(), null, null));
+
+        assertThatThrownBy(() -> UserFile.update(directory.resolve("users.json"), accounts))
+                .hasMessageContaining("only a source");
+    }
+}

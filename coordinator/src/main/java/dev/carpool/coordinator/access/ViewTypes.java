@@ -1,0 +1,61 @@
+package dev.carpool.coordinator.access;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.SqlText;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.config.Privileges;
+import dev.carpool.core.query.Namespace;
+import dev.carpool.core.query.QueryContext;
+import dev.carpool.core.query.ResultColumn;
+import dev.carpool.core.query.View;
+import dev.carpool.sql.QueryDescription;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+
+/** A view stores the column types of its creation, but its query is bound against the current schema. */
+final class ViewTypes {
+    private final Catalog catalog;
+    private final BiFunction<String, QueryContext, QueryDescription> describer;
+    /** By the identity of the stored view, so that an entry goes with it. */
+    private final Cache<View, Entry> entries = Caffeine.newBuilder().weakKeys().build();
+
+    private record Entry(long catalogVersion, List<ResultColumn> columns) {}
+
+    ViewTypes(Catalog catalog, BiFunction<String, QueryContext, QueryDescription> describer) {
+        this.catalog = catalog;
+        this.describer = describer;
+    }
+
+    /** Returns one of the views with the types that its query now returns. One that no longer compiles keeps its own. */
+    View updateTypes(View view, Map<String, View> views) {
+        long catalogVersion = catalog.getSnapshot().version();
+        if (catalogVersion == 0) {
+            return view;
+        }
+        Entry entry = entries.getIfPresent(view);
+        if (entry == null || entry.catalogVersion() != catalogVersion) {
+            entry = new Entry(catalogVersion, describeColumns(view, views));
+            entries.put(view, entry);
+        }
+        return view.withColumns(entry.columns());
+    }
+
+    private List<ResultColumn> describeColumns(View view, Map<String, View> views) {
+        try {
+            return describer
+                    .apply(
+                            "TABLE " + SqlText.quoteIdentifier(view.name()),
+                            new QueryContext(
+                                    System.currentTimeMillis() * 1000,
+                                    "UTC",
+                                    List.of(),
+                                    new Namespace(Privileges.ALL, 0, views, Map.of())))
+                    .declaredColumns();
+        } catch (CarpoolException e) {
+            return view.columns();
+        }
+    }
+}

@@ -1,0 +1,120 @@
+package dev.carpool.gateway.session;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The savepoints of a transaction, within a limit on the memory of the states that they keep. */
+final class Savepoints {
+    private static final long MAX_BYTES = 16 << 20;
+    private static final int SAVEPOINT_BYTES = 1024;
+    private static final int ROW_REFERENCE_BYTES = 8;
+    private static final int VALUE_OVERHEAD_BYTES = 48;
+
+    private final List<Savepoint> savepoints = new ArrayList<>();
+    private final Map<String, Integer> countsByName = new HashMap<>();
+    private long byteCount;
+
+    /** {@code portalSequence} is that of the last portal before the savepoint. */
+    record Savepoint(
+            String name, SessionSettings.State settings, SessionRelations.State relations, long portalSequence) {}
+
+    /** Drivers that set a savepoint before each statement never release it, so the oldest with a reused name gives way. */
+    void add(Savepoint savepoint) {
+        savepoints.add(savepoint);
+        countsByName.merge(savepoint.name(), 1, Integer::sum);
+        byteCount += estimateBytes(savepoints.size() - 1);
+        for (int index = 0; byteCount > MAX_BYTES && index < savepoints.size() - 1; ) {
+            if (countsByName.getOrDefault(savepoints.get(index).name(), 0) > 1) {
+                remove(index);
+            } else {
+                index++;
+            }
+        }
+        if (byteCount > MAX_BYTES) {
+            remove(savepoints.size() - 1);
+            throw new CarpoolException(
+                    ErrorCode.PROGRAM_LIMIT_EXCEEDED,
+                    "the savepoints of a transaction keep at most %d MiB of state; release some"
+                            .formatted(MAX_BYTES >> 20));
+        }
+    }
+
+    void release(String name) {
+        removeFrom(getIndex(name));
+    }
+
+    /** Returns the latest savepoint of that name, and removes those after it. */
+    Savepoint rollBackTo(String name) {
+        removeFrom(getIndex(name) + 1);
+        return savepoints.getLast();
+    }
+
+    void clear() {
+        removeFrom(0);
+    }
+
+    private int getIndex(String name) {
+        for (int index = savepoints.size() - 1; index >= 0; index--) {
+            if (savepoints.get(index).name().equals(name)) {
+                return index;
+            }
+        }
+        throw new CarpoolException(
+                ErrorCode.INVALID_SAVEPOINT_SPECIFICATION, "savepoint \"%s\" does not exist".formatted(name));
+    }
+
+    private void removeFrom(int firstIndex) {
+        while (savepoints.size() > firstIndex) {
+            remove(savepoints.size() - 1);
+        }
+    }
+
+    private void remove(int index) {
+        byteCount -= estimateBytes(index) + estimateBytes(index + 1);
+        countsByName.compute(
+                savepoints.remove(index).name(), (_, count) -> count == null || count == 1 ? null : count - 1);
+        byteCount += estimateBytes(index);
+    }
+
+    /** Returns what a savepoint keeps beyond its predecessor, or 0 if the index is past the end. */
+    private long estimateBytes(int index) {
+        if (index >= savepoints.size()) {
+            return 0;
+        }
+        Map<String, TemporaryTable> earlierTables =
+                index == 0 ? Map.of() : savepoints.get(index - 1).relations().tables();
+        Savepoint savepoint = savepoints.get(index);
+        return SAVEPOINT_BYTES
+                + 2L * savepoint.name().length()
+                + savepoint.relations().tables().entrySet().stream()
+                        .mapToLong(entry -> estimateAddedBytes(entry.getValue(), earlierTables.get(entry.getKey())))
+                        .sum();
+    }
+
+    @SuppressWarnings("ReferenceEquality") // An insertion copies the list of rows, and shares the rows themselves.
+    private static long estimateAddedBytes(TemporaryTable table, @Nullable TemporaryTable earlier) {
+        if (table == earlier) {
+            return 0;
+        }
+        List<?> rows = table.content().rows();
+        boolean sharesRows = earlier != null
+                && !rows.isEmpty()
+                && !earlier.content().rows().isEmpty()
+                && rows.getFirst() == earlier.content().rows().getFirst();
+        return (long) ROW_REFERENCE_BYTES * rows.size()
+                + estimateValueBytes(table)
+                - (earlier != null && sharesRows ? estimateValueBytes(earlier) : 0);
+    }
+
+    private static long estimateValueBytes(TemporaryTable table) {
+        return 2 * table.length()
+                + (long) VALUE_OVERHEAD_BYTES
+                        * table.content().rows().size()
+                        * table.definitions().size();
+    }
+}

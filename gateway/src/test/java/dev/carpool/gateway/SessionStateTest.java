@@ -1,0 +1,219 @@
+package dev.carpool.gateway;
+
+import static dev.carpool.gateway.TestingCoordinators.queryRows;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.carpool.core.ErrorCode;
+import java.io.IOException;
+import java.io.StringReader;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.Map;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyIn;
+
+/** What a session keeps between statements: portals, prepared statements, savepoints, views and temporary tables. */
+class SessionStateTest {
+    private static TestingCoordinators cluster;
+
+    private Connection connection;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path directory) throws IOException {
+        cluster = new TestingCoordinators(directory, 1, Map.of());
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    @BeforeEach
+    void connect() throws SQLException {
+        connection = cluster.connect(0, "preferQueryMode=extendedForPrepared&prepareThreshold=1");
+    }
+
+    @AfterEach
+    void disconnect() throws SQLException {
+        connection.abort(Runnable::run);
+    }
+
+    @Test
+    void oversizedCopyDataIsNeverReadAsMessages() throws SQLException {
+        execute("CREATE VIEW victim AS SELECT 1; CREATE TEMP TABLE list (item text)");
+        byte[] sql = "DROP VIEW victim\0".getBytes(StandardCharsets.UTF_8);
+        byte[] data = ByteBuffer.allocate(9 << 20)
+                .put((byte) 'Q')
+                .putInt(4 + sql.length)
+                .put(sql)
+                .array();
+        CopyIn copy = connection.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY list FROM STDIN");
+
+        assertThatThrownBy(() -> {
+                    copy.writeToCopy(data, 0, data.length);
+                    copy.endCopy();
+                })
+                .isInstanceOf(SQLException.class);
+
+        try (Connection other = cluster.connect(0, "")) {
+            assertThat(queryRows(other, "TABLE victim")).containsExactly("1");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"11\n22\r33\n", "11\r\n22\n", "11\\.\n"})
+    void copyRefusesMixedLineEndsAndAMisplacedEndMarker(String data) throws SQLException {
+        execute("CREATE TEMP TABLE list (item text)");
+
+        assertSqlState(
+                "22P04",
+                () -> connection
+                        .unwrap(PGConnection.class)
+                        .getCopyAPI()
+                        .copyIn("COPY list FROM STDIN", new StringReader(data)));
+    }
+
+    @Test
+    void cursorStaysFailedAfterAFailedFetch() throws SQLException {
+        execute("DECLARE c CURSOR WITH HOLD FOR SELECT id FROM items ORDER BY id");
+        execute("FETCH 60 c");
+        cluster.scheduler.pageReadFailures.add(ErrorCode.IO_ERROR);
+
+        assertSqlState("58030", () -> execute("FETCH 60 c"));
+        assertSqlState("55000", () -> execute("FETCH 60 c"));
+    }
+
+    @Test
+    void fetchWaitsForAnUnavailablePage() throws SQLException {
+        execute("DECLARE c CURSOR WITH HOLD FOR SELECT id FROM items ORDER BY id");
+        cluster.scheduler.pageReadFailures.add(ErrorCode.CANNOT_CONNECT_NOW);
+
+        assertThat(queryRows(connection, "FETCH ALL c")).hasSize(TestingScheduler.ITEM_COUNT);
+    }
+
+    @Test
+    void interleavedCursorsKeepTheirPositions() throws SQLException {
+        execute(
+                "BEGIN; DECLARE a CURSOR FOR SELECT id FROM items ORDER BY id; DECLARE b CURSOR FOR SELECT -id FROM items ORDER BY id");
+
+        for (int id = 1; id <= TestingScheduler.ITEM_COUNT; id++) {
+            assertThat(queryRows(connection, "FETCH a")).containsExactly(Integer.toString(id));
+            assertThat(queryRows(connection, "FETCH b")).containsExactly(Integer.toString(-id));
+        }
+        assertThat(queryRows(connection, "FETCH a")).isEmpty();
+    }
+
+    @Test
+    void driverPreparesAgainAfterTheColumnsChange() throws SQLException {
+        execute("CREATE VIEW stock AS SELECT 900 AS on_hand, 25 AS on_order");
+        try (PreparedStatement query = connection.prepareStatement("SELECT * FROM stock LIMIT ?");
+                Connection other = cluster.connect(0, "")) {
+            query.setInt(1, 1);
+            query.execute();
+            other.createStatement()
+                    .execute("DROP VIEW stock; CREATE VIEW stock AS SELECT 25 AS on_order, 900 AS on_hand");
+
+            ResultSet row = query.executeQuery();
+
+            assertThat(row.next()).isTrue();
+            assertThat(row.getInt("on_hand")).isEqualTo(900);
+        }
+    }
+
+    @Test
+    void rollbackClosesTheCursorsThatItCovers() throws SQLException {
+        execute("BEGIN; DECLARE kept CURSOR WITH HOLD FOR SELECT 1; COMMIT");
+        execute(
+                "BEGIN; SAVEPOINT s; DECLARE c CURSOR FOR SELECT 1; ROLLBACK TO s; DECLARE c CURSOR WITH HOLD FOR SELECT 2");
+        assertThat(queryRows(connection, "FETCH c")).containsExactly("2");
+        execute("ROLLBACK");
+
+        assertSqlState("34000", () -> execute("FETCH c"));
+        assertThat(queryRows(connection, "FETCH kept")).containsExactly("1");
+    }
+
+    @Test
+    void nowIsFixedWithinAnImplicitTransaction() throws SQLException {
+        execute("CREATE TEMP TABLE times AS SELECT now() AS t; INSERT INTO times SELECT now()");
+        execute("INSERT INTO times SELECT now()");
+
+        assertThat(queryRows(connection, "SELECT count(DISTINCT t) FROM times")).containsExactly("2");
+    }
+
+    @Test
+    void namedSavepointOutlastsADriversAutomaticOnes() throws SQLException {
+        execute("BEGIN; SAVEPOINT mine; CREATE TEMP TABLE list (item text)");
+        execute("SAVEPOINT automatic;".repeat(20_000));
+        execute("ROLLBACK TO mine");
+
+        assertSqlState("42P01", () -> execute("TABLE list"));
+    }
+
+    @Test
+    void viewKeepsTheTimeZoneOfItsLiterals() throws SQLException {
+        execute("SET TimeZone = 'Europe/Berlin'; CREATE VIEW march AS SELECT timestamptz '2026-03-01' AS t");
+        execute("SET TIME ZONE INTERVAL '+02:00' HOUR TO MINUTE");
+
+        assertThat(queryRows(connection, "SELECT t::text FROM march")).containsExactly("2026-03-01 01:00:00+02");
+    }
+
+    @Test
+    void tableFromAQueryKeepsOnlyDeclaredScales() throws SQLException {
+        execute(
+                "CREATE TEMP TABLE prices AS SELECT price AS a, price * 2 AS b, 1::numeric(5,1) AS c, id::numeric AS d FROM items LIMIT 0");
+        execute("INSERT INTO prices VALUES (1.006, 1.006, 1.006, 1.006)");
+
+        assertThat(queryRows(connection, "TABLE prices")).containsExactly("1.01|1.006|1.0|1.006");
+    }
+
+    @Test
+    void characterParameterIgnoresItsPadding() throws SQLException {
+        execute("PREPARE p (bpchar) AS SELECT length($1), $1 || '-'");
+
+        assertThat(queryRows(connection, "EXECUTE p ('AB   ')")).containsExactly("2|AB-");
+    }
+
+    @Test
+    void queryMayUseNamesThatStartLikeTheCatalogs() throws SQLException {
+        assertThat(queryRows(
+                        connection,
+                        "WITH pg_totals AS (SELECT count(*) AS pg_n FROM items) SELECT t.pg_n FROM pg_totals t"))
+                .containsExactly("250");
+    }
+
+    @Test
+    void catalogQueryEndsAtTheStatementTimeout() throws SQLException {
+        execute("SET statement_timeout = 200");
+
+        assertThatThrownBy(
+                        () -> execute(
+                                "SELECT count(*), version() FROM generate_series(1, 100000) a, generate_series(1, 100000) b WHERE a + b <> 7 * a % 1000"))
+                .hasMessageContaining("canceling statement due to statement timeout");
+    }
+
+    private void execute(String sql) throws SQLException {
+        connection.createStatement().execute(sql);
+    }
+
+    private static void assertSqlState(String sqlState, ThrowingCallable action) {
+        assertThatThrownBy(action)
+                .isInstanceOfSatisfying(
+                        SQLException.class,
+                        e -> assertThat(e.getSQLState()).as(e.getMessage()).isEqualTo(sqlState));
+    }
+}

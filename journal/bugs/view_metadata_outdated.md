@@ -1,0 +1,15 @@
+# A view read a dropped column as NULL, and kept old types in the catalog
+
+**Found by:** the clients tester and the operator tester.
+
+**Symptom:** A sum became NULL after a column in an inactive `CASE` branch was dropped. A widened column kept its old type in `information_schema`.
+
+**Cause:** Used columns came from the folded plan, and types were stored once.
+
+**Fix:** The binder records every column that the text names. Naming a missing column fails also in a view that was stored earlier. `ViewTypes` describes views again after a schema change.
+
+**What failed on the way:** nothing.
+
+**Cost:** The first catalog read after a schema change binds every visible view.
+
+**Test:** `ChangedSchemaSessionTest`.
