@@ -1,6 +1,7 @@
 package dev.carpool.cli.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -33,13 +34,12 @@ class UpgradeIT {
 
             JsonNode oldAnswer = chain.send(coordinator, "/v1/queries/1", null);
             assertThat(oldAnswer.path("rows")).hasToString("[[\"3.50\"]]");
-            assertThat(chain.send(
-                                    coordinator,
-                                    "/v1/queries",
-                                    Map.of("sql", "SELECT sum(amount) FROM sales", "idempotency_key", "query-1"))
-                            .path("query_id")
-                            .asText())
-                    .isEqualTo("1");
+            assertThatIOException()
+                    .isThrownBy(() -> chain.send(
+                            coordinator,
+                            "/v1/queries",
+                            Map.of("sql", "SELECT sum(amount) FROM sales", "idempotency_key", "query-1")))
+                    .withMessageContainingAll("status=409", "belongs to query 1,");
             Map<String, Object> row = Map.of(
                     "site_id", 1, "sale_id", 1, "day", "2024-12-01", "product_id", 1, "amount", "1.25", "note", "n1");
             JsonNode retry = chain.send(

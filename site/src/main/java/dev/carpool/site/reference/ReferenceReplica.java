@@ -76,6 +76,7 @@ public final class ReferenceReplica {
         for (StoredCopy stored : storedCopies) {
             HistoryTable table =
                     new HistoryTable(stored.tableId(), stored.projection().getColumnSchemas(catalog));
+            database.run(table::addSignColumns);
             slots.computeIfAbsent(stored.projection(), Slot::new).current =
                     new Copy(stored.incarnation(), table, stored.baseVersion(), stored.toVersion());
         }

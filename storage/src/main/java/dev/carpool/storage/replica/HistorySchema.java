@@ -45,6 +45,7 @@ public final class HistorySchema {
     public HistoryTable createTable(Connection connection, List<ColumnSchema> columns) throws SQLException {
         HistoryTable table = new HistoryTable(tableCount.incrementAndGet(), columns);
         Database.execute(connection, table.getCreateSql());
+        table.addSignColumns(connection);
         return table;
     }
 

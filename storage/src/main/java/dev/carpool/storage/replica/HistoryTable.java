@@ -11,7 +11,9 @@ import dev.carpool.storage.ChunkIo;
 import dev.carpool.storage.ChunkScan;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.version.VersionedTable;
+import dev.carpool.storage.version.ZeroSigns;
 import dev.carpool.transport.codec.Compression;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
@@ -102,14 +104,14 @@ public final class HistoryTable {
 
     public String getSnapshotSql(long version) {
         return "(SELECT %s FROM %s WHERE \"$start\" <= %3$d AND \"$end\" > %3$d)"
-                .formatted(getColumnsSql(), nameSql, version);
+                .formatted(ZeroSigns.getValuesSql(columns), nameSql, version);
     }
 
     /** Returns the signed rows of the versions after fromVersion, up to and including toVersion. */
     public String getChangesSql(long fromVersion, long toVersion) {
         return """
                 (SELECT "$start" AS "$version", 1 AS "$weight", %1$s FROM %2$s WHERE "$start" > %3$d AND "$start" <= %4$d
-                UNION ALL SELECT "$end", -1, %1$s FROM %2$s WHERE "$end" > %3$d AND "$end" <= %4$d)""".formatted(getColumnsSql(), nameSql, fromVersion, toVersion);
+                UNION ALL SELECT "$end", -1, %1$s FROM %2$s WHERE "$end" > %3$d AND "$end" <= %4$d)""".formatted(ZeroSigns.getValuesSql(columns), nameSql, fromVersion, toVersion);
     }
 
     /** Applies the signed rows whose version is after {@code afterVersion}, in the caller's transaction. */
@@ -124,8 +126,11 @@ public final class HistoryTable {
         }
         Database.execute(
                 connection,
-                "INSERT INTO %s SELECT \"$version\", %d, %s FROM \"$signed\" WHERE \"$weight\" > 0"
-                        .formatted(nameSql, Long.MAX_VALUE, getColumnsSql()));
+                "INSERT INTO %s BY NAME SELECT \"$version\" AS \"$start\", %d AS \"$end\", %s FROM \"$signed\" WHERE \"$weight\" > 0"
+                        .formatted(
+                                nameSql,
+                                Long.MAX_VALUE,
+                                columns.stream().map(ZeroSigns::getInsertedSql).collect(Collectors.joining(", "))));
         long removalCount = Database.query(
                         connection, "SELECT count(*) FROM \"$signed\" WHERE \"$weight\" < 0", row -> row.getLong(1))
                 .getFirst();
@@ -140,6 +145,11 @@ public final class HistoryTable {
         database.execute("DELETE FROM %s WHERE \"$end\" <= %d".formatted(nameSql, oldestVersion));
     }
 
+    /** Completes a new table, or one of an earlier release. */
+    public void addSignColumns(Connection connection) throws SQLException {
+        ZeroSigns.addColumns(connection, nameSql, columns);
+    }
+
     String getCreateSql() {
         return columns.stream()
                 .map(VersionedTable::getDefinitionSql)
@@ -152,8 +162,8 @@ public final class HistoryTable {
     }
 
     /**
-     * A removal ends an identical row. If a float has none, equal ones do, since DuckDB can store a segment that has only
-     * zeros with one sign.
+     * A removal ends an identical row. If a float has none, equal ones do, since a replica of an earlier release may have
+     * lost the sign of a zero.
      */
     private void applyRemovals(DuckDBConnection connection, long removalCount) throws SQLException {
         String matchesSql = getMatchesSql(true);
@@ -177,9 +187,10 @@ public final class HistoryTable {
 
     /** Among matching rows, the n-th removal ends the n-th oldest open interval. */
     private String getMatchesSql(boolean separatesZeros) {
-        BiFunction<String, ColumnSchema, String> getKeySql = (prefix, column) -> separatesZeros || !isFloat(column)
-                ? column.type().toIdentitySql(prefix + quoteIdentifier(column.name()))
-                : prefix + quoteIdentifier(column.name());
+        BiFunction<String, ColumnSchema, String> getKeySql =
+                (prefix, column) -> separatesZeros || !ZeroSigns.isFloat(column)
+                        ? column.type().toIdentitySql(prefix + quoteIdentifier(column.name()))
+                        : prefix + quoteIdentifier(column.name());
         String keysSql =
                 columns.stream().map(column -> getKeySql.apply("", column)).collect(Collectors.joining(", "));
         String conditionSql = columns.stream()
@@ -190,22 +201,15 @@ public final class HistoryTable {
                     SELECT *, row_number() OVER (PARTITION BY %2$s ORDER BY "$version") AS "$rank"
                     FROM "$signed" WHERE "$weight" < 0),
                 intervals AS (
-                    SELECT t.rowid AS "$row_id", t.*, row_number() OVER (PARTITION BY %2$s ORDER BY "$start") AS "$rank"
-                    FROM %1$s AS t SEMI JOIN removals AS r ON %3$s WHERE "$end" = %4$d)
+                    SELECT t.*, row_number() OVER (PARTITION BY %2$s ORDER BY "$start") AS "$rank"
+                    FROM (SELECT rowid AS "$row_id", "$start", "$end", %5$s FROM %1$s) AS t
+                    SEMI JOIN removals AS r ON %3$s WHERE "$end" = %4$d)
                 SELECT t."$row_id", r."$version" FROM intervals AS t JOIN removals AS r
-                    ON %3$s AND t."$rank" = r."$rank")""".formatted(nameSql, keysSql, conditionSql, Long.MAX_VALUE);
+                    ON %3$s AND t."$rank" = r."$rank")""".formatted(nameSql, keysSql, conditionSql, Long.MAX_VALUE, ZeroSigns.getValuesSql(columns));
     }
 
     public static boolean hasFloats(List<ColumnSchema> columns) {
-        return columns.stream().anyMatch(HistoryTable::isFloat);
-    }
-
-    private static boolean isFloat(ColumnSchema column) {
-        return column.type().kind() == SqlType.Kind.REAL || column.type().kind() == SqlType.Kind.DOUBLE;
-    }
-
-    private String getColumnsSql() {
-        return columns.stream().map(column -> quoteIdentifier(column.name())).collect(Collectors.joining(", "));
+        return columns.stream().anyMatch(ZeroSigns::isFloat);
     }
 
     private static List<Column> getSignedColumns(List<ColumnSchema> columns) {

@@ -66,7 +66,7 @@ final class StoreTables {
         if (state.isLoaded()) {
             database.runInTransaction(connection -> {
                 for (VersionedTable table : getTables()) {
-                    ZeroSigns.addColumns(connection, table);
+                    table.addSignColumns(connection);
                 }
             });
         }

@@ -97,7 +97,7 @@ final class TableMigration {
         if (!table.name().equals(old.name())) {
             new VersionedTable(old).alterBoth(connection, "RENAME TO " + quoteIdentifier(table.name()));
         }
-        ZeroSigns.addColumns(connection, new VersionedTable(table));
+        new VersionedTable(table).addSignColumns(connection);
         State rows = oldState.columnStates().getState(old.name(), ColumnStates.ROWS);
         columnStates.add(new State(table.name(), ColumnStates.ROWS, rows.status(), rows.firstVersion()));
         lastChangeVersions.put(table.name(), oldState.getLastChangeVersion(old.name()));

@@ -40,9 +40,7 @@ public final class VersionedTable {
     VersionedTable(TableSchema schema) {
         this.schema = schema;
         this.columnsSql = joinSql(schema.columns(), column -> quoteIdentifier(column.name()));
-        this.valuesSql = joinSql(
-                schema.columns(),
-                column -> ZeroSigns.getValueSql("", column) + " AS " + quoteIdentifier(column.name()));
+        this.valuesSql = ZeroSigns.getValuesSql(schema.columns());
         this.liveSql = "live." + quoteIdentifier(schema.name());
         this.historySql = "history." + quoteIdentifier(schema.name());
     }
@@ -130,7 +128,12 @@ public final class VersionedTable {
                 connection,
                 "CREATE OR REPLACE TABLE %s (%s, %s BIGINT, %s BIGINT)"
                         .formatted(historySql, definitions, ADDED, REMOVED));
-        ZeroSigns.addColumns(connection, this);
+        addSignColumns(connection);
+    }
+
+    void addSignColumns(Connection connection) throws SQLException {
+        ZeroSigns.addColumns(connection, liveSql, schema.columns());
+        ZeroSigns.addColumns(connection, historySql, schema.columns());
     }
 
     /** Alters the live table and its history. */

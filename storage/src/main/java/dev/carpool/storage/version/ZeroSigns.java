@@ -4,27 +4,39 @@ import static dev.carpool.core.SqlText.quoteIdentifier;
 
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.SqlType;
+import dev.carpool.storage.Database;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 
 /**
  * Keeps the sign of a floating-point zero in a hidden column. DuckDB stores a segment that holds only 0 and -0 as one
  * constant, whichever compression is asked for. The hidden value is NULL for other numbers, and for rows of format 2.
  */
-final class ZeroSigns {
+public final class ZeroSigns {
     private ZeroSigns() {}
 
-    static boolean isFloat(ColumnSchema column) {
+    public static boolean isFloat(ColumnSchema column) {
         return column.type().kind() == SqlType.Kind.REAL || column.type().kind() == SqlType.Kind.DOUBLE;
     }
 
     /** Adds the hidden columns that a stored table lacks. */
-    static void addColumns(Connection connection, VersionedTable table) throws SQLException {
-        for (ColumnSchema column : table.getSchema().columns()) {
+    public static void addColumns(Connection connection, String tableSql, List<ColumnSchema> columns)
+            throws SQLException {
+        for (ColumnSchema column : columns) {
             if (isFloat(column)) {
-                table.alterBoth(connection, "ADD COLUMN IF NOT EXISTS %s BOOLEAN".formatted(getSignColumnSql(column)));
+                Database.execute(
+                        connection,
+                        "ALTER TABLE %s ADD COLUMN IF NOT EXISTS %s BOOLEAN"
+                                .formatted(tableSql, getSignColumnSql(column)));
             }
         }
+    }
+
+    /** Returns a select list of a stored table's columns. */
+    public static String getValuesSql(List<ColumnSchema> columns) {
+        return VersionedTable.joinSql(
+                columns, column -> getValueSql("", column) + " AS " + quoteIdentifier(column.name()));
     }
 
     /** The name stays the same when the column is widened. */
@@ -33,7 +45,7 @@ final class ZeroSigns {
     }
 
     /** Returns the select items that store a value which is named like its column. */
-    static String getInsertedSql(ColumnSchema column) {
+    public static String getInsertedSql(ColumnSchema column) {
         String valueSql = quoteIdentifier(column.name());
         return isFloat(column)
                 ? "%s, %s AS %s".formatted(valueSql, getSignSql(valueSql), getSignColumnSql(column))

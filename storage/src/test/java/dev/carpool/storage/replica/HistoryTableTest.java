@@ -78,11 +78,12 @@ class HistoryTableTest {
                 .containsExactly(expected);
     }
 
-    @Test
-    void keepsRunsOfNegativeZeroAcrossACheckpoint(@TempDir Path directory) {
+    @ParameterizedTest
+    @CsvSource({"1.234567", "0"})
+    void keepsRunsOfNegativeZeroAcrossACheckpoint(String otherValue, @TempDir Path directory) {
         List<ColumnSchema> columns = List.of(new ColumnSchema("value", SqlType.DOUBLE, true));
         String signedSql = """
-                (SELECT 1 AS "$version", 500 AS "$weight", CAST(unnest(['0', '-0', '1.234567']) AS DOUBLE) AS value)""";
+                (SELECT 1 AS "$version", 500 AS "$weight", CAST(unnest(['0', '-0', '%s']) AS DOUBLE) AS value)""".formatted(otherValue);
         try (Database stored = Database.open(new Database.Options(directory.resolve("replica.duckdb"), 1, 256, null))) {
             HistoryTable replica =
                     stored.call(connection -> new HistorySchema(stored).createTable(connection, columns));
