@@ -57,7 +57,7 @@ class UpgradeIT {
                     .replace("numeric(10,2)", "numeric(12,3)")
                     .replace("note text", "points int DEFAULT 3");
             new ClusterSchema(files, _ -> {})
-                    .setSchema(Files.writeString(directory.resolve("new.sql"), schemaSql), Map.of(), false, false);
+                    .setSchema(Files.writeString(directory.resolve("new.sql"), schemaSql), Map.of(), false, true);
             chain.cluster.start();
 
             String sql =
