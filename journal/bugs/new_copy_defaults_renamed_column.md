@@ -6,7 +6,7 @@
 
 **Cause:** A copy into an empty store counted as the site's first, at which a missing column gets its default.
 
-**Fix:** A copy counts as the first only if the site has no marker.
+**Fix:** A copy counts as the first only if the site has no marker, and no hub remembers it.
 
 **What failed on the way:** nothing.
 

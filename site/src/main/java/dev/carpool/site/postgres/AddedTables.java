@@ -1,6 +1,7 @@
 package dev.carpool.site.postgres;
 
 import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.ColumnStates;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.storage.version.VersionedStore;
@@ -82,14 +83,14 @@ final class AddedTables {
         }
         String reason =
                 "the first read of %s waits for an open transaction that has written it".formatted(table.getSqlName());
-        while (!TableWriters.awaitWriters(source, oids, writers)) {
-            if (columnStates.getState(schema.name(), ColumnStates.ROWS).firstVersion() == ColumnStates.NO_VERSION) {
-                return Optional.of(reason);
-            }
+        if (TableWriters.awaitWriters(source, oids, writers)) {
+            return Optional.empty();
+        }
+        if (columnStates.getState(schema.name(), ColumnStates.ROWS).firstVersion() != ColumnStates.NO_VERSION) {
             // The site has served the table as absent. Leaving it out would make hubs discard all that they hold of the
             // site.
-            state.heartbeats.setOutageReason(reason);
+            throw new CarpoolException(ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE, reason);
         }
-        return Optional.empty();
+        return Optional.of(reason);
     }
 }

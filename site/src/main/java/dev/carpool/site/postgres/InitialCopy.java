@@ -1,6 +1,7 @@
 package dev.carpool.site.postgres;
 
 import dev.carpool.core.CarpoolException;
+import dev.carpool.core.DurableFiles;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.SqlText;
 import dev.carpool.core.catalog.ColumnSchema;
@@ -12,7 +13,9 @@ import dev.carpool.storage.version.StoreOptions;
 import dev.carpool.storage.version.TableLoader;
 import dev.carpool.storage.version.VersionedStore;
 import dev.carpool.storage.version.VersionedTable;
+import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -34,7 +37,7 @@ final class InitialCopy implements TableLoader {
     private final StoreOptions options;
     private final Consumer<String> progress;
 
-    /** False also after a lost disk, which the marker survives. */
+    /** False also after a lost disk, which the marker survives, and after a lost machine that a hub remembers. */
     private final boolean isFirstCopy;
 
     InitialCopy(
@@ -48,12 +51,15 @@ final class InitialCopy implements TableLoader {
         this.catalog = catalog;
         this.options = options;
         this.progress = progress;
-        this.isFirstCopy = !Files.exists(options.markerFile());
+        this.isFirstCopy = store.getIncarnation() == 0
+                && !Files.exists(options.markerFile())
+                && !store.getVerifier().hasSeenIncarnation();
     }
 
     /** Replaces the slot and the rows of a fenced store. */
     void run(Connection replicationConnection, Connection monitor, ReplicationSlot slot)
             throws SQLException, InterruptedException {
+        claimSlot(slot);
         slot.dropIfExists(source);
         progress.accept("creating the replication slot, which waits for open transactions");
         ReplicationSlotInfo slotInfo = slot.create(replicationConnection);
@@ -85,7 +91,7 @@ final class InitialCopy implements TableLoader {
     public List<ColumnSchema> getMissingColumns(TableSchema table) {
         return catalog.findTable(candidate -> candidate.schema().equals(table)).stream()
                 .flatMap(found -> found.getMissingColumns().stream())
-                .filter(column -> (store.getIncarnation() == 0 && isFirstCopy)
+                .filter(column -> isFirstCopy
                         || store.getColumnStates()
                                         .getState(table.name(), column.name())
                                         .status()
@@ -110,6 +116,27 @@ final class InitialCopy implements TableLoader {
                 .formatted(rowCount, sourceTable.get().getSqlName()));
         table.insertInitialRows(connection, staging.finish());
         staging.drop();
+    }
+
+    /** A slot that exists before a site's first copy may be that of another cluster. A file records the site's own attempts. */
+    private void claimSlot(ReplicationSlot slot) throws SQLException {
+        Path claimFile =
+                options.markerFile().resolveSibling(options.markerFile().getFileName() + ".slot");
+        if (!isFirstCopy || Files.exists(claimFile)) {
+            return;
+        }
+        if (slot.findConfirmedLsn(source).isPresent()) {
+            throw new CarpoolException(
+                    ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    ("replication slot %1$s exists, and no hub knows of an earlier copy of this site. If another cluster uses the slot,"
+                                    + " choose another name with slot= in the URL; otherwise run SELECT pg_drop_replication_slot('%1$s')")
+                            .formatted(slot.name()));
+        }
+        try {
+            DurableFiles.replaceFile(claimFile, new byte[0]);
+        } catch (IOException e) {
+            throw DurableFiles.translate(e, claimFile);
+        }
     }
 
     /** Returns the source's time. A table that was rewritten after the snapshot looks empty, so the locks come first. */

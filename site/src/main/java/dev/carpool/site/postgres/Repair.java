@@ -1,5 +1,7 @@
 package dev.carpool.site.postgres;
 
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
 import dev.carpool.site.postgres.RepairPlanner.TableRepair;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.version.Change;
@@ -10,8 +12,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
@@ -33,8 +33,7 @@ record Repair(TransactionSnapshot snapshot, List<TableRepair> tables) {
             SourceCatalog catalog,
             Map<String, RepairScope> tablesToRepair,
             ColumnBackfill backfill,
-            String publication,
-            Consumer<String> waitReasons)
+            String publication)
             throws SQLException, InterruptedException {
         Map<String, RepairScope> scopes = new HashMap<>(tablesToRepair);
         for (SourceTable table : catalog.tables()) {
@@ -53,9 +52,9 @@ record Repair(TransactionSnapshot snapshot, List<TableRepair> tables) {
             // The stream does not tell the rows of a detaching partition from others, so the snapshot must contain
             // them.
             List<Long> oids = table.relation().detachingOids();
-            Set<String> writers = TableWriters.findWriters(source, oids);
-            while (!TableWriters.awaitWriters(source, oids, writers)) {
-                waitReasons.accept(
+            if (!TableWriters.awaitWriters(source, oids, TableWriters.findWriters(source, oids))) {
+                throw new CarpoolException(
+                        ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
                         "DETACH PARTITION of %s waits for an open transaction".formatted(table.getSqlName()));
             }
         }

@@ -237,14 +237,7 @@ final class ReplicationSession {
         long repairMicros = state.observeCatalog(catalog) - REPAIR_LEAD_MICROS;
         ColumnBackfill backfill = new ColumnBackfill(store, heartbeats, catalog, options.siteId());
         backfill.updateStatuses();
-        Repair repair = Repair.begin(
-                source.control,
-                position,
-                catalog,
-                state.tablesToRepair,
-                backfill,
-                slot.name(),
-                heartbeats::setOutageReason);
+        Repair repair = Repair.begin(source.control, position, catalog, state.tablesToRepair, backfill, slot.name());
         repair.readRows(new TableReader(source.control, options.siteId(), this::reportProgress), buffer);
         // The repair's locks are held until its end is verified, so frequent truncations cannot starve it.
         long heartbeatNanos = heartbeats.writeHeartbeat(source.heartbeat);

@@ -1,6 +1,7 @@
 package dev.carpool.site.postgres;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.carpool.core.catalog.TableSchema;
@@ -89,6 +90,21 @@ class SourceConnectionsTest extends TestingSourceBase {
         site.waitUntilSourceHasRow("""
                 SELECT 1 FROM pg_replication_slots JOIN pg_stat_replication ON pid = active_pid
                 WHERE slot_name = '%s' AND confirmed_flush_lsn > '%s' AND flush_lsn IS NULL""".formatted(site.name, lsn));
+    }
+
+    @Test
+    void replacesExistingSlotOnlyIfAHubRemembersTheSite() throws SQLException {
+        createSite(SCHEMA);
+        site.execute("SELECT pg_create_logical_replication_slot('%s', 'pgoutput')".formatted(site.name));
+        String slotSql = "SELECT confirmed_flush_lsn FROM pg_replication_slots WHERE database = current_database()";
+        List<List<String>> before = site.querySource(slotSql);
+        site.start();
+        site.awaitUnavailableReason("choose another name with slot=");
+        assertThat(site.querySource(slotSql)).isEqualTo(before);
+
+        site.execute("INSERT INTO t VALUES (1)");
+        site.source.getStore().getVerifier().verifyCommit(5, 100);
+        site.assertEqualToSource(IDS, "t");
     }
 
     private void terminateBackends(String conditionSql) throws SQLException {

@@ -20,6 +20,7 @@ public final class HistoryVerifier {
     private final ImportRecord importRecord;
     private final Runnable incarnationListener;
     private volatile boolean hasSeenImport;
+    private volatile boolean hasSeenIncarnation;
 
     HistoryVerifier(
             Database database,
@@ -39,6 +40,9 @@ public final class HistoryVerifier {
     /** Fences the store if it lacks a commit that another node has seen, in the given incarnation. */
     public void verifyCommit(long seenIncarnation, long seenCommitVersion) {
         writer.observeIncarnation(seenIncarnation);
+        if (seenIncarnation > 0) {
+            hasSeenIncarnation = true;
+        }
         Incarnation own = tables.getState().incarnation();
         boolean hasLostCommits = own.hasHadNumber(seenIncarnation)
                 ? queue.isLostVersion(seenCommitVersion)
@@ -99,6 +103,11 @@ public final class HistoryVerifier {
                 }
             });
         }
+    }
+
+    /** Returns whether another node has said that this site has served data before. */
+    public boolean hasSeenIncarnation() {
+        return hasSeenIncarnation;
     }
 
     public boolean isProvisional() {
