@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares decomposed queries with PostgreSQL, and their fragments with the expected ones. */
@@ -69,6 +71,22 @@ class DecompositionTest {
                 .limit(Long.getLong("carpool.queryCount", 300))
                 .map(seed -> dynamicTest(
                         "seed " + seed, () -> checkStatement(new TestingQueryGenerator(seed).generateQuery())));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "UNION ALL, sum, 300",
+        "UNION, sum, 100",
+        "UNION, avg, 100",
+        "EXCEPT, avg, 60",
+        "EXCEPT ALL, sum, 100",
+        "INTERSECT, avg, 60"
+    })
+    void answersALongChainOfSetOperations(String operator, String aggregate, int queryCount) {
+        checkStatement(IntStream.range(0, queryCount)
+                .mapToObj(index ->
+                        "SELECT %d, %s(net_amount) FROM sales WHERE product_id = %1$d".formatted(index, aggregate))
+                .collect(Collectors.joining(" " + operator + " ")));
     }
 
     @Test

@@ -45,7 +45,7 @@ final class Aggregation {
     /**
      * The identity of a grouping key.
      *
-     * @param operations with several grouping sets, the operations as written: {@code round(x)} can simplify to {@code x}, but each is NULL in the sets that omit it
+     * @param operations with several grouping sets, the operations as written: {@code round(x)} can simplify to {@code x}, but each is NULL in the sets that omit it. A key that folds to a constant also has its operands here.
      */
     private record Key(Expression value, List<String> operations) {
         Key(Expression value) {
@@ -77,21 +77,27 @@ final class Aggregation {
     }
 
     private Key bindKey(Node node) {
+        Expression value = Casts.resolveUnknown(inputBinder.bind(node));
+        boolean isFolded = value instanceof Literal;
         return new Key(
-                Casts.resolveUnknown(inputBinder.bind(node)),
-                hasSeveralSets ? streamOperations(node).toList() : List.of());
+                value,
+                hasSeveralSets || isFolded ? streamOperations(node, isFolded).toList() : List.of());
     }
 
-    private Stream<String> streamOperations(Node node) {
+    private Stream<String> streamOperations(Node node, boolean includesOperands) {
         String operation = switch (node) {
             case Node.FunctionCall call -> call.name();
             case Node.Operator operator -> operator.symbol();
             case Node.Construct construct -> construct.form().name();
             case Node.Cast cast -> isRedundant(cast) ? null : cast.typeName() + cast.modifiers();
+            case Node.Parameter parameter -> "$" + parameter.number();
+            case Node.Name _, Node.FieldReference _, Node.Constant _
+            when includesOperands -> inputBinder.bind(node).toString();
             default -> null;
         };
         return Stream.concat(
-                Stream.ofNullable(operation), node.getChildren().stream().flatMap(this::streamOperations));
+                Stream.ofNullable(operation),
+                node.getChildren().stream().flatMap(child -> streamOperations(child, includesOperands)));
     }
 
     /** PostgreSQL's parser drops a cast of a column to its own type. */
@@ -124,14 +130,17 @@ final class Aggregation {
                 || (!node.getChildren().isEmpty()
                         && !(node instanceof Node.Construct construct && construct.form() == Node.Form.ROW));
         if (!isCompound
-                || keyIndexes.keySet().stream()
-                        .allMatch(key -> key.value() instanceof Column
-                                && inputScope.getFields().stream()
-                                        .anyMatch(field -> new Key(field.value()).equals(key)))) {
+                || (keysByNode.keySet().stream()
+                                .allMatch(key -> key.getChildren().isEmpty())
+                        && keyIndexes.keySet().stream()
+                                .allMatch(key -> key.value() instanceof Column
+                                        && inputScope.getFields().stream()
+                                                .anyMatch(field -> new Key(field.value()).equals(key))))) {
             return Optional.empty();
         }
         return findInputKey(node)
-                .filter(key -> !(key.value() instanceof Literal))
+                .filter(key -> !(key.value() instanceof Literal)
+                        || Scope.streamNodes(node).anyMatch(Node.Name.class::isInstance))
                 .flatMap(this::findGroupedValue);
     }
 

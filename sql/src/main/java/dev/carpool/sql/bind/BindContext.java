@@ -5,6 +5,7 @@ import static dev.carpool.core.ErrorCode.UNDEFINED_PARAMETER;
 import static dev.carpool.sql.value.SqlErrors.fail;
 import static dev.carpool.sql.value.SqlErrors.unsupported;
 
+import dev.carpool.core.CarpoolException;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
@@ -53,6 +54,7 @@ final class BindContext {
     private int columnCount;
     private int stepCount;
     private int depth;
+    private int inferenceDepth;
 
     BindContext(
             Catalog catalog,
@@ -106,15 +108,48 @@ final class BindContext {
                     "the statement has more than %d levels of operators, joins and subqueries",
                     MAX_DEPTH);
         }
-        T result = step.get();
-        depth--;
-        return result;
+        try {
+            return step.get();
+        } finally {
+            depth--;
+        }
     }
 
-    /** Inlining would give each reference to a common table its own values of a volatile function. */
+    /**
+     * The first use of an untyped parameter decides its type. This binds a clause early, where PostgreSQL analyzes it,
+     * if the statement may have such a parameter. The later, regular binding of the clause reports its errors.
+     */
+    void inferParameterTypes(Runnable binding) {
+        if (!allowsMissingParameters && parameters.stream().allMatch(parameter -> parameter.type() != null)) {
+            return;
+        }
+        inferenceDepth++;
+        try {
+            binding.run();
+        } catch (CarpoolException exception) {
+            if (stepCount > MAX_STEPS) {
+                throw exception;
+            }
+        } finally {
+            inferenceDepth--;
+        }
+    }
+
+    boolean containsUntypedParameter(Node node) {
+        return node instanceof Node.Parameter(int number)
+                ? number > 0 && findParameterType(number).isEmpty()
+                : runNested(() -> node.getChildren().stream().anyMatch(this::containsUntypedParameter));
+    }
+
+    /** Returns whether only types are needed, so that a NULL may stand for the value of a parameter. */
+    boolean isDescribing() {
+        return allowsMissingParameters;
+    }
+
+    /** Each copy of a repeated operand would get its own values of a volatile function. */
     void checkBoundOnce(Node.FunctionCall call) {
-        if (!volatileCalls.add(call)) {
-            throw unsupported(call.name() + "() in an operand or a WITH query that is used several times");
+        if (inferenceDepth == 0 && !volatileCalls.add(call)) {
+            throw unsupported(call.name() + "() in an operand that is used several times");
         }
     }
 

@@ -41,7 +41,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -125,7 +124,7 @@ record ExpressionBinder(
             case Node.Construct construct -> bindConstruct(construct.form(), construct.operands());
             case Node.Cast cast -> CastBinder.bind(cast, this);
             case Node.FunctionCall call -> bindCall(call);
-            case Node.Subquery subquery -> new SubqueryBinder(this).bind(subquery);
+            case Node.Subquery subquery -> stage.bindOnce(scope, node, () -> new SubqueryBinder(this).bind(subquery));
             case Node.Quantified quantified -> new SubqueryBinder(this).bind(quantified);
             case Node.Operator(String symbol, List<Node> operands) ->
                 operands.size() == 2 && isRow(operands.getFirst())
@@ -283,9 +282,11 @@ record ExpressionBinder(
                     : fail(WRONG_OBJECT_TYPE, "window function %s requires an OVER clause", name);
         }
         if (name.equals("random") && call.arguments().isEmpty()) {
-            queries.getContext().checkBoundOnce(call);
-            return stage.addVolatile(
-                    VolatileSubqueries.RANDOM_SQL, queries.getContext().createColumn(SqlType.DOUBLE));
+            return stage.bindOnce(scope, call, () -> {
+                queries.getContext().checkBoundOnce(call);
+                return stage.addVolatile(
+                        VolatileSubqueries.RANDOM_SQL, queries.getContext().createColumn(SqlType.DOUBLE));
+            });
         }
         List<Expression> arguments = bindArguments(call);
         Expression result = TableFunctions.isTableFunction(name)
@@ -349,14 +350,14 @@ record ExpressionBinder(
                 default -> List.of();
             };
             if (!qualifier.isEmpty()) {
-                return List.of(call(
-                        "$json_row",
-                        scope.expandStar(qualifier).stream()
-                                .flatMap(index -> Stream.of(
-                                        literal(scope.getFields().get(index).name()),
-                                        SpecialFunctions.createFunction(
-                                                "to_json", List.of(scope.resolve(index)), List.of())))
-                                .toArray(Expression[]::new)));
+                List<Integer> indexes = scope.expandStar(qualifier);
+                List<Expression> operands =
+                        new ArrayList<>(List.of(ExpressionFactory.isNull(scope.resolveRowMarker(indexes.getFirst()))));
+                for (int index : indexes) {
+                    operands.add(literal(scope.getFields().get(index).name()));
+                    operands.add(SpecialFunctions.createFunction("to_json", List.of(scope.resolve(index)), List.of()));
+                }
+                return List.of(call("$json_row", operands.toArray(Expression[]::new)));
             }
         }
         return bindAll(call.arguments());

@@ -12,14 +12,19 @@ import static dev.carpool.sql.value.SqlErrors.fail;
 
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.sql.function.Conditionals;
+import dev.carpool.sql.function.ExpressionFactory;
 import dev.carpool.sql.function.TableFunctions;
 import dev.carpool.sql.parser.FromItem;
 import dev.carpool.sql.parser.Node;
 import dev.carpool.sql.plan.Relation;
+import dev.carpool.sql.plan.Relation.Assignment;
 import dev.carpool.sql.plan.Relation.JoinKind;
 import dev.carpool.sql.plan.Relation.SortKey;
 import dev.carpool.sql.plan.Relation.TableFunction;
+import dev.carpool.sql.rewrite.Predicates;
+import dev.carpool.sql.rewrite.Relations;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -98,7 +103,7 @@ final class FromBinder {
                 Objects.requireNonNullElse(table.alias(), new FromItem.Alias(parts.getLast(), List.of()));
         Optional<Plan> commonTable = parts.size() == 1 ? queries.findCommonTable(parts.getFirst()) : Optional.empty();
         if (commonTable.isPresent()) {
-            return expose(commonTable.get().project(context), alias, List.of());
+            return expose(commonTable.get(), alias, List.of());
         }
         TableBinder.Reference reference = queries.getTables().bindName(parts);
         return expose(reference.plan(), alias, reference.primaryKey());
@@ -133,13 +138,17 @@ final class FromBinder {
             names.add("ordinality");
         }
         Plan plan = new Plan(stage.attachTo(Plan.SINGLE_ROW), names, values.subList(0, names.size()));
-        return expose(plan.project(context), alias, List.of());
+        Input input = expose(plan.project(context), alias, List.of());
+        return names.size() == 1
+                ? new Input(input.relation(), List.of(input.fields().getFirst().toFunctionValue()), input.order())
+                : input;
     }
 
     private Input bindJoin(FromItem.Join join, @Nullable Scope lateral) {
-        Input left = bindItem(join.left(), lateral);
+        boolean isFull = join.type() == FromItem.JoinType.FULL;
+        Input left = addRowMarkers(bindItem(join.left(), lateral), isFull || join.type() == FromItem.JoinType.RIGHT);
         Scope leftScope = new Scope(lateral, left.fields());
-        Input right = bindItem(join.right(), leftScope);
+        Input right = addRowMarkers(bindItem(join.right(), leftScope), isFull || join.type() == FromItem.JoinType.LEFT);
         boolean isLateral = !leftScope.getResolvedFields().isEmpty();
         if (isLateral && (join.type() == FromItem.JoinType.RIGHT || join.type() == FromItem.JoinType.FULL)) {
             throw fail(
@@ -166,9 +175,7 @@ final class FromBinder {
                 .map(name -> mergeColumn(
                         join.type(), findUsingField(left, name, "left"), findUsingField(right, name, "right"), builder))
                 .toList();
-        fields.replaceAll(field -> using.contains(field.name())
-                ? new Field(field.table(), field.name(), field.value(), true, field.primaryKey())
-                : field);
+        fields.replaceAll(field -> using.contains(field.name()) ? field.toMerged() : field);
         fields.addAll(0, merged);
         Node condition = join.condition();
         if (condition != null) {
@@ -186,6 +193,32 @@ final class FromBinder {
             }
         }
         return new Input(builder.build(), fields, List.of());
+    }
+
+    /** Gives the fields of an outer join's nullable input a {@link Field#rowMarker}. An unused one is pruned later. */
+    private Input addRowMarkers(Input input, boolean isNullable) {
+        if (!isNullable) {
+            return input;
+        }
+        Column marker = context.createColumn(SqlType.BOOLEAN);
+        List<Field> fields = input.fields().stream()
+                .map(field -> field.rowMarker() != null
+                        ? field
+                        : field.withRowMarker(
+                                field.primaryKey().isEmpty()
+                                        ? marker
+                                        : field.primaryKey().getFirst()))
+                .toList();
+        if (fields.stream().noneMatch(field -> field.table() != null && marker.equals(field.rowMarker()))) {
+            return new Input(input.relation(), fields, input.order());
+        }
+        List<Assignment> added = List.of(new Assignment(marker, ExpressionFactory.TRUE));
+        return new Input(
+                input.relation() instanceof Relation.Project project
+                        ? new Relation.Project(project.input(), Predicates.concat(project.assignments(), added))
+                        : Relations.addColumns(input.relation(), added),
+                fields,
+                input.order());
     }
 
     private static List<String> findCommonNames(Input left, Input right) {

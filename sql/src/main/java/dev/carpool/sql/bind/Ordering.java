@@ -22,6 +22,7 @@ import dev.carpool.sql.parser.Node;
 import dev.carpool.sql.parser.Query;
 import dev.carpool.sql.plan.Relation;
 import dev.carpool.sql.plan.Relation.SortKey;
+import dev.carpool.sql.rewrite.Predicates;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -78,17 +79,19 @@ record Ordering(QueryBinder queries, Query query, @Nullable Scope outer) {
                         item.isDescending(),
                         item.isNullsFirst()))
                 .toList();
-        return new Plan(sort(stage.attachTo(plan.relation()), keys), plan.names(), plan.values());
+        return new Plan(sort(stage.attachTo(plan.relation()), keys, List.of()), plan.names(), plan.values());
     }
 
-    Relation sort(Relation input, List<SortKey> keys) {
+    /** The tieBreakers order rows with equal keys, but WITH TIES ignores them. */
+    Relation sort(Relation input, List<SortKey> keys, List<SortKey> tieBreakers) {
         if (query.isWithTies() && keys.isEmpty()) {
             throw fail(SYNTAX_ERROR, "WITH TIES cannot be specified without ORDER BY clause");
         }
         Stage stage = new Stage(false);
-        Expression limit = bindRowCount(query.limit(), "LIMIT", stage);
         Expression offset = coalesce(List.of(bindRowCount(query.offset(), "OFFSET", stage), literal(0)));
-        List<SortKey> sortKeys = Comparisons.toKeys(keys);
+        Expression limit = bindRowCount(query.limit(), "LIMIT", stage);
+        List<SortKey> allKeys = Predicates.concat(keys, tieBreakers);
+        List<SortKey> sortKeys = Comparisons.toKeys(allKeys);
         if (!query.isWithTies()
                 && limit instanceof Literal
                 && Literals.findValue(offset) instanceof Long skippedCount) {
@@ -99,7 +102,8 @@ record Ordering(QueryBinder queries, Query query, @Nullable Scope outer) {
         }
         WindowCalls windows = new WindowCalls(queries.getContext());
         WindowCalls.Over order = new WindowCalls.Over(List.of(), keys, null);
-        Expression number = windows.add("row_number", List.of(), order, SqlType.BIGINT);
+        Expression number =
+                windows.add("row_number", List.of(), new WindowCalls.Over(List.of(), allKeys, null), SqlType.BIGINT);
         Expression rank = query.isWithTies() ? windows.add("rank", List.of(), order, SqlType.BIGINT) : number;
         Expression isWithinLimit = and(List.of(
                 compare(">", limit, literal(0)),

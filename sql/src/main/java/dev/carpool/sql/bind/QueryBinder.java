@@ -16,12 +16,13 @@ import dev.carpool.sql.parser.QueryBody;
 import dev.carpool.sql.plan.Relation;
 import dev.carpool.sql.plan.Relation.JoinKind;
 import dev.carpool.sql.plan.Relation.SetKind;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +32,7 @@ final class QueryBinder {
     private final BindContext context;
     private final TableBinder tableBinder;
 
-    /** Each supplier binds its query anew, since every reference needs its own column names. */
+    /** Each supplier returns a projected plan with new column names. */
     private final Map<String, Supplier<Plan>> commonTables;
 
     QueryBinder(BindContext context, TableBinder tableBinder) {
@@ -57,7 +58,7 @@ final class QueryBinder {
     }
 
     Plan bind(Query query, @Nullable Scope outer) {
-        return context.runNested(() -> addCommonTables(query, outer).bindBody(query, outer));
+        return context.runNested(() -> bindWithCommonTables(query, outer, binder -> binder.bindBody(query, outer)));
     }
 
     private Plan bindBody(Query query, @Nullable Scope outer) {
@@ -67,8 +68,7 @@ final class QueryBinder {
             case QueryBody.ValuesList values -> ordering.sortOutput(bindValues(values.rows(), outer));
             case Query nested -> ordering.sortOutput(bind(nested, outer));
             case QueryBody.SetOperation operation ->
-                ordering.sortOutput(new SetOperations(context)
-                        .combine(operation, bind(operation.left(), outer), bind(operation.right(), outer)));
+                ordering.sortOutput(new SetOperations(context).bind(operation, operand -> bind(operand, outer)));
         };
     }
 
@@ -82,25 +82,39 @@ final class QueryBinder {
         return new QueryBinder(context, tableBinder, tables);
     }
 
-    private QueryBinder addCommonTables(Query query, @Nullable Scope outer) {
+    private Plan bindWithCommonTables(Query query, @Nullable Scope outer, Function<QueryBinder, Plan> bodyBinding) {
         QueryBinder binder =
                 query.isRecursive() ? new QueryBinder(context, tableBinder, new HashMap<>(commonTables)) : this;
-        Set<String> names = new HashSet<>();
-        for (Query.CommonTable table : query.with()) {
-            if (!names.add(table.name())) {
-                throw fail(DUPLICATE_ALIAS, "WITH query name \"%s\" specified more than once", table.name());
-            }
+        Map<String, CommonTable> tables = new LinkedHashMap<>();
+        List<CommonTable> boundTables = new ArrayList<>();
+        for (Query.CommonTable syntax : query.with()) {
             context.countSteps(binder.commonTables.size() / 16 + 1);
             QueryBinder visible = binder;
+            CommonTable table = new CommonTable(
+                    context,
+                    () -> query.isRecursive()
+                            ? visible.bindRecursive(syntax, outer)
+                            : visible.bind(syntax.query(), outer).rename(syntax.name(), syntax.columnNames()),
+                    boundTables::add);
+            if (tables.put(syntax.name(), table) != null) {
+                throw fail(DUPLICATE_ALIAS, "WITH query name \"%s\" specified more than once", syntax.name());
+            }
             if (query.isRecursive()) {
-                binder.commonTables.put(table.name(), () -> visible.bindRecursive(table, outer));
+                binder.commonTables.put(syntax.name(), table::bindReference);
             } else {
-                binder = binder.withTable(
-                        table.name(),
-                        () -> visible.bind(table.query(), outer).rename(table.name(), table.columnNames()));
+                binder = binder.withTable(syntax.name(), table::bindReference);
             }
         }
-        return binder;
+        if (!tableBinder.isInView()) {
+            tables.values().forEach(table -> context.inferParameterTypes(table::bindDefinition));
+        }
+
+        Plan plan = bodyBinding.apply(binder);
+        Relation relation = plan.relation();
+        for (CommonTable table : boundTables.reversed()) {
+            relation = table.attachTo(relation);
+        }
+        return new Plan(relation, plan.names(), plan.values(), plan.order());
     }
 
     private Plan bindRecursive(Query.CommonTable table, @Nullable Scope outer) {
@@ -114,15 +128,14 @@ final class QueryBinder {
         if (!(query.body() instanceof QueryBody.SetOperation union) || union.kind() != SetKind.UNION) {
             return nonRecursive.bind(query, outer).rename(table.name(), table.columnNames());
         }
-        Plan seed = nonRecursive.addCommonTables(query, outer).bind(union.left(), outer);
+        Plan seed = nonRecursive.bindWithCommonTables(query, outer, binder -> binder.bind(union.left(), outer));
         RecursiveUnion recursion =
                 new RecursiveUnion(context, table.name(), seed.rename(table.name(), table.columnNames()));
-        Plan step = withTable(table.name(), recursion::scanWorkingTable)
-                .addCommonTables(query, outer)
-                .bind(union.right(), outer);
+        Plan step = withTable(table.name(), () -> recursion.scanWorkingTable().project(context))
+                .bindWithCommonTables(query, outer, binder -> binder.bind(union.right(), outer));
         if (!recursion.isReferenced()) {
             return new Ordering(this, query, outer)
-                    .sortOutput(new SetOperations(context).combine(union, seed, step))
+                    .sortOutput(new SetOperations(context).combine(SetKind.UNION, union.isAll(), List.of(seed, step)))
                     .rename(table.name(), table.columnNames());
         }
         if (!query.orderBy().isEmpty() || query.limit() != null || query.offset() != null) {

@@ -9,11 +9,14 @@ import static dev.carpool.sql.value.SqlErrors.fail;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.sql.function.BindingSession;
+import dev.carpool.sql.function.ExpressionFactory;
 import dev.carpool.sql.parser.Node;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -72,12 +75,14 @@ final class Scope {
         return canBeLocal ? Optional.empty() : findLevel(columnNames);
     }
 
-    private static Stream<Node> streamNodes(Node node) {
+    static Stream<Node> streamNodes(Node node) {
         return Stream.concat(Stream.of(node), node.getChildren().stream().flatMap(Scope::streamNodes));
     }
 
     private boolean hasName(List<String> parts) {
-        return parts.size() == 1 ? hasColumn(parts.getFirst()) : hasTable(parts.subList(0, parts.size() - 1));
+        return parts.size() == 1
+                ? hasColumn(parts.getFirst()) || findFunctionValue(parts).isPresent()
+                : hasTable(parts.subList(0, parts.size() - 1));
     }
 
     List<Field> getFields() {
@@ -111,7 +116,34 @@ final class Scope {
         return fieldMapper.apply(fields.get(fieldIndex));
     }
 
+    /** Returns a value that is NULL only where an outer join has no row of the field's table. */
+    Expression resolveRowMarker(int fieldIndex) {
+        Field field = fields.get(fieldIndex);
+        Expression marker = field.rowMarker();
+        return marker == null
+                ? ExpressionFactory.TRUE
+                : fieldMapper.apply(new Field(field.table(), "*", marker, false, field.primaryKey()));
+    }
+
+    /** The alias of a function names its value, unless a column of any level has that name. */
+    private OptionalInt findFunctionValue(List<String> parts) {
+        OptionalInt index = IntStream.range(0, parts.size() == 1 ? fields.size() : 0)
+                .filter(candidate -> fields.get(candidate).isFunctionValue()
+                        && parts.getFirst().equals(fields.get(candidate).table()))
+                .findFirst();
+        for (Scope level = this; level != null && index.isPresent(); level = level.parent) {
+            if (level.hasColumn(parts.getFirst())) {
+                return OptionalInt.empty();
+            }
+        }
+        return index;
+    }
+
     Expression resolve(List<String> parts) {
+        OptionalInt functionValue = findFunctionValue(parts);
+        if (functionValue.isPresent()) {
+            return resolve(functionValue.getAsInt());
+        }
         List<String> qualifier = parts.subList(0, parts.size() - 1);
         List<Integer> candidates = findFields(qualifier);
         List<Integer> matches = candidates.stream()

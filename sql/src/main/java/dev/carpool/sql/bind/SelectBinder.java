@@ -26,7 +26,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Binds one SELECT, clause by clause in the order of evaluation. */
+/** Binds one SELECT, clause by clause in PostgreSQL's order, which decides the types of parameters. */
 final class SelectBinder {
     private static final int MAX_OUTPUT_COLUMNS = 1664;
 
@@ -48,18 +48,16 @@ final class SelectBinder {
         FromBinder.Input input = new FromBinder(queries, outer).bind(select.from());
         Scope scope = new Scope(outer, input.fields());
         expandItems(scope);
-        Stage whereStage = new Stage(false);
-        Relation relation = whereStage.filter(
-                input.relation(),
-                new ExpressionBinder(queries, scope, whereStage, "WHERE").bindPredicate(select.where(), "WHERE"));
-
+        if (select.groupingSets().stream()
+                .flatMap(List::stream)
+                .map(key -> findItemIndex(key, scope).map(items::get).orElse(key))
+                .anyMatch(context::containsUntypedParameter)) {
+            inferParameterTypes(scope);
+        }
         Aggregation aggregation = isAggregating(scope) ? bindGroupBy(scope, input.order()) : null;
         BiFunction<Stage, String, ExpressionBinder> createBinder = (stage, clause) -> aggregation == null
                 ? new ExpressionBinder(queries, scope, stage, clause)
                 : aggregation.createBinder(stage, clause);
-        Stage havingStage = new Stage(false);
-        Expression having = createBinder.apply(havingStage, "HAVING").bindPredicate(select.having(), "HAVING");
-
         Stage windowStage = new Stage(false);
         WindowCalls windowCalls = new WindowCalls(context);
         Stage outputStage = new Stage(true);
@@ -75,6 +73,12 @@ final class SelectBinder {
                         .flatMap(grouping -> grouping.findItemKey(item))
                         .orElseGet(() -> binder.bind(item)))
                 .toList();
+        Stage whereStage = new Stage(false);
+        Relation relation = whereStage.filter(
+                input.relation(),
+                new ExpressionBinder(queries, scope, whereStage, "WHERE").bindPredicate(select.where(), "WHERE"));
+        Stage havingStage = new Stage(false);
+        Expression having = createBinder.apply(havingStage, "HAVING").bindPredicate(select.having(), "HAVING");
         List<SortKey> sortKeys = ordering.getItems().stream()
                 .map(item -> new SortKey(
                         bindKey(item.value(), values, binder, "ORDER BY"), item.isDescending(), item.isNullsFirst()))
@@ -84,15 +88,56 @@ final class SelectBinder {
                 .toList();
 
         relation = havingStage.filter(aggregation == null ? relation : aggregation.attachTo(relation), having);
-        relation = outputStage.attachTo(windowCalls.attachTo(windowStage.attachTo(relation)));
+        relation = windowCalls.attachTo(windowStage.attachTo(relation));
         if (select.isDistinct()) {
-            return removeDuplicates(new Plan(relation, names, values), sortKeys);
+            return removeDuplicates(new Plan(outputStage.attachTo(relation), names, values), sortKeys);
+        }
+        // PostgreSQL evaluates set-returning functions after ORDER BY and DISTINCT ON, unless one is part of a key.
+        Optional<Stage> expansion = sortKeys.isEmpty()
+                ? Optional.empty()
+                : outputStage.extractTableFunctions(Predicates.concat(
+                        distinctKeys, sortKeys.stream().map(SortKey::value).toList()));
+        relation = outputStage.attachTo(relation);
+        if (!distinctKeys.isEmpty()) {
+            relation = keepFirstRows(relation, distinctKeys, sortKeys);
         }
         return new Plan(
-                ordering.sort(
-                        distinctKeys.isEmpty() ? relation : keepFirstRows(relation, distinctKeys, sortKeys), sortKeys),
+                expansion.isEmpty()
+                        ? ordering.sort(relation, sortKeys, List.of())
+                        : sortExpanded(relation, expansion.get(), sortKeys),
                 names,
                 values);
+    }
+
+    /** Keeps the rows that the functions return for one input row adjacent, and in their order. */
+    private Relation sortExpanded(Relation input, Stage expansion, List<SortKey> sortKeys) {
+        WindowCalls windows = new WindowCalls(context);
+        Expression rowNumber =
+                windows.add("row_number", List.of(), new WindowCalls.Over(List.of(), List.of(), null), SqlType.BIGINT);
+        return ordering.sort(
+                expansion.attachTo(windows.attachTo(input)),
+                sortKeys,
+                List.of(new SortKey(rowNumber, false, false), new SortKey(expansion.getOrdinality(), false, false)));
+    }
+
+    /** Returns the expressions that PostgreSQL analyzes before GROUP BY, in its order. */
+    private Stream<Node> streamExpressions() {
+        return Stream.of(
+                        items.stream(),
+                        Stream.ofNullable(select.where()),
+                        Stream.ofNullable(select.having()),
+                        ordering.getItems().stream().map(Node.SortItem::value))
+                .flatMap(Function.identity());
+    }
+
+    /** Grouping keys are bound first here, so the clauses that precede them in PostgreSQL are bound ungrouped before. */
+    private void inferParameterTypes(Scope scope) {
+        Stage stage = new Stage(true);
+        ExpressionBinder binder = new ExpressionBinder(queries, scope, stage, "the select list")
+                .withAggregation(new Aggregation(queries, scope, List.of(), List.of(List.of()), false));
+        ExpressionBinder windowedBinder =
+                binder.withWindows(new WindowBinder(binder, select.windows(), new WindowCalls(context), List.of()));
+        streamExpressions().forEach(node -> context.inferParameterTypes(() -> windowedBinder.bind(node)));
     }
 
     private void expandItems(Scope scope) {
@@ -148,13 +193,16 @@ final class SelectBinder {
     }
 
     /** In GROUP BY, an input column takes precedence over an output column of the same name. */
+    private Optional<Integer> findItemIndex(Node key, Scope scope) {
+        return key instanceof Node.Name(List<String> parts) && scope.hasColumn(parts.getFirst())
+                ? Optional.empty()
+                : Ordering.findOutput(key, names, items, "GROUP BY");
+    }
+
     private Aggregation bindGroupBy(Scope scope, List<SortKey> inputOrder) {
         Set<Integer> itemIndexes = new TreeSet<>();
         UnaryOperator<Node> resolveKey = key -> {
-            if (key instanceof Node.Name(List<String> parts) && scope.hasColumn(parts.getFirst())) {
-                return key;
-            }
-            Optional<Integer> itemIndex = Ordering.findOutput(key, names, items, "GROUP BY");
+            Optional<Integer> itemIndex = findItemIndex(key, scope);
             itemIndex.ifPresent(itemIndexes::add);
             return itemIndex.map(items::get).orElse(key);
         };
@@ -186,7 +234,7 @@ final class SelectBinder {
             }
             keys.add(new SortKey(distinct.values().get(index), key.isDescending(), key.isNullsFirst()));
         }
-        return new Plan(ordering.sort(distinct.relation(), keys), names, distinct.values());
+        return new Plan(ordering.sort(distinct.relation(), keys, List.of()), names, distinct.values());
     }
 
     /** Implements DISTINCT ON. */

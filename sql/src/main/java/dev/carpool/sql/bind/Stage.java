@@ -9,6 +9,7 @@ import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.sql.function.ExpressionFactory;
+import dev.carpool.sql.parser.Node;
 import dev.carpool.sql.plan.Relation;
 import dev.carpool.sql.plan.Relation.ApplyKind;
 import dev.carpool.sql.plan.Relation.JoinKind;
@@ -17,10 +18,14 @@ import dev.carpool.sql.plan.Relation.WindowCall;
 import dev.carpool.sql.rewrite.Predicates;
 import dev.carpool.sql.rewrite.Relations;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -30,7 +35,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The subqueries, set-returning and volatile functions whose columns a relation needs for its expressions. */
 final class Stage {
-    private final List<UnaryOperator<Relation>> steps = new ArrayList<>();
+    /** An operator that reads the columns in inputs, and adds those in outputs. */
+    private record Step(UnaryOperator<Relation> operator, Collection<Column> inputs, List<Column> outputs) {}
+
+    private final List<Step> steps = new ArrayList<>();
+    private final Map<Scope, IdentityHashMap<Node, Expression>> boundOperands = new HashMap<>();
     private final Set<Column> outputs = new HashSet<>();
     private final boolean allowsTableFunction;
     private final Set<Column> comparedColumns = new HashSet<>();
@@ -46,6 +55,17 @@ final class Stage {
         return steps.isEmpty();
     }
 
+    /** The parser repeats the operand of BETWEEN and of a simple CASE, but all of its uses must have one value. */
+    Expression bindOnce(Scope scope, Node node, Supplier<Expression> binding) {
+        IdentityHashMap<Node, Expression> values = boundOperands.computeIfAbsent(scope, _ -> new IdentityHashMap<>());
+        Expression value = values.get(node);
+        if (value == null) {
+            value = binding.get();
+            values.put(node, value);
+        }
+        return value;
+    }
+
     /** Binds an expression that is evaluated only where guard is true. */
     Expression bindGuarded(Supplier<Expression> guard, Supplier<Expression> binding) {
         guards.add(guard);
@@ -59,17 +79,24 @@ final class Stage {
         Relation subquery = Relations.streamExpressions(unguarded).anyMatch(Expressions::canFail)
                 ? addFilter(unguarded, and(guards.stream().map(Supplier::get).toList()))
                 : unguarded;
-        comparedColumns.addAll(
-                Relations.getColumns(Stream.ofNullable(comparison).toList()));
-        steps.add(input -> VolatileSubqueries.attachSubquery(
-                input, subquery, (rows, query) -> new Relation.Apply(rows, kind, query, comparison, output)));
+        Set<Column> compared =
+                Relations.getColumns(Stream.ofNullable(comparison).toList());
+        comparedColumns.addAll(compared);
+        steps.add(new Step(
+                input -> VolatileSubqueries.attachSubquery(
+                        input, subquery, (rows, query) -> new Relation.Apply(rows, kind, query, comparison, output)),
+                Predicates.concat(compared, Relations.getCorrelatedColumns(subquery)),
+                List.of(output)));
         outputs.add(output);
         return output;
     }
 
     /** Evaluates SQL once for each row. No rewrite copies a Window operator or moves it below an aggregation. */
     Column addVolatile(String sql, Column output) {
-        steps.add(input -> new Relation.Window(input, List.of(new WindowCall(output, sql, List.of()))));
+        steps.add(new Step(
+                input -> new Relation.Window(input, List.of(new WindowCall(output, sql, List.of()))),
+                List.of(),
+                List.of(output)));
         outputs.add(output);
         return output;
     }
@@ -85,9 +112,12 @@ final class Stage {
         }
         function = merged;
         functionStepIndex = steps.size();
-        steps.add(input -> input.equals(Plan.SINGLE_ROW)
-                ? merged
-                : new Relation.Join(JoinKind.INNER, input, merged, ExpressionFactory.TRUE, true));
+        steps.add(new Step(
+                input -> input.equals(Plan.SINGLE_ROW)
+                        ? merged
+                        : new Relation.Join(JoinKind.INNER, input, merged, ExpressionFactory.TRUE, true),
+                Relations.getColumns(merged.lists()),
+                merged.output()));
     }
 
     private TableFunction mergeFunctions(TableFunction first, TableFunction second) {
@@ -104,10 +134,41 @@ final class Stage {
 
     Relation attachTo(Relation input) {
         Relation relation = input;
-        for (UnaryOperator<Relation> step : steps) {
-            relation = step.apply(relation);
+        for (Step step : steps) {
+            relation = step.operator().apply(relation);
         }
         return relation;
+    }
+
+    /**
+     * Moves the set-returning functions, and the later steps that keys do not need, to a new stage. Returns empty, and
+     * changes nothing, if there is no such function or if keys depend on one.
+     */
+    Optional<Stage> extractTableFunctions(List<Expression> keys) {
+        if (function == null) {
+            return Optional.empty();
+        }
+        Set<Column> neededColumns = Relations.getColumns(keys);
+        Stage later = new Stage(true);
+        for (Step step : steps.subList(functionStepIndex, steps.size()).reversed()) {
+            if (Collections.disjoint(step.outputs(), neededColumns)) {
+                later.steps.addFirst(step);
+            } else {
+                neededColumns.addAll(step.inputs());
+            }
+        }
+        if (!Collections.disjoint(function.output(), neededColumns)) {
+            return Optional.empty();
+        }
+        steps.removeAll(later.steps);
+        later.function = function;
+        function = null;
+        return Optional.of(later);
+    }
+
+    /** Returns the column that numbers the rows of the set-returning functions for each input row. */
+    Column getOrdinality() {
+        return requireNonNull(function).output().getLast();
     }
 
     /** Filters the input. The conjuncts that need no subquery come first, so that subqueries see fewer rows. */

@@ -3,15 +3,19 @@ package dev.carpool.sql.bind;
 import static dev.carpool.core.ErrorCode.SYNTAX_ERROR;
 import static dev.carpool.core.ErrorCode.WRONG_OBJECT_TYPE;
 import static dev.carpool.sql.function.ExpressionFactory.and;
+import static dev.carpool.sql.function.ExpressionFactory.call;
 import static dev.carpool.sql.function.ExpressionFactory.caseWhen;
+import static dev.carpool.sql.function.ExpressionFactory.cast;
 import static dev.carpool.sql.function.ExpressionFactory.coalesce;
 import static dev.carpool.sql.function.ExpressionFactory.isNotNull;
+import static dev.carpool.sql.function.ExpressionFactory.literal;
 import static dev.carpool.sql.function.ExpressionFactory.not;
 import static dev.carpool.sql.function.ExpressionFactory.nullOf;
 import static dev.carpool.sql.function.ExpressionFactory.or;
 import static dev.carpool.sql.value.SqlErrors.fail;
 
 import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.catalog.SqlType.Kind;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.core.expression.Expression.Column;
@@ -25,6 +29,7 @@ import dev.carpool.sql.parser.Query;
 import dev.carpool.sql.plan.Relation;
 import dev.carpool.sql.plan.Relation.ApplyKind;
 import dev.carpool.sql.plan.Relation.SortKey;
+import dev.carpool.sql.rewrite.Relations;
 import dev.carpool.sql.value.Types;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -57,11 +62,20 @@ final class SubqueryBinder {
         return addScalar(subquery.kind() == Node.SubqueryKind.ARRAY ? collectArray(plan) : plan, 0);
     }
 
-    /** Binds a subquery of at most one row once for each of its columns. */
+    /** Binds a subquery of at most one row: once for each column, or as one array of texts if it is not repeatable. */
     List<Expression> bindRow(Query query) {
         Plan plan = bindQuery(query);
-        return IntStream.range(0, plan.values().size())
-                .mapToObj(index -> addScalar(index == 0 ? plan : bindQuery(query), index))
+        IntStream indexes = IntStream.range(0, plan.values().size());
+        if (plan.values().size() < 2 || Relations.isRepeatable(plan.relation())) {
+            return indexes.mapToObj(index -> addScalar(index == 0 ? plan : bindQuery(query), index))
+                    .toList();
+        }
+        Expression texts = ExpressionBinder.createArray(
+                plan.values().stream().map(value -> cast(value, SqlType.TEXT)).toList());
+        Expression row = addScalar(new Plan(plan.relation(), List.of("row"), List.of(texts)), 0);
+        return indexes.mapToObj(index -> Casts.convertExplicitly(
+                        call("$subscript", row, literal(index + 1)),
+                        Casts.resolveUnknown(plan.values().get(index)).type()))
                 .toList();
     }
 
@@ -129,7 +143,11 @@ final class SubqueryBinder {
 
     private static Expression expandList(Node.Quantified quantified, List<Expression> left, List<Expression> elements) {
         if (quantified.symbol().equals(quantified.isAll() ? "<>" : "=")) {
-            Expression isMember = ExpressionFactory.in(left.getFirst(), elements);
+            // IN would round its list to real, but ANY compares a real with other numbers as double precision.
+            boolean needsWidening = left.getFirst().type().kind() == Kind.REAL
+                    && elements.stream().anyMatch(element -> element.type().kind() != Kind.REAL);
+            Expression isMember = ExpressionFactory.in(
+                    needsWidening ? cast(left.getFirst(), SqlType.DOUBLE) : left.getFirst(), elements);
             return quantified.isAll() ? not(isMember) : isMember;
         }
         List<Expression> terms = elements.stream()

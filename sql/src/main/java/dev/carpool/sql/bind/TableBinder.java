@@ -20,6 +20,7 @@ import dev.carpool.sql.parser.Query;
 import dev.carpool.sql.parser.SqlParser;
 import dev.carpool.sql.parser.SystemObjects;
 import dev.carpool.sql.plan.Relation;
+import dev.carpool.sql.plan.Relation.Assignment;
 import dev.carpool.sql.plan.Relation.ScanColumn;
 import dev.carpool.sql.rewrite.Relations;
 import dev.carpool.sql.value.Types;
@@ -62,6 +63,10 @@ final class TableBinder {
         this.enclosingView = enclosingView;
     }
 
+    boolean isInView() {
+        return enclosingView != null;
+    }
+
     Reference bindName(List<String> parts) {
         Reference reference = findName(parts)
                 .orElseThrow(() ->
@@ -73,7 +78,7 @@ final class TableBinder {
     /** Returns the relations that this binder has resolved for {@code root}. */
     Map<String, View.Input> getInputs(Relation root, Set<Expression> namedValues) {
         Set<Column> usedColumns = Stream.concat(
-                        Relations.streamNodes(root).flatMap(Relations::streamExpressions), namedValues.stream())
+                        Relations.streamNodes(root).flatMap(TableBinder::streamComputedValues), namedValues.stream())
                 .flatMap(Expressions::streamColumns)
                 .collect(Collectors.toSet());
         Map<String, View.Input> inputs = new TreeMap<>();
@@ -98,6 +103,15 @@ final class TableBinder {
                     "a view reads the column %s, which does not exist",
                     field.getQualifiedName());
         }
+    }
+
+    /** The projection that adds a row marker passes all columns through, without using them. */
+    private static Stream<Expression> streamComputedValues(Relation operator) {
+        return operator instanceof Relation.Project project
+                ? project.assignments().stream()
+                        .filter(assignment -> !assignment.value().equals(assignment.output()))
+                        .map(Assignment::value)
+                : Relations.streamExpressions(operator);
     }
 
     private Optional<Reference> findName(List<String> parts) {

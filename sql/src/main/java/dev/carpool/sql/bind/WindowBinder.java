@@ -7,7 +7,12 @@ import static dev.carpool.core.ErrorCode.NULL_VALUE_NOT_ALLOWED;
 import static dev.carpool.core.ErrorCode.UNDEFINED_OBJECT;
 import static dev.carpool.core.ErrorCode.WINDOWING_ERROR;
 import static dev.carpool.core.ErrorCode.WRONG_OBJECT_TYPE;
+import static dev.carpool.sql.function.ExpressionFactory.call;
+import static dev.carpool.sql.function.ExpressionFactory.caseWhen;
 import static dev.carpool.sql.function.ExpressionFactory.cast;
+import static dev.carpool.sql.function.ExpressionFactory.compare;
+import static dev.carpool.sql.function.ExpressionFactory.literal;
+import static dev.carpool.sql.function.ExpressionFactory.nullOf;
 import static dev.carpool.sql.value.SqlErrors.fail;
 import static dev.carpool.sql.value.SqlErrors.unsupported;
 
@@ -19,6 +24,7 @@ import dev.carpool.core.expression.Expression.Literal;
 import dev.carpool.sql.function.AggregateExpander;
 import dev.carpool.sql.function.BindingSession;
 import dev.carpool.sql.function.Conditionals;
+import dev.carpool.sql.function.ExpressionFactory;
 import dev.carpool.sql.function.Literals;
 import dev.carpool.sql.function.MixedScale;
 import dev.carpool.sql.function.SpecialFunctions;
@@ -72,10 +78,27 @@ final class WindowBinder {
         WindowCalls.Frame frame = over.frame();
         boolean countsRows = frame == null
                 ? POSITIONAL_NAMES.contains(name)
-                : frame.template().startsWith("ROWS") && !name.contains("rank") && !name.equals("cume_dist");
+                : frame.syntax().mode().equals("ROWS") && !name.contains("rank") && !name.equals("cume_dist");
         if (countsRows && over.partitionBy().isEmpty() && over.orderBy().isEmpty()) {
             over = new WindowCalls.Over(List.of(), inputOrder, frame);
         }
+        if (frame == null || !WindowFrames.isInverted(frame)) {
+            return bindCall(call, over);
+        }
+        // DuckDB computes garbage for a frame that ends before its start.
+        Expression emptyResult =
+                bindCall(call, new WindowCalls.Over(over.partitionBy(), over.orderBy(), WindowFrames.EMPTY));
+        if (!frame.syntax().mode().equals("RANGE")) {
+            return emptyResult;
+        }
+        return caseWhen(List.of(
+                WindowFrames.ignoresOffsets(over.orderBy().getFirst().value()),
+                bindCall(call, new WindowCalls.Over(over.partitionBy(), over.orderBy(), WindowFrames.toPeers(frame))),
+                emptyResult));
+    }
+
+    private Expression bindCall(Node.FunctionCall call, WindowCalls.Over over) {
+        String name = call.name();
         if (AggregateExpander.isAggregate(name)) {
             return Aggregation.expand(call, binder, List.of(), calls.createSink(over));
         }
@@ -105,11 +128,10 @@ final class WindowBinder {
             return calls.add(name, arguments, over, RANKING_NAMES.contains(name) ? SqlType.BIGINT : SqlType.DOUBLE);
         }
         if (name.equals("ntile")) {
-            return calls.add(
-                    name,
-                    List.of(checkPositive(arguments.getFirst(), name, INVALID_ARGUMENT_FOR_NTILE_FUNCTION)),
-                    over,
-                    SqlType.INTEGER);
+            Expression bucketCount = cast(arguments.getFirst(), SqlType.INTEGER);
+            return bucketCount instanceof Literal
+                    ? calls.add(name, List.of(checkPositive(bucketCount, name)), over, SqlType.INTEGER)
+                    : bindVariableNtile(bucketCount, over);
         }
         List<Expression> operands = new ArrayList<>(Conditionals.convertToOneType(
                 name, count == 3 ? List.of(arguments.getFirst(), arguments.getLast()) : List.of(arguments.getFirst())));
@@ -117,18 +139,53 @@ final class WindowBinder {
             operands.add(
                     1,
                     name.equals("nth_value")
-                            ? checkPositive(arguments.get(1), name, INVALID_ARGUMENT_FOR_NTH_VALUE_FUNCTION)
+                            ? checkPositive(arguments.get(1), name)
                             : cast(arguments.get(1), SqlType.INTEGER));
         }
-        return calls.add(name, operands, over, operands.getFirst().type());
+        SqlType type = operands.getFirst().type();
+        if (name.equals("first_value") && over.frame() != null) {
+            // Without PARTITION BY and ORDER BY, DuckDB's first_value ignores the frame.
+            return calls.add("nth_value", List.of(operands.getFirst(), literal(1)), over, type);
+        }
+        return calls.add(name, operands, over, type);
     }
 
-    private static Expression checkPositive(Expression argument, String name, ErrorCode code) {
+    /** PostgreSQL takes the first bucketCount of a partition that is not NULL, and starts to count at that row. */
+    private Expression bindVariableNtile(Expression bucketCount, WindowCalls.Over over) {
+        Expression number = calls.getInputCalls()
+                .add(
+                        "row_number",
+                        List.of(),
+                        new WindowCalls.Over(over.partitionBy(), over.orderBy(), null),
+                        SqlType.BIGINT);
+        WindowCalls.Over partition = new WindowCalls.Over(over.partitionBy(), List.of(), null);
+        Expression firstCount = calls.add("arg_min", List.of(bucketCount, number), partition, SqlType.INTEGER);
+        Expression firstNumber = calls.add(
+                "arg_min",
+                List.of(
+                        caseWhen(List.of(ExpressionFactory.isNull(bucketCount), nullOf(SqlType.BIGINT), number)),
+                        number),
+                partition,
+                SqlType.BIGINT);
+        return call(
+                "$ntile",
+                checkPositive(firstCount, "ntile"),
+                ExpressionFactory.arithmetic("-", number, firstNumber),
+                calls.add("count", List.of(number), partition, SqlType.BIGINT));
+    }
+
+    private static Expression checkPositive(Expression argument, String name) {
+        ErrorCode code =
+                name.equals("ntile") ? INVALID_ARGUMENT_FOR_NTILE_FUNCTION : INVALID_ARGUMENT_FOR_NTH_VALUE_FUNCTION;
+        String message = "argument of %s must be greater than zero".formatted(name);
         Expression value = cast(argument, SqlType.INTEGER);
         if (Literals.findValue(value) instanceof Long number && number <= 0) {
-            throw fail(code, "argument of %s must be greater than zero", name);
+            throw fail(code, "%s", message);
         }
-        return value;
+        return caseWhen(List.of(
+                compare("<=", value, literal(0)),
+                cast(call("$raise_error", literal(code.name()), literal(message)), SqlType.INTEGER),
+                value));
     }
 
     private WindowSpecification inherit(WindowSpecification window) {
@@ -170,17 +227,14 @@ final class WindowBinder {
             throw fail(WINDOWING_ERROR, "GROUPS mode requires an ORDER BY clause");
         }
         List<Expression> offsets = new ArrayList<>();
-        List<String> bounds = new ArrayList<>();
         for (WindowSpecification.Bound bound : List.of(frame.start(), frame.end())) {
             Node offset = bound.offset();
             if (offset != null) {
                 offsets.add(bindOffset(
                         offset, frame.mode().equals("RANGE") ? getRangeOffsetType(orderBy) : SqlType.BIGINT));
             }
-            bounds.add((offset == null ? "" : "%s ") + bound.kind().name().replace('_', ' '));
         }
-        return new WindowCalls.Frame(
-                frame.mode() + " BETWEEN " + String.join(" AND ", bounds) + " EXCLUDE " + frame.exclusion(), offsets);
+        return new WindowCalls.Frame(frame, offsets);
     }
 
     private static SqlType getRangeOffsetType(List<SortKey> orderBy) {
@@ -208,6 +262,9 @@ final class WindowBinder {
             throw unsupported("a frame offset that is not a valid constant");
         }
         Object value = Literals.findValue(offset);
+        if (value == null && binder.queries().getContext().isDescribing()) {
+            return cast(literal("0"), type);
+        }
         if (value == null) {
             throw fail(NULL_VALUE_NOT_ALLOWED, "a frame offset must not be null");
         }

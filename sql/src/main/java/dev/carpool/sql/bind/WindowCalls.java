@@ -6,9 +6,11 @@ import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.sql.function.AggregateExpander;
 import dev.carpool.sql.function.AggregateFunctions;
 import dev.carpool.sql.function.Comparisons;
+import dev.carpool.sql.parser.WindowSpecification;
 import dev.carpool.sql.plan.Relation;
 import dev.carpool.sql.plan.Relation.SortKey;
 import dev.carpool.sql.plan.Relation.WindowCall;
+import dev.carpool.sql.rewrite.Relations;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -17,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects the calls of one Window operator, without duplicates. */
 final class WindowCalls {
-    /** A frame clause: DuckDB SQL with a {@code %s} for each offset. */
-    record Frame(String template, List<Expression> offsets) {}
+    /** A frame clause, with the values of the offsets that its bounds have. */
+    record Frame(WindowSpecification.Frame syntax, List<Expression> offsets) {}
 
     /** A bound OVER clause. */
     record Over(
@@ -29,12 +31,24 @@ final class WindowCalls {
     private final BindContext context;
     private final List<WindowCall> calls = new ArrayList<>();
 
+    private @Nullable WindowCalls inputCalls;
+
     WindowCalls(BindContext context) {
         this.context = context;
     }
 
     Relation attachTo(Relation input) {
-        return calls.isEmpty() ? input : new Relation.Window(input, List.copyOf(calls));
+        return calls.isEmpty()
+                ? input
+                : new Relation.Window(inputCalls == null ? input : inputCalls.attachTo(input), List.copyOf(calls));
+    }
+
+    /** Returns the calls that are evaluated before these, and can be their operands. */
+    WindowCalls getInputCalls() {
+        if (inputCalls == null) {
+            inputCalls = new WindowCalls(context);
+        }
+        return inputCalls;
     }
 
     /** Adds a function that DuckDB has under the same name. */
@@ -50,7 +64,9 @@ final class WindowCalls {
     }
 
     AggregateExpander.Sink createSink(Over over) {
-        return call -> add(call.output().type(), sql -> AggregateFunctions.toSql(call, sql, toSql(over, sql)));
+        return call -> add(
+                call.output().type(),
+                sql -> AggregateFunctions.toSql(Relations.guardOperands(call), sql, toSql(over, sql)));
     }
 
     /** The renderer receives a function that gives each operand a placeholder. */
@@ -86,8 +102,7 @@ final class WindowCalls {
         }
         Frame frame = over.frame();
         if (frame != null) {
-            clauses.add(
-                    frame.template().formatted(frame.offsets().stream().map(sql).toArray()));
+            clauses.add(WindowFrames.toSql(frame, sql));
         }
         return " OVER (" + String.join(" ", clauses) + ")";
     }

@@ -162,6 +162,7 @@ final class DateBoundExtractor {
         }
         if (!missingColumns.isEmpty()
                 || Relations.readsSiteTable(row, catalog)
+                || Relations.scansEnclosingTable(row, catalog)
                 || !Relations.getCorrelatedColumns(row).isEmpty()) {
             return Optional.empty();
         }

@@ -25,6 +25,7 @@ import dev.carpool.sql.plan.Relation.ScanColumn;
 import dev.carpool.sql.plan.Relation.SetKind;
 import dev.carpool.sql.plan.Relation.SetOperation;
 import dev.carpool.sql.plan.Relation.Sort;
+import dev.carpool.sql.plan.Relation.With;
 import dev.carpool.sql.rewrite.CaseBranch;
 import dev.carpool.sql.rewrite.ColumnAllocator;
 import dev.carpool.sql.rewrite.ColumnPruner;
@@ -90,7 +91,7 @@ public final class ResidualPartitioner {
         Optional<Relation> split = switch (relation) {
             case Aggregate aggregate -> splitAggregate(aggregate);
             case Sort sort -> splitLimit(sort);
-            case Recursive _ -> Optional.of(relation);
+            case Recursive _, With _ -> Optional.of(relation);
             default -> Optional.empty();
         };
         return split.orElseGet(() -> Relations.mapInputs(relation, this::splitOperators));
@@ -187,7 +188,7 @@ public final class ResidualPartitioner {
     }
 
     private static boolean isMergeable(AggregateCall call) {
-        return SiteLocality.isDeterministic(call)
+        return Relations.isDeterministic(call)
                 && !call.name().equals("grouping")
                 && call.arguments().size() <= 1;
     }
@@ -358,7 +359,7 @@ public final class ResidualPartitioner {
     private static boolean isRepeatable(Relation relation) {
         return Relations.streamNodes(relation).allMatch(node -> switch (node) {
             case Sort _, Relation.Window _ -> false;
-            case Aggregate aggregate -> aggregate.calls().stream().allMatch(SiteLocality::isDeterministic);
+            case Aggregate aggregate -> aggregate.calls().stream().allMatch(Relations::isDeterministic);
             default -> true;
         });
     }

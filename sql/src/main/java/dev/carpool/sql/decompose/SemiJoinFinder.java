@@ -251,7 +251,7 @@ final class SemiJoinFinder {
             case Filter _, Project _, Join _, Apply _, Values _ -> true;
             case SetOperation operation -> operation.output().stream().allMatch(SemiJoinFinder::hasExactEquality);
             case Aggregate aggregate ->
-                aggregate.calls().stream().allMatch(SiteLocality::isDeterministic)
+                aggregate.calls().stream().allMatch(Relations::isDeterministic)
                         && aggregate.getOutput().stream().allMatch(SemiJoinFinder::hasExactEquality);
             case Sort sort -> !Relations.isLimited(sort) || hasTotalOrder(sort);
             default -> false;

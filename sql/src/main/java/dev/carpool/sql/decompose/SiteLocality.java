@@ -8,7 +8,6 @@ import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.sql.plan.Relation;
 import dev.carpool.sql.plan.Relation.Aggregate;
-import dev.carpool.sql.plan.Relation.AggregateCall;
 import dev.carpool.sql.plan.Relation.Apply;
 import dev.carpool.sql.plan.Relation.ApplyKind;
 import dev.carpool.sql.plan.Relation.Assignment;
@@ -31,9 +30,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the subplans that are site-local: they cannot fail, and equal the union of their results at each site. */
 final class SiteLocality {
-    private static final Set<String> DETERMINISTIC_AGGREGATES =
-            Set.of("count", "min", "max", "bool_and", "bool_or", "grouping");
-
     private final Catalog catalog;
 
     /** The name of the column by which each site table is partitioned, or null if it has none. */
@@ -215,12 +211,7 @@ final class SiteLocality {
         return Relations.streamExpressions(operator).anyMatch(Expressions::canFail)
                 || DateBoundExtractor.hasBound(operator)
                 || (operator instanceof Aggregate aggregate
-                        && !aggregate.calls().stream().allMatch(SiteLocality::isDeterministic));
-    }
-
-    static boolean isDeterministic(AggregateCall call) {
-        return DETERMINISTIC_AGGREGATES.contains(call.name())
-                || (call.name().equals("sum") && call.output().type().isExactNumber());
+                        && !aggregate.calls().stream().allMatch(Relations::isDeterministic));
     }
 
     private static boolean equatesSites(Expression condition, Set<Column> left, Set<Column> right) {

@@ -11,6 +11,7 @@ import static dev.carpool.sql.function.ExpressionFactory.coalesce;
 import static dev.carpool.sql.function.ExpressionFactory.compare;
 import static dev.carpool.sql.function.ExpressionFactory.isNotNull;
 import static dev.carpool.sql.function.ExpressionFactory.literal;
+import static dev.carpool.sql.function.ExpressionFactory.nullOf;
 import static dev.carpool.sql.value.SqlErrors.fail;
 import static dev.carpool.sql.value.SqlErrors.unsupported;
 
@@ -350,15 +351,12 @@ public final class AggregateExpander {
         if (isDistinct) {
             return call("$json_array", expandArray(value));
         }
+        // PostgreSQL starts a new line before each array or row, but not before a NULL.
+        boolean isStructured = value.type().isArray() || value.isCall("$json_row");
         Expression elements = concatenate(
-                value,
-                call("$json_element", TextFormat.padCharacter(value)),
-                literal(value.type().isArray() || value.isCall("$json_row") ? ", \n " : ", "));
-        // PostgreSQL starts a new line before each array, but not before a NULL.
+                value, call("$json_element", TextFormat.padCharacter(value)), literal(isStructured ? ", \n " : ", "));
         return encloseJson(
-                "[",
-                value.type().isArray() ? call("replace", elements, literal("\n null"), literal("null")) : elements,
-                "]");
+                "[", isStructured ? call("replace", elements, literal("\n null"), literal("null")) : elements, "]");
     }
 
     private static Expression encloseJson(String prefix, Expression content, String suffix) {
@@ -393,11 +391,14 @@ public final class AggregateExpander {
         }
         if (fraction.type().isArray()
                 && Literals.findValue(cast(fraction, Types.toArrayType(SqlType.DOUBLE))) instanceof List<?> fractions) {
-            return call(
+            Expression percentiles = call(
                     "$array",
                     fractions.stream()
                             .map(element -> expand(name, List.of(Literals.of(element, SqlType.DOUBLE))))
                             .toArray(Expression[]::new));
+            Expression valueCount =
+                    new AggregateExpander(sink, false, filter, List.of()).expand("count", List.of(value));
+            return caseWhen(List.of(compare(">", valueCount, literal(0)), percentiles, nullOf(percentiles.type())));
         }
         boolean isContinuous = name.equals("percentile_cont");
         if (isContinuous && value.type().kind() == Kind.INTERVAL) {

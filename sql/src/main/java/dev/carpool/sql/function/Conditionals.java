@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -250,13 +251,28 @@ public final class Conditionals {
 
     static Expression createNullIf(Expression value, Expression other) {
         Expression isEqual = compare("=", value, other);
-        boolean keepsType =
-                value.type().isBlankPadded() || (Types.isInteger(value.type()) && Types.isInteger(other.type()));
-        Expression result =
-                keepsType ? value : Casts.convert(value, Comparisons.getOperandType("=", value.type(), other.type()));
+        Expression result = convertToLeftOperand(value, other.type());
         if (MixedScale.isPair(result)) {
             return MixedScale.mapValue(result, exact -> createNullIf(exact, other));
         }
         return createCase(List.of(isEqual, nullOf(result.type()), result));
+    }
+
+    /** Converts the value to the left operand type of the equality operator that PostgreSQL chooses. */
+    private static Expression convertToLeftOperand(Expression value, SqlType other) {
+        SqlType type = value.type();
+        if (type.isString() && other.isString()) {
+            boolean comparesCharacters = (type.isBlankPadded() || other.isBlankPadded())
+                    && !type.equals(SqlType.TEXT)
+                    && !other.equals(SqlType.TEXT);
+            if (comparesCharacters) {
+                return type.isBlankPadded() ? value : Casts.convert(value, Types.CHARACTER);
+            }
+            return cast(value, SqlType.TEXT);
+        }
+        boolean hasMixedOperator = (Types.isInteger(type) && Types.isInteger(other))
+                || type.kind() == Kind.REAL
+                || Set.of(Kind.DATE, Kind.TIMESTAMP).contains(type.kind());
+        return hasMixedOperator ? value : Casts.convert(value, Comparisons.getOperandType("=", type, other));
     }
 }

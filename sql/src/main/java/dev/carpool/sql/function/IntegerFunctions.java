@@ -11,6 +11,7 @@ import java.math.BigInteger;
 import java.util.List;
 import java.util.function.DoubleBinaryOperator;
 import java.util.function.LongBinaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** The operators and functions of smallint, integer and bigint. */
 public final class IntegerFunctions {
@@ -61,6 +62,10 @@ public final class IntegerFunctions {
                                         Math.multiplyExact(call.getLong(0) / computeGcd(call), call.getLong(1))));
             }
         }
+        registry.define("<<(int2, int4) int2", call -> (long) (short) (call.getInt(0) << call.getInt(1)))
+                .neverFails();
+        registry.define(">>(int2, int4) int2", call -> (long) (call.getInt(0) >> call.getInt(1)))
+                .neverFails();
         registry.define("<<(int4, int4) int4", call -> (long) (call.getInt(0) << call.getInt(1)))
                 .neverFails();
         registry.define(">>(int4, int4) int4", call -> (long) (call.getInt(0) >> call.getInt(1)))
@@ -72,6 +77,10 @@ public final class IntegerFunctions {
         registry.define("to_hex(int4) text", call -> Integer.toHexString(call.getInt(0)))
                 .neverFails();
         registry.define("to_hex(int8) text", call -> Long.toHexString(call.getLong(0)))
+                .neverFails();
+        registry.define(
+                        "$ntile(int4, int8, int8) int4",
+                        call -> computeBucket(call.getLong(0), call.getLong(1), call.getLong(2)))
                 .neverFails();
         registry.define("$row_count(int8, text) int8", call -> checkRowCount(call.getLong(0), call.getText(1)));
         registry.defineAlias("mod", "%");
@@ -136,5 +145,17 @@ public final class IntegerFunctions {
         return BigInteger.valueOf(call.getLong(0))
                 .gcd(BigInteger.valueOf(call.getLong(1)))
                 .longValueExact();
+    }
+
+    /** The first buckets get one more row than the others. A negative rowIndex has no bucket. */
+    private static @Nullable Long computeBucket(long bucketCount, long rowIndex, long rowCount) {
+        if (rowIndex < 0) {
+            return null;
+        }
+        long size = rowCount / bucketCount;
+        long largeBucketCount = rowCount % bucketCount;
+        return rowIndex < largeBucketCount * (size + 1)
+                ? rowIndex / (size + 1) + 1
+                : (rowIndex - largeBucketCount) / size + 1;
     }
 }

@@ -52,26 +52,29 @@ final class JsonConstructors {
                 .neverFails();
         registry.define("array_to_json(anyarray) json", call -> toJson(call, 0)).neverFails();
         // The binder has converted the row.
-        registry.define("row_to_json(json) json", call -> call.get(0)).withSpecialization(List::getFirst);
-        registry.define("$json_row(any...) json", call -> "{" + joinMembers(call, ":", ",") + "}")
+        registry.define("row_to_json(json) json", call -> call.get(0)).withSql("{0}");
+        // The first argument tells whether the row itself is NULL.
+        registry.define(
+                        "$json_row(bool, any...) json",
+                        call -> call.getBoolean(0) ? null : "{" + joinMembers(call, 1, ":", ",") + "}")
                 .acceptsNulls();
         registry.define("$json_member(any, any) text", JsonConstructors::joinMembers)
                 .acceptsNulls();
     }
 
     private static String joinMembers(Arguments call) {
-        return joinMembers(call, " : ", ", ");
+        return joinMembers(call, 0, " : ", ", ");
     }
 
-    private static String joinMembers(Arguments call, String colon, String comma) {
-        if (call.size() % 2 != 0) {
+    private static String joinMembers(Arguments call, int startIndex, String colon, String comma) {
+        if ((call.size() - startIndex) % 2 != 0) {
             throw fail(
                     INVALID_PARAMETER_VALUE,
                     "argument list must have even number of elements, but has %d",
                     call.size());
         }
         List<String> members = new ArrayList<>();
-        for (int index = 0; index < call.size(); index += 2) {
+        for (int index = startIndex; index < call.size(); index += 2) {
             SqlType keyType = call.types().get(index);
             if (call.isNull(index) || keyType.isArray() || Types.isJson(keyType)) {
                 throw fail(

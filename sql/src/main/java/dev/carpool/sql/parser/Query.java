@@ -16,6 +16,11 @@ public record Query(
     /** An item of a WITH clause. */
     public record CommonTable(String name, List<String> columnNames, Query query) {}
 
+    /** Returns whether the query is more than its body. */
+    public boolean hasClauses() {
+        return !with.isEmpty() || !orderBy.isEmpty() || limit != null || offset != null;
+    }
+
     static Query of(QueryBody body) {
         return body instanceof Query query ? query : new Query(List.of(), false, body, List.of(), null, null, false);
     }

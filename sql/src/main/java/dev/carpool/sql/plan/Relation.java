@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A bound, typed relational operator. Every column that an operator introduces has a name that is unique within the
- * query, so a correlated reference is simply a column of an enclosing input. Non-recursive CTEs are inlined with fresh
+ * query, so a correlated reference is simply a column of an enclosing input. Repeatable CTEs are inlined with fresh
  * names. Subqueries, aggregates and window functions never occur inside an expression.
  */
 public sealed interface Relation {

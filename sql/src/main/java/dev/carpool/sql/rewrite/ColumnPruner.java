@@ -11,6 +11,7 @@ import dev.carpool.sql.plan.Relation.Join;
 import dev.carpool.sql.plan.Relation.Project;
 import dev.carpool.sql.plan.Relation.Recursive;
 import dev.carpool.sql.plan.Relation.Scan;
+import dev.carpool.sql.plan.Relation.ScanColumn;
 import dev.carpool.sql.plan.Relation.SetKind;
 import dev.carpool.sql.plan.Relation.SetOperation;
 import dev.carpool.sql.plan.Relation.Sort;
@@ -22,7 +23,9 @@ import dev.carpool.sql.plan.Relation.With;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Removes the columns, aggregate calls, window calls and subqueries that nothing reads. */
 public final class ColumnPruner {
@@ -94,7 +97,20 @@ public final class ColumnPruner {
                         pruneTo(operation.right(), select(operation.right().getOutput(), indexes)),
                         select(operation.output(), indexes));
             }
-            case SetOperation _, Recursive _, With _ ->
+            case With with -> {
+                Relation body = pruneExactly(with.body(), required);
+                Set<String> storedNames = Relations.streamNodes(body)
+                        .flatMap(
+                                node -> node instanceof Scan scan && scan.name().equals(with.name())
+                                        ? scan.columns().stream().map(ScanColumn::storedName)
+                                        : Stream.empty())
+                        .collect(Collectors.toSet());
+                List<Column> columns = with.definition().getOutput().stream()
+                        .filter(column -> storedNames.contains(column.name()))
+                        .toList();
+                yield new With(with.name(), pruneTo(with.definition(), columns), body);
+            }
+            case SetOperation _, Recursive _ ->
                 Relations.mapInputs(relation, input -> pruneTo(input, input.getOutput()));
             case Filter _, Join _, Sort _ -> pruneInputs(relation, required);
         };

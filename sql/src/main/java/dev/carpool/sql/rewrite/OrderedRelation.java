@@ -12,6 +12,7 @@ import dev.carpool.sql.plan.Relation.Sort;
 import dev.carpool.sql.plan.Relation.SortKey;
 import dev.carpool.sql.plan.Relation.TableFunction;
 import dev.carpool.sql.plan.Relation.Window;
+import dev.carpool.sql.plan.Relation.With;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -66,6 +67,12 @@ public record OrderedRelation(Relation relation, List<SortKey> keys) {
                 OrderedRelation input = of(window.input(), allocator);
                 Relation sorted = input.keys.isEmpty() ? input.relation : new Sort(input.relation, input.keys, -1, 0);
                 yield new OrderedRelation(new Window(sorted, window.calls()), input.keys);
+            }
+            case With with -> {
+                OrderedRelation body = of(with.body(), allocator);
+                yield new OrderedRelation(
+                        new With(with.name(), makeOrderExplicit(with.definition(), allocator), body.relation),
+                        body.keys);
             }
             default ->
                 new OrderedRelation(

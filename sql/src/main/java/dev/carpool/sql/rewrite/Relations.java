@@ -1,6 +1,7 @@
 package dev.carpool.sql.rewrite;
 
 import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expressions;
@@ -25,6 +26,7 @@ import dev.carpool.sql.plan.Relation.Values;
 import dev.carpool.sql.plan.Relation.Window;
 import dev.carpool.sql.plan.Relation.With;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -38,6 +40,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Generic traversal and construction of relations. */
 public final class Relations {
+    private static final Set<String> DETERMINISTIC_AGGREGATES =
+            Set.of("count", "min", "max", "bool_and", "bool_or", "grouping");
+
     private Relations() {}
 
     public static List<Relation> getInputs(Relation relation) {
@@ -241,6 +246,16 @@ public final class Relations {
 
     /** Returns the UNION ALL of inputs that have the output's types by position. */
     public static Relation createUnionAll(List<Relation> inputs, List<Column> output, ColumnAllocator allocator) {
+        return createSetOperation(SetKind.UNION, true, inputs, output, allocator::createColumn);
+    }
+
+    /** Returns a set operation between the two halves of inputs, each of which is a balanced tree of UNION ALL. */
+    public static Relation createSetOperation(
+            SetKind kind,
+            boolean isAll,
+            List<Relation> inputs,
+            List<Column> output,
+            Function<SqlType, Column> columnFactory) {
         if (inputs.size() == 1) {
             return createProject(
                     inputs.getFirst(), toAssignments(output, inputs.getFirst().getOutput()));
@@ -249,14 +264,16 @@ public final class Relations {
                         inputs.subList(0, inputs.size() / 2), inputs.subList(inputs.size() / 2, inputs.size()))
                 .map(half -> half.size() == 1
                         ? half.getFirst()
-                        : createUnionAll(
+                        : createSetOperation(
+                                SetKind.UNION,
+                                true,
                                 half,
                                 output.stream()
-                                        .map(column -> allocator.createColumn(column.type()))
+                                        .map(column -> columnFactory.apply(column.type()))
                                         .toList(),
-                                allocator))
+                                columnFactory))
                 .toList();
-        return new SetOperation(SetKind.UNION, true, halves.getFirst(), halves.getLast(), output);
+        return new SetOperation(kind, isAll, halves.getFirst(), halves.getLast(), output);
     }
 
     /** Returns an aggregate with one grouping set of all keys. */
@@ -280,5 +297,49 @@ public final class Relations {
 
     public static boolean isLimited(Sort sort) {
         return sort.limit() >= 0 || sort.offset() > 0;
+    }
+
+    /** Returns whether all evaluations give the same rows, whatever the order in which they read their inputs. */
+    public static boolean isRepeatable(Relation relation) {
+        return streamNodes(relation).allMatch(node -> switch (node) {
+            case Sort sort -> !isLimited(sort);
+            case Window _ -> false;
+            case Aggregate aggregate -> aggregate.calls().stream().allMatch(Relations::isDeterministic);
+            default -> true;
+        });
+    }
+
+    /** Returns whether the result of the call is independent of the order of its rows. */
+    public static boolean isDeterministic(AggregateCall call) {
+        return DETERMINISTIC_AGGREGATES.contains(call.name())
+                || (call.name().equals("sum") && call.output().type().isExactNumber());
+    }
+
+    /** Returns whether the relation scans the table of a Recursive or With operator that is outside it. */
+    public static boolean scansEnclosingTable(Relation relation, Catalog catalog) {
+        Set<String> names = streamNodes(relation)
+                .flatMap(node -> node instanceof Scan scan ? Stream.of(scan.name()) : Stream.empty())
+                .filter(name -> catalog.findTable(name).isEmpty())
+                .collect(Collectors.toCollection(HashSet::new));
+        streamNodes(relation).forEach(node -> {
+            if (node instanceof Recursive recursive) {
+                names.remove(recursive.name());
+            } else if (node instanceof With with) {
+                names.remove(with.name());
+            }
+        });
+        return !names.isEmpty();
+    }
+
+    /** DuckDB evaluates the operands of a call on the rows that its FILTER rejects too, where they must not fail. */
+    public static AggregateCall guardOperands(AggregateCall call) {
+        Expression filter = call.filter();
+        return filter == null
+                ? call
+                : mapOperands(
+                        call,
+                        operand -> !operand.equals(filter) && Expressions.canFail(operand)
+                                ? CaseBranch.createGuard(filter, operand)
+                                : operand);
     }
 }

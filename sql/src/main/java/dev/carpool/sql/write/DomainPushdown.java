@@ -33,6 +33,7 @@ import dev.carpool.sql.plan.Relation.TableFunction;
 import dev.carpool.sql.plan.Relation.Values;
 import dev.carpool.sql.plan.Relation.Window;
 import dev.carpool.sql.plan.Relation.WindowCall;
+import dev.carpool.sql.plan.Relation.With;
 import dev.carpool.sql.rewrite.CaseBranch;
 import dev.carpool.sql.rewrite.Relations;
 import dev.carpool.sql.rewrite.Substitution;
@@ -75,6 +76,7 @@ record DomainPushdown(Decorrelator decorrelator, Domain domain) {
                         Decorrelator.expandFunction(rows.relation(), function, domain.createSubstitution(rows.keys())));
             }
             case Recursive recursive -> pushIntoRecursive(recursive);
+            case With with -> pushIntoWith(with);
             default -> {
                 DomainRows input = pushDomain(Relations.getInputs(relation).getFirst());
                 yield input.withRelation(applyOperator(relation, input));
@@ -199,6 +201,17 @@ record DomainPushdown(Decorrelator decorrelator, Domain domain) {
                         step.selectColumns(recursive.step().getOutput()),
                         concat(recursive.output(), keys)),
                 keys);
+    }
+
+    private DomainRows pushIntoWith(With with) {
+        if (isIndependent(with.definition())) {
+            DomainRows body = pushDomain(with.body());
+            return body.withRelation(new With(with.name(), decorrelator.rewrite(with.definition()), body.relation()));
+        }
+        DomainRows definition = pushDomain(with.definition());
+        DomainRows body = pushDomain(filterWorkingTable(with.body(), with.name(), definition.keys()));
+        return body.withRelation(
+                new With(with.name(), definition.selectColumns(with.definition().getOutput()), body.relation()));
     }
 
     private Relation filterWorkingTable(Relation relation, String name, List<Column> storedKeys) {

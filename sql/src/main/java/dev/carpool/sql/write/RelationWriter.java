@@ -32,7 +32,6 @@ import dev.carpool.sql.plan.Relation.Values;
 import dev.carpool.sql.plan.Relation.Window;
 import dev.carpool.sql.plan.Relation.WindowCall;
 import dev.carpool.sql.plan.Relation.With;
-import dev.carpool.sql.rewrite.CaseBranch;
 import dev.carpool.sql.rewrite.Predicates;
 import dev.carpool.sql.rewrite.Relations;
 import java.util.ArrayList;
@@ -42,7 +41,6 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -272,20 +270,11 @@ public final class RelationWriter {
             calls.add(
                     call.name().equals("grouping")
                             ? call
-                            : Relations.mapOperands(call, operand -> {
-                                if (operand instanceof Expression.Literal) {
-                                    return operand;
-                                }
-                                // DuckDB evaluates an argument on the rows that FILTER rejects too.
-                                Expression filter = call.filter();
-                                boolean needsGuard =
-                                        filter != null && !operand.equals(filter) && Expressions.canFail(operand);
-                                return operands.computeIfAbsent(
-                                        needsGuard
-                                                ? CaseBranch.createGuard(Objects.requireNonNull(filter), operand)
-                                                : operand,
-                                        this::createOperandColumn);
-                            }));
+                            : Relations.mapOperands(
+                                    Relations.guardOperands(call),
+                                    operand -> operand instanceof Expression.Literal
+                                            ? operand
+                                            : operands.computeIfAbsent(operand, this::createOperandColumn)));
         }
         List<Assignment> assignments = new ArrayList<>(aggregate.keys());
         operands.forEach((value, column) -> assignments.add(new Assignment(column, value)));

@@ -3,11 +3,13 @@ package dev.carpool.sql.bind;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.carpool.core.catalog.ColumnSchema;
+import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.core.query.QueryContext;
 import dev.carpool.sql.bind.TestingEngines.Outcome;
 import dev.carpool.sql.plan.BoundQuery;
 import dev.carpool.sql.plan.Relation;
+import dev.carpool.sql.value.Types;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,6 +26,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares column names, types, values and SQLSTATEs with those of a real PostgreSQL. */
 final class PostgresAgreementTest {
@@ -62,6 +66,36 @@ final class PostgresAgreementTest {
     @TestFactory
     Stream<DynamicTest> queriesAgree() {
         return createTests("queries.txt", (sql, timeZone) -> compareQuery(sql, timeZone));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT count(*) FILTER (WHERE day >= $1::timestamp) FROM orders WHERE day >= $1::date",
+                "SELECT count(*) FILTER (WHERE day >= $1::timestamp), day > $1::date FROM orders GROUP BY 2",
+                "SELECT 1 FROM orders GROUP BY day > $1::date HAVING max(day) > $1::timestamp",
+                "SELECT 1 FROM orders GROUP BY day > $1::date ORDER BY max(day) > $1::timestamp",
+                "WITH a AS (SELECT $1::timestamp), b AS (SELECT $1::date) SELECT * FROM b, a",
+                "WITH unused AS (SELECT $1::timestamp) SELECT $1::date",
+                "SELECT 1 LIMIT $1::int OFFSET $1::numeric",
+                "SELECT date_trunc($1, day), day::timestamp AT TIME ZONE $2, count(*) FROM orders GROUP BY 1, 2",
+                "SELECT CASE WHEN amount > $1 THEN 1 ELSE 2 END FROM orders GROUP BY CASE WHEN orders.amount > $1 THEN 1 ELSE 2 END",
+                "SELECT sum(amount) OVER (ORDER BY day ROWS $1 PRECEDING), count(*) OVER (ORDER BY day RANGE $2 PRECEDING) FROM orders"
+            })
+    void parameterTypesAgree(String sql) throws SQLException {
+        BoundQuery query = new Binder(engines.getCatalog()).describe(sql, new QueryContext(0, "UTC", List.of()));
+        assertThat(query.parameterTypes().stream().map(Types::getName))
+                .containsExactlyElementsOf(engines.getPostgresParameterTypes(sql));
+    }
+
+    @Test
+    void groupingKeysWithEqualParameterValuesStayDistinct() {
+        String sql = "SELECT quantity > %1$s, quantity > %2$s, count(*) FROM orders GROUP BY ROLLUP (1, 2)";
+        QueryContext.Parameter three = new QueryContext.Parameter("3", SqlType.INTEGER);
+        assertThat(engines.runInDuckDb(sql.formatted("$1", "$2"), new QueryContext(0, "UTC", List.of(three, three)))
+                        .lines())
+                .containsExactlyInAnyOrderElementsOf(engines.runInPostgres(sql.formatted("3", "2 + 1"), "UTC")
+                        .lines());
     }
 
     @Test

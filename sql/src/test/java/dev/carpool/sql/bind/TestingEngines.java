@@ -119,6 +119,18 @@ final class TestingEngines implements AutoCloseable {
         }
     }
 
+    List<String> getPostgresParameterTypes(String sql) throws SQLException {
+        Database.execute(connection, "DEALLOCATE ALL; PREPARE described AS " + sql);
+        return runInPostgres(
+                        "SELECT typname FROM pg_prepared_statements, unnest(parameter_types) WITH ORDINALITY p(oid, n)"
+                                + " JOIN pg_type t ON t.oid = p.oid WHERE name = 'described' ORDER BY n",
+                        "UTC")
+                .lines()
+                .stream()
+                .skip(1)
+                .toList();
+    }
+
     Outcome runInDuckDb(String sql, QueryContext context) {
         try {
             CompiledQuery query = new SqlCompiler(catalog).compile(sql, context);

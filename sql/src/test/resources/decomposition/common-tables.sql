@@ -1,0 +1,24 @@
+-- Each result is the same for every choice among tied rows, provided that all references see one choice.
+
+-- name: shares_of_tied_top_rows
+WITH latest AS (SELECT * FROM sales ORDER BY sale_date DESC LIMIT 10)
+SELECT sum(total) - (SELECT sum(net_amount) FROM latest)
+FROM (SELECT product_id, sum(net_amount) AS total FROM latest GROUP BY 1) totals;
+
+-- name: self_join_on_tied_row_numbers
+WITH numbered AS (SELECT *, row_number() OVER (ORDER BY sale_date) AS n FROM sales)
+SELECT count(*) FROM numbered a JOIN (SELECT n, product_id, net_amount FROM numbered) b USING (n, product_id, net_amount);
+
+-- name: row_subquery_with_ties
+SELECT count(*) > 0 FROM sales
+WHERE (receipt_id, product_id, net_amount) = (SELECT receipt_id, product_id, net_amount FROM sales ORDER BY sale_date DESC LIMIT 1);
+
+-- name: materialized_table_in_date_condition
+WITH opened AS (SELECT site_id, opened_on FROM sites ORDER BY site_id LIMIT 2)
+SELECT count(*), (SELECT count(*) FROM opened) FROM sales
+WHERE sale_date > (SELECT max(sites.opened_on) FROM opened JOIN sites USING (site_id));
+
+-- name: materialized_table_joined_with_site_table
+WITH best AS (SELECT product_id FROM sales GROUP BY 1 ORDER BY sum(net_amount) DESC, 1 LIMIT 3)
+SELECT product_id, count(DISTINCT receipt_id), (SELECT count(*) FROM best)
+FROM sales JOIN best USING (product_id) WHERE product_id IN (SELECT product_id FROM best) GROUP BY 1;
