@@ -65,13 +65,16 @@ final class ChunkScanFunction
         Queue<ChunkScan.LazyBatch> pendingBatches = info.getInitData();
         Cursor cursor = info.getLocalInitData();
         int written = 0;
+        long textLength = 0;
         while (written < output.capacity()) {
             if (cursor.row == cursor.batch.rowCount()) {
-                ChunkScan.LazyBatch next = pendingBatches.poll();
+                // The driver aborts the process if the output's text passes DuckDB's memory limit.
+                ChunkScan.LazyBatch next = textLength < BatchCollector.BATCH_TEXT_LENGTH ? pendingBatches.poll() : null;
                 if (next == null) {
                     break;
                 }
                 moveCursor(cursor, next, scan.getColumns().size());
+                textLength += cursor.batch.getTextLength();
                 continue;
             }
             int count = (int) Math.min(output.capacity() - written, cursor.batch.rowCount() - cursor.row);

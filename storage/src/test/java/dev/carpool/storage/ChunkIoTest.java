@@ -41,6 +41,22 @@ class ChunkIoTest {
         database.close();
     }
 
+    @Test
+    void scanOfLargeTextsStaysWithinTheMemoryLimit() {
+        List<ChunkScan.LazyBatch> batches = IntStream.range(0, 200)
+                .mapToObj(index -> new ChunkScan.LazyBatch(
+                        List.of(),
+                        1,
+                        () -> new ColumnBatch(1, List.of(new ColumnVector.Texts(List.of("x".repeat(1_000_000)))))))
+                .toList();
+        database.execute("SET memory_limit = '64MiB'");
+
+        try (ChunkScan scan = ChunkScan.openBatches(List.of(new Column("note", SqlType.TEXT)), batches)) {
+            assertThat(database.queryLong("SELECT sum(length(note)) FROM " + scan.getRelationSql()))
+                    .isEqualTo(200_000_000);
+        }
+    }
+
     @ParameterizedTest
     @EnumSource(Compression.class)
     void everyTypeSurvivesARoundTrip(Compression compression) throws SQLException {

@@ -1,30 +1,26 @@
 package dev.carpool.gateway.catalog;
 
 import dev.carpool.core.CarpoolException;
-import dev.carpool.core.ErrorCode;
-import java.sql.SQLException;
-import java.sql.Statement;
+import dev.carpool.storage.CancellationScope;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** A task that runs one JDBC statement on another thread, and that its waiting caller can cancel. */
+/** Runs a task on another thread, in a {@link CancellationScope} that its waiting caller can cancel. */
 final class CancellableCall {
-    private static final Logger LOG = LoggerFactory.getLogger(CancellableCall.class);
     private static final long POLL_INTERVAL_MS = 100;
 
-    private @Nullable Statement statement;
-    private boolean isCancelled;
+    private CancellableCall() {}
 
     /** Returns the task's result. If interruptionCheck throws meanwhile, the task is cancelled, queued or running. */
-    <T> T await(Executor executor, Runnable interruptionCheck, Supplier<T> task) {
-        CompletableFuture<T> result = CompletableFuture.supplyAsync(task, executor);
+    static <T> T await(Executor executor, Runnable interruptionCheck, Supplier<T> task) {
+        AtomicBoolean isCancelled = new AtomicBoolean();
+        CompletableFuture<T> result =
+                CompletableFuture.supplyAsync(() -> CancellationScope.call(isCancelled::get, task), executor);
         try {
             while (true) {
                 try {
@@ -36,28 +32,7 @@ final class CancellableCall {
         } catch (ExecutionException | InterruptedException e) {
             throw CarpoolException.from(e);
         } finally {
-            if (result.cancel(false)) {
-                cancelStatement();
-            }
-        }
-    }
-
-    /** The task calls this before it executes the statement. */
-    synchronized void setStatement(Statement next) {
-        if (isCancelled) {
-            throw new CarpoolException(ErrorCode.QUERY_CANCELED, "the catalog query was cancelled");
-        }
-        statement = next;
-    }
-
-    private synchronized void cancelStatement() {
-        isCancelled = true;
-        try {
-            if (statement != null) {
-                statement.cancel();
-            }
-        } catch (SQLException e) {
-            LOG.debug("Cannot cancel a catalog query, which has probably ended", e);
+            isCancelled.set(result.cancel(false));
         }
     }
 }

@@ -6,29 +6,38 @@ import dev.carpool.coordinator.access.VisibleSchema;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.query.CompiledQuery;
+import dev.carpool.core.query.ResultColumn;
 import dev.carpool.core.syntax.Lexer;
 import dev.carpool.core.syntax.Token;
 import dev.carpool.gateway.types.Field;
+import dev.carpool.gateway.types.ScalarType;
+import dev.carpool.gateway.types.WireType;
 import dev.carpool.sql.QueryDescription;
 import dev.carpool.sql.SqlCompiler;
 import dev.carpool.sql.function.PostgresFunctions;
+import dev.carpool.storage.CancellationScope;
+import dev.carpool.storage.ChunkIo;
 import dev.carpool.storage.Database;
-import java.sql.Connection;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
-import java.sql.SQLException;
+import dev.carpool.storage.DuckDbThreads;
+import dev.carpool.storage.NativeMemoryGuard;
+import dev.carpool.transport.codec.ColumnVector;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,26 +51,42 @@ public final class CatalogDatabase implements AutoCloseable {
     private static final int MAX_DATABASE_COUNT = 16;
     private static final int MEMORY_LIMIT_MIB = 256;
     private static final int TIMEOUT_SECONDS = 10;
+    private static final int BATCH_ROW_COUNT = 1024;
     private static final int MAX_RESULT_LENGTH = 16 << 20;
+
+    /** If the views have more columns, only the queries that can read them load them. */
+    private static final int MAX_EAGER_VIEW_COLUMN_COUNT = 10_000;
+
+    private static final Pattern COLUMN_RELATION = Pattern.compile("pg_attribute|information_schema\\.columns");
+    private static final Pattern OID_ARRAY_PARAMETER =
+            Pattern.compile("(?i)\\$(\\d{1,5})\\s*::\\s*(pg_catalog\\.)?oid\\[]");
+    private static final WireType INTEGER_ARRAY = new WireType(ScalarType.INT4, true);
+    private static final WireType OID_ARRAY = new WireType(ScalarType.OID, true);
     private static final Set<String> SESSION_KEYWORDS =
             Set.of("user", "current_user", "session_user", "current_role", "current_schema", "current_catalog");
     private static final Pattern SESSION_FUNCTION = Pattern.compile(
             "pg_(?!typeof).*|has_.*_privilege|version|current_(setting|database|schemas)|getdatabaseencoding|format_type|to_reg.*|inet_(server|client)_.*");
 
     private final ExecutorService executor = Executors.newFixedThreadPool(
-            THREAD_COUNT, Thread.ofPlatform().daemon().name("catalog-", 0).factory());
+            THREAD_COUNT, DuckDbThreads.createBuilder("catalog-").factory());
+
+    private final NativeMemoryGuard memoryGuard = NativeMemoryGuard.create(THREAD_COUNT * MEMORY_LIMIT_MIB);
     /** A statement holds the read lock from before it looks up its database, and an evicted one is closed under the write lock. */
     private final ReadWriteLock closeLock = new ReentrantReadWriteLock();
 
-    private final LoadingCache<VisibleSchema, Database> databases = Caffeine.newBuilder()
+    private final LoadingCache<Contents, Database> databases = Caffeine.newBuilder()
             .maximumSize(MAX_DATABASE_COUNT)
-            .<VisibleSchema, Database>removalListener(
-                    (_, database, _) -> closeDatabase(Objects.requireNonNull(database)))
+            .<Contents, Database>removalListener((_, database, _) -> closeDatabase(Objects.requireNonNull(database)))
             .build(this::openDatabase);
     private final SqlCompiler compiler = new SqlCompiler(Catalog.of(CatalogSchema.TABLES), CatalogSchema.OBJECTS);
 
     /** The result of a catalog query, in PostgreSQL's text format. */
     public record Answer(List<Field> fields, List<List<@Nullable String>> rows) {}
+
+    /** The types of a catalog query's parameters and columns. */
+    public record Description(List<WireType> parameterTypes, List<Field> fields) {}
+
+    private record Contents(VisibleSchema schema, boolean hasViewColumns) {}
 
     /**
      * Returns whether a query reads a catalog relation, or calls a session function and names none of the user's
@@ -104,8 +129,15 @@ public final class CatalogDatabase implements AutoCloseable {
         return name.startsWith("pg_") || name.equals("information_schema");
     }
 
-    public QueryDescription describeQuery(CatalogQuery query) {
-        return callInExecutor(() -> compiler.describe(query.sql(), query.toContext()));
+    public Description describeQuery(CatalogQuery query) {
+        QueryDescription description = callInExecutor(() -> compiler.describe(query.sql(), query.toContext()));
+        Set<Integer> oidArrayNumbers = findOidArrayParameters(query.sql());
+        List<WireType> parameterTypes = new ArrayList<>();
+        for (SqlType sqlType : description.parameterTypes()) {
+            WireType type = WireType.of(sqlType);
+            parameterTypes.add(oidArrayNumbers.contains(parameterTypes.size() + 1) ? toOidArray(type) : type);
+        }
+        return new Description(parameterTypes, createFields(query, description.columns()));
     }
 
     public Answer executeQuery(CatalogQuery query) {
@@ -114,20 +146,26 @@ public final class CatalogDatabase implements AutoCloseable {
 
     /** Runs interruptionCheck several times a second. If that throws, the query is cancelled. */
     public Answer executeQuery(CatalogQuery query, Runnable interruptionCheck) {
-        CancellableCall call = new CancellableCall();
-        return call.await(executor, interruptionCheck, () -> {
+        return CancellableCall.await(executor, interruptionCheck, () -> {
             CompiledQuery compiled = compiler.compile(query.sql(), query.toContext());
             if (compiled.residualSql().contains(CompiledQuery.SNAPSHOT_VERSION_TOKEN)) {
                 throw new CarpoolException(
                         ErrorCode.FEATURE_NOT_SUPPORTED, "a query on the catalog or the session has no snapshot");
             }
+            int viewColumnCount = query.schema().views().stream()
+                    .mapToInt(view -> view.columns().size())
+                    .sum();
+            boolean hasViewColumns = viewColumnCount <= MAX_EAGER_VIEW_COLUMN_COUNT
+                    || COLUMN_RELATION.matcher(compiled.residualSql()).find();
             closeLock.readLock().lock();
             try {
+                Database database = databases.get(new Contents(query.schema(), hasViewColumns));
+                long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(TIMEOUT_SECONDS);
                 return new Answer(
-                        Field.fromColumns(compiled.columns()),
-                        databases
-                                .get(query.schema())
-                                .call(connection -> readRows(connection, compiled.residualSql(), call)));
+                        createFields(query, compiled.columns()),
+                        CancellationScope.call(
+                                () -> System.nanoTime() - deadlineNanos > 0,
+                                () -> memoryGuard.call(() -> readRows(database, compiled))));
             } finally {
                 closeLock.readLock().unlock();
             }
@@ -171,39 +209,64 @@ public final class CatalogDatabase implements AutoCloseable {
         return CarpoolException.joinOrThrow(CompletableFuture.supplyAsync(task, executor));
     }
 
-    private Database openDatabase(VisibleSchema schema) {
+    private static Set<Integer> findOidArrayParameters(String sql) {
+        return OID_ARRAY_PARAMETER
+                .matcher(sql)
+                .results()
+                .map(match -> Integer.valueOf(match.group(1)))
+                .collect(Collectors.toSet());
+    }
+
+    /**
+     * The compiler treats oid as integer. A driver that looks up array types passes an oid[], and would have to look up an
+     * integer[] in that query first, without end. So the integer arrays of such a query are described as oid[].
+     */
+    private static List<Field> createFields(CatalogQuery query, List<ResultColumn> columns) {
+        List<Field> fields = Field.fromColumns(columns);
+        return findOidArrayParameters(query.sql()).isEmpty()
+                ? fields
+                : fields.stream()
+                        .map(field -> new Field(field.name(), toOidArray(field.type())))
+                        .toList();
+    }
+
+    private static WireType toOidArray(WireType type) {
+        return type.equals(INTEGER_ARRAY) ? OID_ARRAY : type;
+    }
+
+    private Database openDatabase(Contents contents) {
         Database database = Database.open(new Database.Options(null, 1, MEMORY_LIMIT_MIB, null));
-        database.run(PostgresFunctions::install);
-        database.execute(CatalogLoader.createScript(schema));
-        return database;
-    }
-
-    private static List<List<@Nullable String>> readRows(Connection connection, String sql, CancellableCall call)
-            throws SQLException {
-        try (PreparedStatement statement = connection.prepareStatement(sql)) {
-            statement.setQueryTimeout(TIMEOUT_SECONDS);
-            call.setStatement(statement);
-            try (ResultSet result = statement.executeQuery()) {
-                return readRows(result);
-            }
+        try {
+            database.run(PostgresFunctions::install);
+            CatalogLoader.load(database, contents.schema(), contents.hasViewColumns());
+            return database;
+        } catch (RuntimeException e) {
+            database.close();
+            throw e;
         }
     }
 
-    private static List<List<@Nullable String>> readRows(ResultSet result) throws SQLException {
+    private static List<List<@Nullable String>> readRows(Database database, CompiledQuery query) {
+        List<SqlType> types = Collections.nCopies(query.columns().size(), SqlType.TEXT);
         List<List<@Nullable String>> rows = new ArrayList<>();
-        long length = 0;
-        while (result.next()) {
-            List<@Nullable String> row = Database.getTexts(result, 1);
-            length += row.stream()
-                    .mapToLong(text -> 32L + (text == null ? 0 : text.length()))
-                    .sum();
-            if (length > MAX_RESULT_LENGTH) {
-                throw new CarpoolException(
-                        ErrorCode.PROGRAM_LIMIT_EXCEEDED,
-                        "the result of a catalog query exceeds %d bytes".formatted(MAX_RESULT_LENGTH));
-            }
-            rows.add(row);
-        }
+        AtomicLong length = new AtomicLong();
+        CancellationScope.callDatabase(
+                database,
+                connection -> ChunkIo.exportBatches(connection, query.residualSql(), types, BATCH_ROW_COUNT, batch -> {
+                    if (length.addAndGet(batch.getTextLength() + 32L * batch.rowCount() * types.size())
+                            > MAX_RESULT_LENGTH) {
+                        throw new CarpoolException(
+                                ErrorCode.PROGRAM_LIMIT_EXCEEDED,
+                                "the result of a catalog query exceeds %d bytes".formatted(MAX_RESULT_LENGTH));
+                    }
+                    for (int index = 0; index < batch.rowCount(); index++) {
+                        List<@Nullable String> row = new ArrayList<>(types.size());
+                        for (ColumnVector column : batch.columns()) {
+                            row.add(((ColumnVector.Texts) column).get(index));
+                        }
+                        rows.add(row);
+                    }
+                }));
         return rows;
     }
 }

@@ -1,7 +1,6 @@
 package dev.carpool.gateway.catalog;
 
 import static dev.carpool.core.SqlText.quoteIdentifier;
-import static dev.carpool.core.SqlText.quoteLiteral;
 
 import dev.carpool.coordinator.access.VisibleSchema;
 import dev.carpool.core.catalog.ColumnSchema;
@@ -12,6 +11,7 @@ import dev.carpool.gateway.types.ScalarType;
 import dev.carpool.gateway.types.WireType;
 import dev.carpool.sql.value.SystemTypes.ObjectId;
 import dev.carpool.sql.value.Types;
+import dev.carpool.storage.Database;
 import dev.carpool.storage.value.ArrayText;
 import java.util.Arrays;
 import java.util.Collections;
@@ -22,24 +22,29 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** Builds the script that creates and fills the emulated catalog for a user's schema. */
+/** Creates and fills the emulated catalog for a user's schema. */
 final class CatalogLoader {
     private static final int FIRST_USER_OID = 16_384;
     private static final int USER_OID_COUNT = 1 << 30;
     private static final int TEMPORARY_SCHEMA_OID = 16_382;
     private static final int VARIABLE_HEADER_SIZE = 4;
 
-    private final StringBuilder script = new StringBuilder();
+    private final CatalogRows rows;
+    private final boolean hasViewColumns;
     private final Set<String> relationNames = new HashSet<>();
     private final Set<String> roleNames = new HashSet<>();
     private final Set<String> enumNames = new HashSet<>();
     private final Map<Integer, String> keysByOid = new HashMap<>();
 
-    private CatalogLoader() {}
+    private CatalogLoader(CatalogRows rows, boolean hasViewColumns) {
+        this.rows = rows;
+        this.hasViewColumns = hasViewColumns;
+    }
 
-    static String createScript(VisibleSchema schema) {
-        CatalogLoader loader = new CatalogLoader();
-        loader.script.append(CatalogSchema.createTablesSql());
+    /** Without {@code hasViewColumns}, pg_attribute has no rows for the views. */
+    static void load(Database database, VisibleSchema schema, boolean hasViewColumns) {
+        database.execute(CatalogSchema.createTablesSql());
+        CatalogLoader loader = new CatalogLoader(new CatalogRows(database), hasViewColumns);
         Arrays.stream(ScalarType.values())
                 .forEach(type -> loader.addType(
                         new WireType(type, false),
@@ -50,13 +55,13 @@ final class CatalogLoader {
         schema.tables().forEach(loader::addTable);
         schema.views().forEach(loader::addView);
         schema.temporaryTables()
-                .forEach(table -> loader.updateRelation(
-                        loader.addRelation(table.name(), 'r', table.columns(), false),
-                        "relpersistence = 't', relnamespace = " + TEMPORARY_SCHEMA_OID));
+                .forEach(table ->
+                        loader.addRelation(table.name(), 'r', table.columns(), false, TEMPORARY_SCHEMA_OID, 10));
         if (!schema.temporaryTables().isEmpty()) {
             loader.addRow("pg_namespace", "oid, nspname, nspowner", TEMPORARY_SCHEMA_OID, "pg_temp", 10);
         }
-        return loader.script.append(CatalogSchema.readResource("rows.sql")).toString();
+        loader.rows.flush();
+        database.execute(CatalogSchema.readResource("rows.sql"));
     }
 
     private void addType(WireType type, int arrayOid, String name, String sqlName, char category) {
@@ -125,7 +130,7 @@ final class CatalogLoader {
 
     private void addTable(TableSchema table) {
         int tableOid = addRelation(
-                table.name(), 'r', table.columns(), !table.primaryKey().isEmpty());
+                table.name(), 'r', table.columns(), !table.primaryKey().isEmpty(), 2200, 10);
         if (table.primaryKey().isEmpty()) {
             return;
         }
@@ -135,7 +140,7 @@ final class CatalogLoader {
         List<Integer> numbers = columns.stream()
                 .map(column -> table.columns().indexOf(column) + 1)
                 .toList();
-        int indexOid = addRelation(keyName, 'i', columns, false);
+        int indexOid = addRelation(keyName, 'i', columns, false, 2200, 10);
         int constraintOid = assignOid("constraint " + keyName);
         addRow(
                 "pg_index",
@@ -184,17 +189,12 @@ final class CatalogLoader {
     }
 
     private void addView(View view) {
-        int oid = addRelation(view.name(), 'v', VisibleSchema.toColumns(view.columns()), false);
         int ownerOid = assignOid("role " + view.ownerName());
+        int oid = addRelation(view.name(), 'v', VisibleSchema.toColumns(view.columns()), false, 2200, ownerOid);
         if (roleNames.add(view.ownerName())) {
             addObject("regrole", ownerOid, view.ownerName(), view.ownerName());
         }
         addObject("view", oid, view.name(), view.sql() + ";");
-        updateRelation(oid, "relowner = " + ownerOid);
-    }
-
-    private void updateRelation(int oid, String assignments) {
-        script.append("UPDATE pg_class SET %s WHERE oid = %d;\n".formatted(assignments, oid));
     }
 
     /** Derives an OID from a key, since a client uses it in later queries, when other objects may have come or gone. */
@@ -206,7 +206,8 @@ final class CatalogLoader {
         return oid;
     }
 
-    private int addRelation(String name, char kind, List<ColumnSchema> columns, boolean hasIndex) {
+    private int addRelation(
+            String name, char kind, List<ColumnSchema> columns, boolean hasIndex, int namespaceOid, int ownerOid) {
         int oid = assignOid(kind + " " + name + (relationNames.add(name) ? "" : " " + relationNames.size()));
         addObject("regclass", oid, formatName(name), name);
         addRow(
@@ -220,10 +221,10 @@ final class CatalogLoader {
                 hasIndex,
                 kind == 'r' ? 2 : kind == 'i' ? 403 : 0,
                 kind == 'r' ? 'd' : 'n',
-                2200,
-                10,
+                namespaceOid,
+                ownerOid,
                 -1,
-                'p',
+                namespaceOid == TEMPORARY_SCHEMA_OID ? 't' : 'p',
                 true);
         for (int index = 0; index < columns.size(); index++) {
             ColumnSchema column = columns.get(index);
@@ -231,6 +232,9 @@ final class CatalogLoader {
             SqlType element = column.type().isArray() ? column.type().toElementType() : column.type();
             if (Types.isEnum(element) && enumNames.add(element.getPostgresName())) {
                 addEnum(element);
+            }
+            if (kind == 'v' && !hasViewColumns) {
+                continue;
             }
             addRow(
                     "pg_attribute",
@@ -250,13 +254,14 @@ final class CatalogLoader {
     }
 
     private void addRow(String table, String columns, Object... values) {
-        String row = Arrays.stream(values)
-                .map(value -> quoteLiteral(
-                        value instanceof List<?> elements
+        rows.add(
+                table,
+                columns,
+                Arrays.stream(values)
+                        .map(value -> value instanceof List<?> elements
                                 ? ArrayText.format(elements, Object::toString)
-                                : value.toString()))
-                .collect(Collectors.joining(", "));
-        script.append("INSERT INTO %s (%s) VALUES (%s);\n".formatted(table, columns, row));
+                                : value.toString())
+                        .toList());
     }
 
     private static int getModifier(SqlType type) {

@@ -202,12 +202,8 @@ public final class Session {
                 new Signature(List.of(), statements.get(execute.name()).fields());
             case SetConfig calls ->
                 new Signature(
-                        catalog
-                                .describeQuery(createCatalogQuery(calls.arguments(), placeholders))
-                                .parameterTypes()
-                                .stream()
-                                .map(WireType::of)
-                                .toList(),
+                        catalog.describeQuery(createCatalogQuery(calls.arguments(), placeholders))
+                                .parameterTypes(),
                         createTextFields(calls.columnNames()));
             case Show _, ShowAll _ ->
                 new Signature(List.of(), executeStatement(statement, List.of()).fields());
@@ -296,9 +292,11 @@ public final class Session {
             List<WireType> parameterTypes, @Nullable List<Field> fields) {}
 
     private Signature describeQuery(Query query, List<Argument> placeholders) {
-        QueryDescription description = catalog.isCatalogQuery(query.sql(), relations::getVisibleSchema)
-                ? catalog.describeQuery(createCatalogQuery(query, placeholders))
-                : clusterQueries.describeQuery(query.sql(), placeholders);
+        if (catalog.isCatalogQuery(query.sql(), relations::getVisibleSchema)) {
+            CatalogDatabase.Description description = catalog.describeQuery(createCatalogQuery(query, placeholders));
+            return new Signature(description.parameterTypes(), description.fields());
+        }
+        QueryDescription description = clusterQueries.describeQuery(query.sql(), placeholders);
         return new Signature(
                 description.parameterTypes().stream().map(WireType::of).toList(),
                 Field.fromColumns(description.columns()));

@@ -83,15 +83,28 @@ CREATE FUNCTION pg_relation_is_publishable(object_id) RETURN false;
 -- The catalog lists only what the user can read. The last argument of each function is the privilege.
 
 CREATE FUNCTION pg_is_read_privilege(privilege) RETURN privilege ~* 'select|usage|connect';
-CREATE FUNCTION has_table_privilege(a, b, c DEFAULT NULL) RETURN pg_is_read_privilege(coalesce(c::text, b::text));
-CREATE FUNCTION has_any_column_privilege(a, b, c DEFAULT NULL) RETURN pg_is_read_privilege(coalesce(c::text, b::text));
+CREATE FUNCTION pg_find_relation(target) RETURN left(pg_find_object(
+    'regclass', regexp_replace(CASE WHEN strpos(target, '"') > 0 THEN target ELSE lower(target) END, '^"?pg_temp"?\.', '')), 10)::oid;
+CREATE FUNCTION pg_is_system_relation(target) RETURN target ~* '^"?(pg_|information_schema"?\.)' AND target !~* '^"?pg_temp"?\.';
+-- The privileges of other users are unknown.
+CREATE FUNCTION pg_has_access(role_name, privilege, is_listed) RETURN CASE
+    WHEN role_name IS NULL OR role_name IN (current_user, '10') THEN pg_is_read_privilege(privilege) AND is_listed END;
+CREATE FUNCTION pg_has_relation(target) RETURN pg_is_system_relation(target) OR pg_find_relation(target) IS NOT NULL;
+CREATE FUNCTION pg_has_column(target, column_name) RETURN pg_is_system_relation(target) OR EXISTS (
+    SELECT 1 FROM pg_attribute WHERE attrelid = pg_find_relation(target) AND column_name IN (attname, attnum::text));
+CREATE FUNCTION has_table_privilege(a, b, c DEFAULT NULL) RETURN pg_has_access(
+    CASE WHEN c::text IS NOT NULL THEN a::text END, coalesce(c::text, b::text),
+    pg_has_relation(CASE WHEN c::text IS NULL THEN a::text ELSE b::text END));
+CREATE FUNCTION has_any_column_privilege(a, b, c DEFAULT NULL) RETURN has_table_privilege(a, b, c);
+CREATE FUNCTION has_column_privilege(a, b, c, d DEFAULT NULL) RETURN pg_has_access(
+    CASE WHEN d::text IS NOT NULL THEN a::text END, coalesce(d::text, c::text),
+    pg_has_column(CASE WHEN d::text IS NULL THEN a::text ELSE b::text END, CASE WHEN d::text IS NULL THEN b::text ELSE c::text END));
 CREATE FUNCTION has_schema_privilege(a, b, c DEFAULT NULL) RETURN pg_is_read_privilege(coalesce(c::text, b::text));
 CREATE FUNCTION has_database_privilege(a, b, c DEFAULT NULL) RETURN pg_is_read_privilege(coalesce(c::text, b::text));
 CREATE FUNCTION has_sequence_privilege(a, b, c DEFAULT NULL) RETURN pg_is_read_privilege(coalesce(c::text, b::text));
 CREATE FUNCTION has_function_privilege(a, b, c DEFAULT NULL) RETURN pg_is_read_privilege(coalesce(c::text, b::text));
 CREATE FUNCTION has_tablespace_privilege(a, b, c DEFAULT NULL) RETURN pg_is_read_privilege(coalesce(c::text, b::text));
 CREATE FUNCTION pg_has_role(a, b, c DEFAULT NULL) RETURN pg_is_read_privilege(coalesce(c::text, b::text));
-CREATE FUNCTION has_column_privilege(a, b, c, d DEFAULT NULL) RETURN pg_is_read_privilege(coalesce(d::text, c::text));
 
 -- Properties that no object has, or that the coordinator does not know.
 

@@ -22,7 +22,9 @@ INSERT INTO "information_schema.tables" (table_catalog, table_schema, table_name
 SELECT 'carpool', get_name('regnamespace', relnamespace), relname,
     CASE WHEN relkind = 'v' THEN 'VIEW' WHEN relpersistence = 't' THEN 'LOCAL TEMPORARY' ELSE 'BASE TABLE' END, 'NO', 'NO'
 FROM pg_class WHERE relkind <> 'i';
-INSERT INTO "information_schema.columns" BY NAME
+-- As a table, this relation would need several times the memory of pg_attribute.
+ALTER TABLE "information_schema.columns" RENAME TO empty_columns;
+CREATE VIEW "information_schema.columns" AS FROM empty_columns UNION ALL BY NAME (
 SELECT 'carpool' AS table_catalog, get_name('regnamespace', relnamespace) AS table_schema, relname AS table_name, attname AS column_name,
     attnum AS ordinal_position, if(attnotnull, 'NO', 'YES') AS is_nullable,
     CASE typcategory WHEN 'A' THEN 'ARRAY' WHEN 'E' THEN 'USER-DEFINED' ELSE get_name('regtype', atttypid) END AS data_type,
@@ -36,7 +38,7 @@ SELECT 'carpool' AS table_catalog, get_name('regnamespace', relnamespace) AS tab
     'NEVER' AS is_generated, 'NO' AS is_updatable
 FROM pg_attribute JOIN pg_class ON pg_class.oid = attrelid JOIN pg_type ON pg_type.oid = atttypid
 WHERE relkind <> 'i'
-ORDER BY attrelid, attnum;
+ORDER BY attrelid, attnum);
 INSERT INTO "information_schema.table_constraints"
 SELECT 'carpool', 'public', conname, 'carpool', 'public', get_name('regclass', conrelid), 'PRIMARY KEY', 'NO', 'NO', 'YES', NULL
 FROM pg_constraint;

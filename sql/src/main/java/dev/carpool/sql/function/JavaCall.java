@@ -51,7 +51,12 @@ record JavaCall(ScalarFunction function, List<SqlType> argumentTypes, SqlType re
                             : ", CAST({" + index + "} AS VARCHAR)");
         }
         sql.append(')');
-        return isHeldAsText(resultType) ? sql.toString() : "CAST(" + sql + " AS " + resultType.getDuckDbType() + ")";
+        // An operator's own output counts against DuckDB's memory limit, and the driver aborts the process if Java
+        // writes text
+        // past that limit. The concatenation makes the call's result an intermediate vector, which does not count.
+        return isHeldAsText(resultType)
+                ? "(" + sql + " || '')"
+                : "CAST(" + sql + " AS " + resultType.getDuckDbType() + ")";
     }
 
     /** The id of an enum includes its labels, since the node that evaluates a call may have another catalog version. */

@@ -1,6 +1,7 @@
 package dev.carpool.sql.function;
 
 import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
 import dev.carpool.sql.value.Values;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes the Java implementations of PostgreSQL's functions callable from generated DuckDB SQL. */
 public final class PostgresFunctions {
+    /** DuckDB neither counts a vector's text against its memory limit nor interrupts a call. */
+    private static final long MAX_VECTOR_LENGTH = 1 << 29;
+
     private PostgresFunctions() {}
 
     /** Registers {@code pg_call(id, arguments...)} for all connections of the database. Call it once per database. */
@@ -42,7 +46,8 @@ public final class PostgresFunctions {
         List<DuckDBReadableVector> vectors = IntStream.range(1, Math.toIntExact(input.columnCount()))
                 .mapToObj(input::vector)
                 .toList();
-        @Nullable String[] results = new String[rowCount];
+        String result = null;
+        long totalLength = 0;
         List<@Nullable String> previous = null;
         try {
             for (int row = 0; row < rowCount; row++) {
@@ -51,19 +56,28 @@ public final class PostgresFunctions {
                     texts.add(vector.isNull(row) ? null : vector.getString(row));
                 }
                 // Scans are clustered, so that runs of equal arguments are common.
-                if (texts.equals(previous)) {
-                    results[row] = results[row - 1];
-                } else {
+                if (!texts.equals(previous)) {
                     Object value = javaCall.evaluate(texts);
-                    results[row] = value == null ? null : Values.formatStored(value, javaCall.resultType());
+                    result = value == null ? null : Values.formatStored(value, javaCall.resultType());
                 }
                 previous = texts;
+                if (result == null) {
+                    output.setNull(row);
+                    continue;
+                }
+                totalLength += result.length();
+                if (totalLength > MAX_VECTOR_LENGTH) {
+                    throw new CarpoolException(
+                            ErrorCode.PROGRAM_LIMIT_EXCEEDED,
+                            "the results of a function for %d rows exceed %d characters"
+                                    .formatted(rowCount, MAX_VECTOR_LENGTH));
+                }
+                output.setString(row, result);
             }
         } catch (CarpoolException exception) {
             // Only the message passes through DuckDB.
             throw new IllegalArgumentException(
                     exception.getCode().getSqlState() + ": " + exception.getMessage(), exception);
         }
-        output.setStrings(0, results);
     }
 }
