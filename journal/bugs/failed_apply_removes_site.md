@@ -12,4 +12,4 @@
 
 **Cost:** none.
 
-**Test:** `LocalClusterFilesTest.topologyChangeChecksUsersBeforeItContactsTheCluster`, which fails on the earlier code. The reproduction script passes.
+**Test:** `LocalClusterFilesTest.topologyChangeChecksUsersAndAuthorityBeforeItContactsTheCluster`, which was written after the check of the users. The reproduction script passes.

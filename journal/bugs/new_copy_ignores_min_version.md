@@ -12,4 +12,4 @@
 
 **Cost:** none.
 
-**Test:** `SourceLimitsTest.newCopyFollowsMinVersion` is expected to fail. The reproduction script fails.
+**Test:** `SourceLimitsTest.newCopyFollowsMinVersion` is expected to fail. The reproduction script failed at first, and passed once sites reported their commits to the hubs within a second, which lets snapshots pass the named commit sooner.

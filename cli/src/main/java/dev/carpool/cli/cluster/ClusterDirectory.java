@@ -116,14 +116,11 @@ public final class ClusterDirectory {
         return catalog;
     }
 
-    /** Throws if writing the directories of an existing cluster would fail on its users, or would replace its secrets. */
-    void checkSecrets(ClusterSpec spec) throws IOException {
-        for (String name : List.of("users.json", "authority")) {
-            ClusterSpec.require(
-                    Files.exists(resolve(name)),
-                    resolve(name) + " is missing; restore it, since the cluster accepts no new secrets without it");
-        }
-        var _ = UserFile.read(resolve("users.json")).withAccounts(spec.users());
+    /** Writing the directories of an existing cluster without its authority would replace every certificate. */
+    void checkAuthority() {
+        ClusterSpec.require(
+                Files.exists(resolve("authority")),
+                resolve("authority") + " is missing; restore it, since the nodes trust no other");
     }
 
     Path getNodeDirectory(String name) {

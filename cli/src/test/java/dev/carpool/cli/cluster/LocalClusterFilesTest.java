@@ -176,7 +176,7 @@ class LocalClusterFilesTest {
     }
 
     @Test
-    void topologyChangeChecksUsersBeforeItContactsTheCluster() throws IOException {
+    void topologyChangeChecksUsersAndAuthorityBeforeItContactsTheCluster() throws IOException {
         ClusterSpec spec = configureCluster(Map.of());
         Account account = new Account("ana", "analyst", 0, Map.of(), null, null);
         assertThatThrownBy(() -> new ClusterUpdate(cluster).applyTopology(spec.withUsers(List.of(account, account))))
@@ -185,6 +185,10 @@ class LocalClusterFilesTest {
         Files.delete(cluster.resolve("users.json"));
         assertThatThrownBy(() -> new ClusterUpdate(cluster).applyTopology(spec))
                 .hasMessageContaining("users.json is missing");
+
+        Files.move(cluster.resolve("authority"), directory.resolve("vault"));
+        assertThatThrownBy(() -> new ClusterUpdate(cluster).applyTopology(spec))
+                .hasMessageContaining("authority is missing");
     }
 
     @Test

@@ -72,7 +72,8 @@ final class DdlCursor extends TokenCursor {
     @Override
     public CarpoolException createSyntaxError(String expected) {
         String found = isAtEnd() ? "end of file" : peek().text();
-        return createError(ErrorCode.SYNTAX_ERROR, "expected %s, but found \"%s\"".formatted(expected, found));
+        return createError(
+                ErrorCode.SYNTAX_ERROR, "syntax error: expected %s, but found \"%s\"".formatted(expected, found));
     }
 
     private static List<Token> tokenize(String script) {

@@ -253,7 +253,7 @@ class SchemaParserTest {
             CREATE TABLE t (site_id int, a xml[])              | FEATURE_NOT_SUPPORTED | xml[]
             CREATE TABLE t (site_id int, a numeric(50,2))      | FEATURE_NOT_SUPPORTED | numeric(50,2)
             CREATE TABLE t (site_id int, "$version" int)       | FEATURE_NOT_SUPPORTED | reserved
-            CREATE TABLE t (site_id int a int)                 | SYNTAX_ERROR          | Schema line 1: expected a constraint
+            CREATE TABLE t (site_id int a int)                 | SYNTAX_ERROR          | Schema line 1: syntax error: expected a constraint
             CREATE TABLE t (site_id int                        | SYNTAX_ERROR          | end of file
             CREATE TABLE t (site_id int) CREATE TABLE u (a int) | SYNTAX_ERROR         | expected ";"
             CRATE TABLE t (site_id int)                        | SYNTAX_ERROR          | "crate"
