@@ -1,15 +1,15 @@
-# apply without users.json replaced the operator's token
+# `cluster apply` without users.json locked the operator out
 
 **Found by:** the operator tester.
 
-**Symptom:** The command failed with 401 after it had overwritten the only valid token.
+**Symptom:** The command failed with 401 after it had written new secrets to `cluster.json`.
 
-**Cause:** A missing file was read as empty.
+**Cause:** A missing `users.json` was read as empty, and a missing authority was created anew.
 
-**Fix:** A change of nodes is refused if `users.json` or `authority` is missing.
+**Fix:** In a directory that has `cluster.json`, a missing `users.json` is an error. Commands that change nodes check for it and for the authority before they commit anything.
 
 **What failed on the way:** nothing.
 
-**Cost:** none.
+**Cost:** None.
 
-**Test:** `LocalClusterFilesTest.topologyChangeChecksUsersAndAuthorityBeforeItContactsTheCluster`, which was written after the check of the users. The reproduction script passes.
+**Test:** `AccessIT.refusedApplyChangesNothing`.

@@ -12,4 +12,4 @@
 
 **Cost:** A schema with `DEFAULT 'infinity'` or a division is refused. An existing cluster gets the newly recognized defaults with its next schema change, and stored NULLs remain.
 
-**Test:** `SchemaParserTest.evaluatesConstantDefaultsAsPostgresDoes` compares 21 forms with PostgreSQL, and fails on the earlier code. Both reproduction scripts pass.
+**Test:** `SchemaParserTest.evaluatesConstantDefaultsAsPostgresDoes` compares 21 forms with PostgreSQL, and fails on the earlier code. Both reproduction scripts pass. The one that replaces a column at each step was adapted to pass `--allow-drop`.

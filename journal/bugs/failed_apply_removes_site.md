@@ -1,15 +1,15 @@
-# A refused apply had already removed a site
+# `cluster apply` failed after it had committed the topology
 
 **Found by:** the operator tester.
 
-**Symptom:** `apply` failed on a duplicate user after it had committed the topology.
+**Symptom:** A duplicate user name made the command exit with 1, but an omitted site had left the snapshots.
 
-**Cause:** The users were checked only while the files were written.
+**Cause:** The users were checked only when their file was written.
 
-**Fix:** They are checked first, also by `--dry-run`, which now lists the added and removed nodes.
+**Fix:** `apply` and its dry run check the users first. The dry run also lists the nodes that would be added and removed.
 
 **What failed on the way:** nothing.
 
-**Cost:** none.
+**Cost:** None.
 
-**Test:** `LocalClusterFilesTest.topologyChangeChecksUsersAndAuthorityBeforeItContactsTheCluster`, which was written after the check of the users. The reproduction script passes.
+**Test:** `AccessIT.refusedApplyChangesNothing`.

@@ -12,4 +12,4 @@
 
 **Cost:** See that file.
 
-**Test:** That of large_values_make_site_unusable. The reproduction script passes.
+**Test:** `VersionedStoreTest.updatesATableWhoseRowsExceedTheMemoryLimit`. The reproduction script passes.

@@ -12,4 +12,4 @@
 
 **Cost:** The text columns of that path are read twice.
 
-**Test:** `ExactImportTest.splitsLongValuesIntoBatchesOfBoundedSize`, which uses a new method and so was not run on the earlier code. The reproduction script passes.
+**Test:** `ExactImportTest.splitsLongValuesIntoBatchesOfBoundedSize`, which uses a new method and so was not run on the earlier code. The reproduction script passes. It replaced the site's files together with its disk, which now fences the site, so its copy has the file from the start.

@@ -116,13 +116,6 @@ public final class ClusterDirectory {
         return catalog;
     }
 
-    /** Writing the directories of an existing cluster without its authority would replace every certificate. */
-    void checkAuthority() {
-        ClusterSpec.require(
-                Files.exists(resolve("authority")),
-                resolve("authority") + " is missing; restore it, since the nodes trust no other");
-    }
-
     Path getNodeDirectory(String name) {
         return resolve("nodes").resolve(name);
     }

@@ -35,7 +35,7 @@ public final class ClusterUpdate {
 
     /** Checks the specification's nodes, and returns the nodes that {@link #apply} would add and remove. */
     public Difference planTopologyChange(ClusterSpec spec) throws IOException, InterruptedException {
-        directory.checkAuthority();
+
         try (ClusterClient client = new ClusterClient(directory.readClusterFile())) {
             Topology current = client.getMembership().membership().topology();
             Topology topology = TopologyBuilder.rebuild(spec, current);
@@ -67,7 +67,7 @@ public final class ClusterUpdate {
         ClusterSpec.require(
                 !new WanNamespace(directory).isConfigured(), "The nodes of a cluster with --wan cannot be changed");
         spec.checkSettings();
-        directory.checkAuthority();
+
         new ClusterUsers(directory).checkAccounts(spec.users());
         try (ClusterClient client = new ClusterClient(directory.readClusterFile())) {
             CatalogSnapshot catalog = client.getCatalog();

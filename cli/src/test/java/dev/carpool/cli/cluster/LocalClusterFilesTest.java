@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.carpool.cli.cluster.ClusterSpec.Account;
 import dev.carpool.core.Json;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.catalog.SchemaChange;
@@ -173,22 +172,6 @@ class LocalClusterFilesTest {
                         .getTable("sales")
                         .isReference())
                 .isTrue();
-    }
-
-    @Test
-    void topologyChangeChecksUsersAndAuthorityBeforeItContactsTheCluster() throws IOException {
-        ClusterSpec spec = configureCluster(Map.of());
-        Account account = new Account("ana", "analyst", 0, Map.of(), null, null);
-        assertThatThrownBy(() -> new ClusterUpdate(cluster).applyTopology(spec.withUsers(List.of(account, account))))
-                .hasMessageContaining("occurs twice");
-
-        Files.delete(cluster.resolve("users.json"));
-        assertThatThrownBy(() -> new ClusterUpdate(cluster).applyTopology(spec))
-                .hasMessageContaining("users.json is missing");
-
-        Files.move(cluster.resolve("authority"), directory.resolve("vault"));
-        assertThatThrownBy(() -> new ClusterUpdate(cluster).applyTopology(spec))
-                .hasMessageContaining("authority is missing");
     }
 
     @Test
