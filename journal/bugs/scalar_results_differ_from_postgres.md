@@ -8,7 +8,8 @@
 **Cause:** The array was built unconditionally; `ANY` became `IN`, which rounds its list; `row_to_json` was removed
 before `json_agg` looked for a whole row; the shifts had no `smallint` overloads.
 
-**Fix:** Each of the four follows PostgreSQL now.
+**Fix:** Each of the four follows PostgreSQL now. So do the type of `min` and `max` of `varchar`, `IN` lists that mix
+`char(n)` with other strings, and `#>>` through a repeated key.
 
 **What failed on the way:** nothing.
 

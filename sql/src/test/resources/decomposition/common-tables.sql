@@ -22,3 +22,12 @@ WHERE sale_date > (SELECT max(sites.opened_on) FROM opened JOIN sites USING (sit
 WITH best AS (SELECT product_id FROM sales GROUP BY 1 ORDER BY sum(net_amount) DESC, 1 LIMIT 3)
 SELECT product_id, count(DISTINCT receipt_id), (SELECT count(*) FROM best)
 FROM sales JOIN best USING (product_id) WHERE product_id IN (SELECT product_id FROM best) GROUP BY 1;
+
+-- name: fence_below_failing_condition
+WITH priced AS MATERIALIZED (SELECT net_amount / quantity AS price FROM sales JOIN sites ON sites.site_id + 1 = quantity)
+SELECT count(*) FROM priced WHERE price > 2;
+
+-- name: guarded_subquery_over_site_table
+SELECT site_id, CASE WHEN site_id <> 1 THEN (SELECT sum(quantity / (s.site_id - 1)) FROM sales WHERE sales.site_id = s.site_id) END
+FROM sites s;
+SELECT sum(CASE WHEN quantity <> 0 THEN (SELECT max(site_id) FROM sites WHERE site_id <= net_amount / quantity) END) FROM sales;

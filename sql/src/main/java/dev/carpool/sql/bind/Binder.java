@@ -48,8 +48,10 @@ public final class Binder {
         TableBinder tables = new TableBinder(bindContext, context.namespace(), null);
         try {
             Query query = SqlParser.parse(sql);
-            Plan plan = session.run(
-                    () -> new QueryBinder(bindContext, tables).bind(query, null).materialize(bindContext));
+            Plan plan = session.run(() -> new QueryBinder(bindContext, tables)
+                    .bind(query, null)
+                    .materialize(bindContext)
+                    .mapRelation(OptimizationFences::removeNeedlessFences));
             if (plan.values().isEmpty()) {
                 throw unsupported("a result without columns");
             }

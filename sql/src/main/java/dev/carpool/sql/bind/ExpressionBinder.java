@@ -360,6 +360,14 @@ record ExpressionBinder(
                 return List.of(call("$json_row", operands.toArray(Expression[]::new)));
             }
         }
-        return bindAll(call.arguments());
+        return call.name().equals("coalesce") ? bindUntilNotNull(call.arguments()) : bindAll(call.arguments());
+    }
+
+    private List<Expression> bindUntilNotNull(List<Node> nodes) {
+        List<Expression> values = new ArrayList<>();
+        Supplier<Expression> isReached =
+                () -> and(values.stream().map(ExpressionFactory::isNull).toList());
+        nodes.forEach(node -> values.add(stage.bindGuarded(isReached, () -> bind(node))));
+        return values;
     }
 }

@@ -96,9 +96,10 @@ record Ordering(QueryBinder queries, Query query, @Nullable Scope outer) {
                 && limit instanceof Literal
                 && Literals.findValue(offset) instanceof Long skippedCount) {
             long rowCount = Literals.findValue(limit) instanceof Long value ? value : -1;
-            return sortKeys.isEmpty() && rowCount < 0 && skippedCount == 0
+            Relation sorted = sortKeys.isEmpty() && rowCount < 0 && skippedCount == 0
                     ? input
                     : new Relation.Sort(input, sortKeys, rowCount, skippedCount);
+            return query.offset() == null && query.limit() == null ? sorted : OptimizationFences.addFence(sorted);
         }
         WindowCalls windows = new WindowCalls(queries.getContext());
         WindowCalls.Over order = new WindowCalls.Over(List.of(), keys, null);

@@ -12,6 +12,7 @@ import dev.carpool.sql.plan.Relation.Assignment;
 import dev.carpool.sql.plan.Relation.SortKey;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -26,6 +27,10 @@ record Plan(Relation relation, List<String> names, List<Expression> values, List
 
     Plan(Relation relation, List<String> names, List<Expression> values) {
         this(relation, names, values, List.of());
+    }
+
+    Plan mapRelation(UnaryOperator<Relation> mapper) {
+        return new Plan(mapper.apply(relation), names, values, order);
     }
 
     /** Projects each value to one column. */

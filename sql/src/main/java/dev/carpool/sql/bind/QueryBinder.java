@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -92,9 +93,11 @@ final class QueryBinder {
             QueryBinder visible = binder;
             CommonTable table = new CommonTable(
                     context,
-                    () -> query.isRecursive()
-                            ? visible.bindRecursive(syntax, outer)
-                            : visible.bind(syntax.query(), outer).rename(syntax.name(), syntax.columnNames()),
+                    () -> (query.isRecursive()
+                                    ? visible.bindRecursive(syntax, outer)
+                                    : visible.bind(syntax.query(), outer).rename(syntax.name(), syntax.columnNames()))
+                            .mapRelation(
+                                    syntax.isMaterialized() ? OptimizationFences::addFence : UnaryOperator.identity()),
                     boundTables::add);
             if (tables.put(syntax.name(), table) != null) {
                 throw fail(DUPLICATE_ALIAS, "WITH query name \"%s\" specified more than once", syntax.name());

@@ -74,18 +74,21 @@ final class Stage {
         return result;
     }
 
-    Column addSubquery(ApplyKind kind, Relation unguarded, @Nullable Expression comparison, Column output) {
-        // A subquery runs for all rows, so its select list must not fail on those that a CASE keeps away from it.
-        Relation subquery = Relations.streamExpressions(unguarded).anyMatch(Expressions::canFail)
-                ? addFilter(unguarded, and(guards.stream().map(Supplier::get).toList()))
-                : unguarded;
+    Column addSubquery(ApplyKind kind, Relation subquery, @Nullable Expression comparison, Column output) {
+        Expression isReached = and(guards.stream().map(Supplier::get).toList());
         Set<Column> compared =
                 Relations.getColumns(Stream.ofNullable(comparison).toList());
         comparedColumns.addAll(compared);
+        Set<Column> inputs = Relations.getCorrelatedColumns(subquery);
+        inputs.addAll(compared);
+        inputs.addAll(Relations.getColumns(List.of(isReached)));
         steps.add(new Step(
                 input -> VolatileSubqueries.attachSubquery(
-                        input, subquery, (rows, query) -> new Relation.Apply(rows, kind, query, comparison, output)),
-                Predicates.concat(compared, Relations.getCorrelatedColumns(subquery)),
+                        input,
+                        subquery,
+                        (rows, query) -> SubqueryGuard.guardApply(
+                                new Relation.Apply(rows, kind, query, comparison, output), isReached)),
+                inputs,
                 List.of(output)));
         outputs.add(output);
         return output;

@@ -15,12 +15,12 @@ import static dev.carpool.sql.function.ExpressionFactory.or;
 import static dev.carpool.sql.value.SqlErrors.fail;
 
 import dev.carpool.core.catalog.SqlType;
-import dev.carpool.core.catalog.SqlType.Kind;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.sql.function.AggregateExpander;
 import dev.carpool.sql.function.Casts;
+import dev.carpool.sql.function.Comparisons;
 import dev.carpool.sql.function.ExpressionFactory;
 import dev.carpool.sql.function.Literals;
 import dev.carpool.sql.function.TableFunctions;
@@ -143,11 +143,7 @@ final class SubqueryBinder {
 
     private static Expression expandList(Node.Quantified quantified, List<Expression> left, List<Expression> elements) {
         if (quantified.symbol().equals(quantified.isAll() ? "<>" : "=")) {
-            // IN would round its list to real, but ANY compares a real with other numbers as double precision.
-            boolean needsWidening = left.getFirst().type().kind() == Kind.REAL
-                    && elements.stream().anyMatch(element -> element.type().kind() != Kind.REAL);
-            Expression isMember = ExpressionFactory.in(
-                    needsWidening ? cast(left.getFirst(), SqlType.DOUBLE) : left.getFirst(), elements);
+            Expression isMember = Comparisons.createAnyEqual(left.getFirst(), elements);
             return quantified.isAll() ? not(isMember) : isMember;
         }
         List<Expression> terms = elements.stream()

@@ -159,7 +159,10 @@ public final class AggregateExpander {
             case "min", "max" ->
                 type.kind() == Kind.BOOLEAN || (Types.getCategory(type) == Types.Category.OTHER && !Types.isEnum(type))
                         ? null
-                        : restrict(ExpressionFactory.TRUE).expandExtreme(name, value);
+                        : restrict(ExpressionFactory.TRUE)
+                                .expandExtreme(
+                                        name,
+                                        type.isString() && !type.isBlankPadded() ? cast(value, SqlType.TEXT) : value);
             case "bool_and", "every", "bool_or" ->
                 type.kind() == Kind.BOOLEAN
                         ? add(name.equals("every") ? "bool_and" : name, List.of(value), type)

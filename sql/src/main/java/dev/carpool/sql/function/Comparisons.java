@@ -238,19 +238,39 @@ public final class Comparisons {
                 false);
     }
 
-    /** Collects the equalities with literals into sorted lists. */
+    /** IN converts several constants to one type, where ANY does not. Among string types, that of the value wins. */
     static Expression createIn(Expression value, List<Expression> candidates) {
-        Optional<SqlType> commonType = Types.findCommonType(Stream.concat(Stream.of(value), candidates.stream())
-                .map(Expression::type)
-                .toList());
+        List<Expression> constants =
+                candidates.stream().filter(Literal.class::isInstance).toList();
+        SqlType common = Types.findCommonType(Stream.concat(Stream.of(value), constants.stream())
+                        .map(Expression::type)
+                        .toList())
+                .map(type -> type.isString() && value.type().isBlankPadded() ? Types.CHARACTER : type)
+                .orElse(null);
+        if (common == null || constants.size() < 2) {
+            return createAnyEqual(value, candidates);
+        }
+        return createAnyEqual(
+                value,
+                candidates.stream()
+                        .map(candidate -> {
+                            if (!(candidate instanceof Literal)
+                                    || (common.isString() && Types.isUnknown(candidate.type()))) {
+                                return candidate;
+                            }
+                            return common.isString() && !common.isBlankPadded()
+                                    ? ExpressionFactory.cast(candidate, SqlType.TEXT)
+                                    : Casts.convert(candidate, common);
+                        })
+                        .toList());
+    }
+
+    /** Collects the equalities with literals into sorted lists. */
+    public static Expression createAnyEqual(Expression value, List<Expression> candidates) {
         Map<Expression, Set<Expression>> literalsByOperand = new LinkedHashMap<>();
         List<Expression> terms = new ArrayList<>();
         for (Expression candidate : candidates) {
-            boolean isConverted = candidates.size() > 1
-                    && candidate instanceof Literal
-                    && commonType.filter(type -> !type.isString()).isPresent();
-            Expression equality =
-                    create("=", value, isConverted ? Casts.convert(candidate, commonType.get()) : candidate);
+            Expression equality = create("=", value, candidate);
             if (equality.isCall("=") && equality.getChildren().getLast() instanceof Literal literal) {
                 literalsByOperand
                         .computeIfAbsent(equality.getChildren().getFirst(), _ -> new HashSet<>())

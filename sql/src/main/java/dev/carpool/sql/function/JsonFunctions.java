@@ -151,12 +151,15 @@ final class JsonFunctions {
     }
 
     private static Optional<String> findMember(String json, String key) {
+        return streamValues(json, key).reduce((_, last) -> last);
+    }
+
+    private static Stream<String> streamValues(String json, String key) {
         return isObject(json)
-                ? JsonText.getMembers(json).reversed().stream()
+                ? JsonText.getMembers(json).stream()
                         .filter(member -> member.key().equals(key))
                         .map(Member::value)
-                        .findFirst()
-                : Optional.empty();
+                : Stream.empty();
     }
 
     private static Optional<String> findElement(String json, long signedIndex) {
@@ -165,18 +168,21 @@ final class JsonFunctions {
         return index >= 0 && index < elements.size() ? Optional.of(elements.get((int) index)) : Optional.empty();
     }
 
+    /** A json object can repeat a key. The last member that has the rest of the path wins. */
     private static Optional<String> findPath(String json, List<?> path) {
-        Optional<String> result = Optional.of(json.strip());
+        List<String> values = List.of(json.strip());
         for (Object element : path) {
             if (!(element instanceof String step)) {
                 return Optional.empty();
             }
-            result = result.flatMap(
-                    value -> !isObject(value) && ARRAY_INDEX.matcher(step).matches()
-                            ? findElement(value, Long.parseLong(step.strip()))
-                            : findMember(value, step));
+            values = values.stream()
+                    .flatMap(value ->
+                            !isObject(value) && ARRAY_INDEX.matcher(step).matches()
+                                    ? findElement(value, Long.parseLong(step.strip())).stream()
+                                    : streamValues(value, step))
+                    .toList();
         }
-        return result;
+        return values.reversed().stream().findFirst();
     }
 
     /** Returns the keys of an object, the strings of an array, or a string itself. */

@@ -14,7 +14,7 @@ public record Query(
         boolean isWithTies)
         implements QueryBody {
     /** An item of a WITH clause. */
-    public record CommonTable(String name, List<String> columnNames, Query query) {}
+    public record CommonTable(String name, List<String> columnNames, Query query, boolean isMaterialized) {}
 
     /** Returns whether the query is more than its body. */
     public boolean hasClauses() {

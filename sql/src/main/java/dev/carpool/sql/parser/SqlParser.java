@@ -180,14 +180,12 @@ public final class SqlParser {
         List<String> columnNames =
                 tokens.peek().is("(") ? tokens.parseParenthesizedList(tokens::expectName) : List.of();
         tokens.expect("as");
-        if (!tokens.accept("not", "materialized")) {
-            tokens.skip("materialized");
-        }
+        boolean isMaterialized = !tokens.accept("not", "materialized") && tokens.accept("materialized");
         Query query = parseSubquery();
         if (tokens.peek().isAnyOf("search", "cycle")) {
             throw unsupported("a SEARCH or CYCLE clause");
         }
-        return new Query.CommonTable(name, columnNames, query);
+        return new Query.CommonTable(name, columnNames, query, isMaterialized);
     }
 
     /** Parses one level of left-associative set operators. INTERSECT binds tighter than UNION and EXCEPT. */

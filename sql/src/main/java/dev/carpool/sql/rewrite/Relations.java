@@ -24,6 +24,7 @@ import dev.carpool.sql.plan.Relation.SortKey;
 import dev.carpool.sql.plan.Relation.TableFunction;
 import dev.carpool.sql.plan.Relation.Values;
 import dev.carpool.sql.plan.Relation.Window;
+import dev.carpool.sql.plan.Relation.WindowCall;
 import dev.carpool.sql.plan.Relation.With;
 import java.util.Collection;
 import java.util.HashSet;
@@ -341,5 +342,70 @@ public final class Relations {
                         operand -> !operand.equals(filter) && Expressions.canFail(operand)
                                 ? CaseBranch.createGuard(filter, operand)
                                 : operand);
+    }
+
+    /** Returns the operator with its own expressions replaced. The lists of a table function keep their top call. */
+    public static Relation mapExpressions(Relation relation, UnaryOperator<Expression> mapper) {
+        Function<List<Assignment>, List<Assignment>> mapValues = assignments -> assignments.stream()
+                .map(assignment -> new Assignment(assignment.output(), mapper.apply(assignment.value())))
+                .toList();
+        return switch (relation) {
+            case Scan _, SetOperation _, Recursive _, With _ -> relation;
+            case Filter(Relation input, Expression predicate) -> new Filter(input, mapper.apply(predicate));
+            case Project(Relation input, List<Assignment> assignments) ->
+                new Project(input, mapValues.apply(assignments));
+            case Join join ->
+                new Join(join.kind(), join.left(), join.right(), mapper.apply(join.condition()), join.isLateral());
+            case Apply apply ->
+                new Apply(
+                        apply.input(),
+                        apply.kind(),
+                        apply.subquery(),
+                        apply.comparison() == null ? null : mapper.apply(apply.comparison()),
+                        apply.output());
+            case Aggregate aggregate ->
+                new Aggregate(
+                        aggregate.input(),
+                        mapValues.apply(aggregate.keys()),
+                        aggregate.groupingSets(),
+                        aggregate.calls().stream()
+                                .map(call -> mapOperands(call, mapper))
+                                .toList());
+            case Window window ->
+                new Window(
+                        window.input(),
+                        window.calls().stream()
+                                .map(call -> new WindowCall(
+                                        call.output(),
+                                        call.template(),
+                                        call.operands().stream().map(mapper).toList()))
+                                .toList());
+            case Sort sort -> new Sort(sort.input(), mapSortKeys(sort.keys(), mapper), sort.limit(), sort.offset());
+            case Values values ->
+                new Values(
+                        values.rows().stream()
+                                .map(row -> row.stream().map(mapper).toList())
+                                .toList(),
+                        values.output());
+            case TableFunction function ->
+                new TableFunction(
+                        function.lists().stream()
+                                .map(list -> list.mapChildren(mapper))
+                                .toList(),
+                        function.streamTemplate(),
+                        function.output());
+        };
+    }
+
+    /** Returns whether the top operators alone rule out a second row. */
+    public static boolean hasAtMostOneRow(Relation relation) {
+        return switch (relation) {
+            case Project _, Filter _, Apply _, Window _ ->
+                hasAtMostOneRow(getInputs(relation).getFirst());
+            case Aggregate aggregate -> aggregate.groupingSets().equals(List.of(List.of()));
+            case Sort sort -> sort.limit() == 1;
+            case Values values -> values.rows().size() < 2;
+            default -> false;
+        };
     }
 }
