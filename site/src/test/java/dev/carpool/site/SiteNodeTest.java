@@ -142,7 +142,8 @@ class SiteNodeTest {
                 "{'changes': [{'rows': {}}]}",
                 "{'changes': [{'row': {'a': [1",
                 "{'changes': [], 'changes': []}",
-                "{'idempotency_key': '', 'changes': []}"
+                "{'idempotency_key': '', 'changes': []}",
+                "{'idempotency_key': '\\ud800', 'changes': []}"
             })
     void refusesAMalformedBody(String body) throws Exception {
         assertThat(post("/v1/transactions", "till", body).status()).isEqualTo(400);

@@ -5,12 +5,18 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.carpool.core.Json;
 import java.io.InputStream;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -23,7 +29,7 @@ class UpgradeIT {
     Path directory;
 
     @ParameterizedTest
-    @ValueSource(strings = {"720d456", "0ee5987"})
+    @ValueSource(strings = {"720d456", "0ee5987", "9749675"})
     void opensWholeAndChangesItsSchemaBeforeTheLastSiteIsUpgraded(String release) throws Exception {
         ClusterDirectory files = extractCluster(release);
         try (TestingCluster chain = new TestingCluster(directory)) {
@@ -34,12 +40,12 @@ class UpgradeIT {
 
             JsonNode oldAnswer = chain.send(coordinator, "/v1/queries/1", null);
             assertThat(oldAnswer.path("rows")).hasToString("[[\"3.50\"]]");
+            Map<String, Object> query = Map.of("sql", "SELECT sum(amount) FROM sales", "idempotency_key", "query-1");
             assertThatIOException()
-                    .isThrownBy(() -> chain.send(
-                            coordinator,
-                            "/v1/queries",
-                            Map.of("sql", "SELECT sum(amount) FROM sales", "idempotency_key", "query-1")))
-                    .withMessageContainingAll("status=409", "belongs to query 1,");
+                    .isThrownBy(() -> chain.send(coordinator, "/v1/queries", query))
+                    .withMessageContainingAll("status=409", "query 1");
+            assertThat(chain.send(coordinator, "/v1/queries/1", null).path("rows"))
+                    .isEqualTo(oldAnswer.path("rows"));
             Map<String, Object> row = Map.of(
                     "site_id", 1, "sale_id", 1, "day", "2024-12-01", "product_id", 1, "amount", "1.25", "note", "n1");
             JsonNode retry = chain.send(
@@ -72,7 +78,49 @@ class UpgradeIT {
         }
     }
 
-    /** The archive has no secrets, so this issues certificates and users, and keeps the rest of each node.json. */
+    @Test
+    void keepsUsersAndViews() throws Exception {
+        extractCluster("9749675");
+        try (TestingCluster chain = new TestingCluster(directory);
+                HttpClient client = HttpClient.newHttpClient()) {
+            ClusterFile nodes = chain.cluster.readClusterFile();
+            chain.cluster.startNodes(nodes.nodes());
+            String url = nodes.getNode("coordinator-1").httpUrl() + "/v1/queries";
+
+            for (Map.Entry<String, String> sum :
+                    Map.of("carpool", "7.00", "north", "2.50").entrySet()) {
+                String body = Json.toText(Map.of("sql", "SELECT * FROM revenue"));
+                HttpResponse<String> submission = client.send(
+                        createRequest(url, sum.getKey())
+                                .POST(HttpRequest.BodyPublishers.ofString(body))
+                                .build(),
+                        HttpResponse.BodyHandlers.ofString());
+                String queryId =
+                        Json.MAPPER.readTree(submission.body()).path("query_id").asText();
+                HttpResponse<String> answer = client.send(
+                        createRequest(url + "/" + queryId + "?wait_ms=60000", sum.getKey())
+                                .build(),
+                        HttpResponse.BodyHandlers.ofString());
+                assertThat(Json.MAPPER.readTree(answer.body()).at("/rows/0/0").asText())
+                        .as(answer.body())
+                        .isEqualTo(sum.getValue());
+            }
+            for (ClusterFile.Node node : nodes.nodes()) {
+                HttpRequest request =
+                        createRequest(node.httpUrl() + "/metrics", "removed").build();
+                assertThat(client.send(request, HttpResponse.BodyHandlers.discarding())
+                                .statusCode())
+                        .as(node.name())
+                        .isEqualTo(401);
+            }
+        }
+    }
+
+    private static HttpRequest.Builder createRequest(String url, String userName) {
+        return HttpRequest.newBuilder(URI.create(url)).header("Authorization", "Bearer test-token-" + userName);
+    }
+
+    /** This issues certificates, and the users of an archive that has none. It keeps the rest of each node.json. */
     private ClusterDirectory extractCluster(String release) throws Exception {
         ClusterDirectory files = new ClusterDirectory(Files.createDirectory(directory.resolve("a cluster")));
         Path archive = directory.resolve("cluster.tar.gz");
@@ -92,15 +140,18 @@ class UpgradeIT {
         for (String name : NODE_NAMES) {
             oldConfigs.put(files.getNodeFile(name), JsonFiles.read(files.getNodeFile(name), ObjectNode.class));
         }
+        boolean hasUsers = Files.exists(files.resolve("users.json"));
         files.write(ClusterSpec.read(files.getSpecFile()));
         for (Map.Entry<Path, ObjectNode> old : oldConfigs.entrySet()) {
             JsonFiles.write(
                     old.getKey(),
-                    old.getValue()
-                            .set(
-                                    "users",
-                                    JsonFiles.read(old.getKey(), ObjectNode.class)
-                                            .get("users")));
+                    hasUsers
+                            ? old.getValue()
+                            : old.getValue()
+                                    .set(
+                                            "users",
+                                            JsonFiles.read(old.getKey(), ObjectNode.class)
+                                                    .get("users")));
         }
         return files;
     }

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Writes the cluster directory that UpgradeIT opens: create-upgrade-fixture.sh OLD_RELEASE/bin/carpool FIRST_PORT OUTPUT.tar.gz
 # Run it under "faketime 2025-01-01", so that its versions lie in the past on every machine.
+# Set WITH_USERS=1 for a release that has users in its log, and views.
 set -euo pipefail
 carpool=$1 port=$2 output=$(realpath "$3")
 cd "$(mktemp -d)"
@@ -16,6 +17,17 @@ cat >topology.json <<JSON
  "settings": {"raft.snapshot_entries": "4", "snapshot.interval_ms": "200"}}
 JSON
 "$carpool" cluster configure --directory . --topology topology.json
+edit_json() { jq "${@:2}" "$1" >edited.json && mv edited.json "$1"; }
+if [[ -n ${WITH_USERS:-} ]]; then
+  edit_json topology.json '.users = [{name: "north", role: "analyst"}, {name: "removed", role: "analyst"}]'
+  "$carpool" cluster configure --directory . --topology topology.json
+  # The archive keeps users.json, so its tokens are public constants.
+  for name in carpool north removed; do
+    edit_json users.json --arg name $name --arg digest "$(printf test-token-$name | sha256sum | cut -c-64)" \
+      '(.users[] | select(.account.name == $name)) |= (.token = "test-token-" + $name | .verifiers.token_sha256 = $digest)'
+  done
+  "$carpool" cluster configure --directory . --topology topology.json
+fi
 "$carpool" cluster up --directory .
 call() { curl -sSf -H "Authorization: Bearer $(jq -r .token cluster.json)" "127.0.0.1:$((port + $1))/v1/$2" "${@:3}"; }
 upsert() { call $((6 + $1)) transactions -d "{\"idempotency_key\": \"$2\", \"changes\": [{\"table\": \"$3\", \"operation\": \"upsert\", \"row\": {$4}}]}"; }
@@ -28,10 +40,21 @@ for number in 1 2 3 4 5; do
   call 0 queries -d "{\"sql\": \"SELECT sum(amount) FROM sales\", \"idempotency_key\": \"query-$number\", \"min_version\": $version}"
   call 0 "queries/$number?wait_ms=60000"
 done
+archived=(schema.sql topology.json started.marker nodes)
+if [[ -n ${WITH_USERS:-} ]]; then
+  cp -a nodes configured
+  edit_json topology.json '.users = [{name: "north", role: "analyst", sites: [1]}]'
+  "$carpool" cluster apply --directory . --topology topology.json
+  # As on separate machines, only the nodes' own files have the change.
+  for file in configured/*/node.json; do cp "$file" "nodes/${file#configured/}"; done
+  psql "$(jq -r '.nodes[0].postgres_url' cluster.json)" -c 'CREATE VIEW revenue AS SELECT sum(amount) FROM sales'
+  edit_json users.json '.users[].password = "unknown"'
+  archived+=(users.json)
+fi
 # After the kill, these two are only in the commit logs.
 add_sale 1 2
 add_sale 2 2
 jq '.nodes[].pid' cluster.json | xargs kill -9
 sleep 1
-tar -czf "$output" --owner=0 --group=0 --exclude=tls schema.sql topology.json started.marker nodes
+tar -czf "$output" --owner=0 --group=0 --exclude=tls "${archived[@]}"
 rm -r "$PWD"

@@ -12,6 +12,7 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -48,6 +49,11 @@ record TransactionRequest(
     TransactionRequest {
         if (idempotencyKey != null && idempotencyKey.isEmpty()) {
             throw new CarpoolException(ErrorCode.INVALID_PARAMETER_VALUE, "idempotency_key is empty");
+        }
+        // The key is digested as UTF-8, in which every unpaired surrogate would be the same character.
+        if (idempotencyKey != null && !StandardCharsets.UTF_8.newEncoder().canEncode(idempotencyKey)) {
+            throw new CarpoolException(
+                    ErrorCode.CHARACTER_NOT_IN_REPERTOIRE, "idempotency_key has an unpaired surrogate");
         }
         checkLimit(
                 "characters in idempotency_key", idempotencyKey == null ? 0 : idempotencyKey.length(), MAX_KEY_LENGTH);
