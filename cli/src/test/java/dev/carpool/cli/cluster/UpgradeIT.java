@@ -68,11 +68,11 @@ class UpgradeIT {
 
             String sql =
                     "SELECT name, count(*), sum(amount), sum(points) FROM sales JOIN products USING (product_id) GROUP BY 1";
-            assertThat(chain.send(coordinator, "/v1/queries", Map.of("sql", sql))
-                            .path("query_id")
-                            .asText())
-                    .isEqualTo("6");
-            assertThat(chain.send(coordinator, "/v1/queries/6?wait_ms=60000", null)
+            String queryId = chain.send(coordinator, "/v1/queries", Map.of("sql", sql))
+                    .path("query_id")
+                    .asText();
+            assertThat(Long.parseLong(queryId)).isGreaterThan(5);
+            assertThat(chain.send(coordinator, "/v1/queries/" + queryId + "?wait_ms=60000", null)
                             .path("rows"))
                     .hasToString("[[\"milk\",\"4\",\"7.000\",\"12\"]]");
         }

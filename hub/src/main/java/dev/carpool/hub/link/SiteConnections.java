@@ -48,6 +48,7 @@ final class SiteConnections implements ConnectionListener {
     private static final Logger LOG = LoggerFactory.getLogger(SiteConnections.class);
     private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(60);
     private static final Duration MAX_HANDSHAKE_BACKOFF = Duration.ofSeconds(8);
+    private static final Duration VERIFICATION_RETRY_DELAY = Duration.ofSeconds(2);
     private static final Duration STATISTICS_LIFETIME = Duration.ofHours(1);
 
     private final Catalog catalog;
@@ -268,12 +269,7 @@ final class SiteConnections implements ConnectionListener {
     /** Retries while the connection is open, since a site refuses the handshake until it can serve reads. */
     private void performHandshake(int siteId, RpcConnection connection, Duration backoff) {
         HighWaterMarkExchange.Evidence evidence = markExchange.collectEvidence(siteId);
-        Handshake handshake = new Handshake(
-                LinkProtocol.VERSION,
-                evidence.marks(),
-                evidence.imports(),
-                evidence.hasAllReplies() || !evidence.marks().isEmpty() || addedSiteIds.contains(siteId),
-                closedVersion.get());
+        Handshake handshake = createHandshake(siteId, evidence);
         LinkProtocol.HandshakeReply reply;
         try {
             connection
@@ -293,8 +289,7 @@ final class SiteConnections implements ConnectionListener {
                             siteId,
                             CarpoolException.from(e).getMessage());
                 }
-                CompletableFuture.delayedExecutor(backoff.toMillis(), TimeUnit.MILLISECONDS, Thread::startVirtualThread)
-                        .execute(() -> performHandshake(siteId, connection, nextBackoff));
+                runLater(backoff, () -> performHandshake(siteId, connection, nextBackoff));
             }
             return;
         }
@@ -307,6 +302,39 @@ final class SiteConnections implements ConnectionListener {
         } else {
             onDisconnected(connection);
         }
+        if (!evidence.hasAllReplies()) {
+            runLater(VERIFICATION_RETRY_DELAY, () -> verifyAgain(siteId, connection));
+        }
+    }
+
+    /** Sends a site the marks of a hub that was silent during its handshake, since the site may not reach that hub. */
+    private void verifyAgain(int siteId, RpcConnection connection) {
+        if (!connection.isOpen()) {
+            return;
+        }
+        HighWaterMarkExchange.Evidence evidence = markExchange.collectEvidence(siteId);
+        boolean isVerified = evidence.hasAllReplies()
+                && connection
+                        .call(LinkProtocol.VERIFY_HISTORY, createHandshake(siteId, evidence), HANDSHAKE_TIMEOUT)
+                        .handle((_, error) -> error == null)
+                        .join();
+        if (!isVerified) {
+            runLater(VERIFICATION_RETRY_DELAY, () -> verifyAgain(siteId, connection));
+        }
+    }
+
+    private Handshake createHandshake(int siteId, HighWaterMarkExchange.Evidence evidence) {
+        return new Handshake(
+                LinkProtocol.VERSION,
+                evidence.marks(),
+                evidence.imports(),
+                evidence.hasAllReplies() || !evidence.marks().isEmpty() || addedSiteIds.contains(siteId),
+                closedVersion.get());
+    }
+
+    private static void runLater(Duration delay, Runnable task) {
+        CompletableFuture.delayedExecutor(delay.toMillis(), TimeUnit.MILLISECONDS, Thread::startVirtualThread)
+                .execute(task);
     }
 
     /** Requests a site's statistics unless those of its incarnation were requested recently. */

@@ -92,6 +92,30 @@ class HighWaterMarkTest {
     }
 
     @Test
+    void aSiteGetsTheMarksOfAHubThatWasSilentDuringItsHandshake(@TempDir Path directory) throws IOException {
+        try (TestingLinkCluster cluster = new TestingLinkCluster(directory)) {
+            long version = cluster.commit(1, List.of(upsert("stock", 1, 1, 5)));
+            waitUntil(() -> cluster.getGateway(1).getLatestCommitVersion() == version);
+            cluster.stopSite(1);
+            IntStream.range(0, 3).forEach(cluster::stopHub);
+            Files.move(cluster.getHubDirectory(0), directory.resolve("lost-hub"));
+            Files.move(cluster.getSiteDirectory(1), directory.resolve("lost-site"));
+            cluster.startHub(0);
+            cluster.startSite(1);
+            waitUntil(() -> cluster.getGateway(0).getConnectedSites().contains(1));
+
+            // The site cannot reach the hub that returns.
+            cluster.getProxy(1, 1).close();
+            cluster.startHub(1);
+            waitUntil(() -> cluster.getSite(1)
+                    .store()
+                    .findUnavailableReason()
+                    .filter(reason -> reason.contains("commit_version=" + version))
+                    .isPresent());
+        }
+    }
+
+    @Test
     void aHubDiscardsMarksThatFailTheirChecksum(@TempDir Path directory) throws IOException {
         Path file = directory.resolve("high-water-marks.json");
         Files.writeString(

@@ -81,7 +81,7 @@ final class TemporalValues {
     }
 
     static String parseInterval(String text, SqlType type) {
-        Matcher part = INTERVAL_PART.matcher(text.toLowerCase(Locale.ROOT));
+        Matcher part = INTERVAL_PART.matcher(text.equals("0") ? "0 days" : text.toLowerCase(Locale.ROOT));
         long months = 0;
         long days = 0;
         long micros = 0;

@@ -54,7 +54,7 @@ class ValueParserTest {
             time             | 4:05;24:00:00;24:00:01;23:59:59.999999;12:00 AM;01:02:03.5 pm;10:60
             timestamp        | 2024-02-03;2024-02-03T04:05:06.1234560;2024-12-31 24:00;2024-02-03 04:05:60;2024-02-03 25:00
             timestamptz      | 2024-02-03 04:05:06;2024-02-03T04:05:06Z;2024-01-01 00:00:00+05:30;1800-01-01 00:00:00-04:56:02
-            interval         | 1 year 2 mons 3 days 04:05:06.5;-1 days +02:00:00;-00:00:01;100:00:00;2 weeks 90 minutes;-3 years -1 mons;1 fortnight
+            interval         | 0;1 year 2 mons 3 days 04:05:06.5;-1 days +02:00:00;-00:00:01;100:00:00;2 weeks 90 minutes;-3 years -1 mons;1 fortnight
             uuid             | A0EEBC99-9C0B-4EF8-BB6D-6BB9BD380A11;{a0eebc999c0b4ef8bb6d6bb9bd380a11};a0eebc99
             """)
     void agreesWithPostgres(String typeName, String texts) throws SQLException {
