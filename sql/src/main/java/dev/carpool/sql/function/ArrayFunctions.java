@@ -1,6 +1,7 @@
 package dev.carpool.sql.function;
 
 import dev.carpool.core.catalog.SqlType;
+import dev.carpool.sql.value.EvaluationBudget;
 import dev.carpool.sql.value.SystemTypes;
 import dev.carpool.sql.value.Types;
 import dev.carpool.sql.value.Values;
@@ -143,6 +144,7 @@ final class ArrayFunctions {
     }
 
     private static boolean contains(List<?> array, @Nullable Object value) {
+        EvaluationBudget.checkDeadline();
         return value != null && array.stream().anyMatch(element -> isSame(element, value));
     }
 
@@ -175,9 +177,10 @@ final class ArrayFunctions {
 
     private static List<?> split(Arguments call) {
         String text = call.getText(0);
+        EvaluationBudget.reserveElements(call.isNull(1) ? text.length() : 0);
         List<String> parts = call.isNull(1) || text.isEmpty()
                 ? text.codePoints().mapToObj(Character::toString).toList()
-                : StringFunctions.split(text, call.getText(1));
+                : TextSearch.splitText(text, call.getText(1));
         return parts.stream()
                 .map(part -> part.equals(findNullText(call)) ? null : part)
                 .toList();

@@ -17,8 +17,6 @@ import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** The functions of bytea. */
 final class ByteaFunctions {
@@ -111,15 +109,19 @@ final class ByteaFunctions {
             // PostgreSQL ends each full line, except one with padding, with a newline.
             case "base64" ->
                 Base64.getEncoder().encodeToString(bytes).replaceAll("\\G[^=]{" + BASE64_LINE_LENGTH + "}", "$0\n");
-            case "escape" ->
-                IntStream.range(0, bytes.length)
-                        .map(index -> bytes[index])
-                        .mapToObj(value -> value <= 0
-                                ? "\\%03o".formatted(value & 0xff)
-                                : value == '\\' ? "\\\\" : Character.toString(value))
-                        .collect(Collectors.joining());
+            case "escape" -> escapeBytes(bytes);
             default -> throw createFormatError(format);
         };
+    }
+
+    private static String escapeBytes(byte[] bytes) {
+        StringBuilder result = new StringBuilder();
+        for (byte value : bytes) {
+            result.append(
+                    value <= 0 ? "\\%03o".formatted(value & 0xff) : value == '\\' ? "\\\\" : Character.toString(value));
+            StringFunctions.checkGrowth(result.length(), bytes.length);
+        }
+        return result.toString();
     }
 
     private static byte[] decodeText(String text, String format) {

@@ -8,19 +8,21 @@ import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.core.expression.Expression.Literal;
+import dev.carpool.sql.value.EvaluationBudget;
 import dev.carpool.sql.value.PosixRegex;
+import dev.carpool.sql.value.RegexMatcher;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.regex.MatchResult;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** LIKE, SIMILAR TO and the regular expression functions. */
 final class PatternFunctions {
-    private static final Pattern REPLACEMENT_ESCAPE = Pattern.compile("\\\\([1-9&\\\\])");
+    /** A longer replacement can take much time for each match without lengthening the result. */
+    private static final int MAX_UNCHECKED_LENGTH = 64;
+
+    /** DuckDB takes up to the product of both lengths for a match, and cannot be interrupted during it. */
+    private static final int MAX_NATIVE_PATTERN_LENGTH = 1000;
 
     private PatternFunctions() {}
 
@@ -28,8 +30,10 @@ final class PatternFunctions {
         for (String parameters : List.of("(text, text) bool", "(text, text, text) bool")) {
             registry.define(
                             "like" + parameters,
-                            call -> matchesLike(call.getText(0), call.getText(1), call.getText(2, "\\")))
-                    .withSpecialization(PatternFunctions::specializeLike);
+                            call -> new LikePattern(call.getText(1), checkEscape(call.getText(2, "\\")))
+                                    .matchesText(call.getText(0)))
+                    .withSpecialization(PatternFunctions::specializeLike)
+                    .neverFailsIf(arguments -> hasValidPattern("like", arguments));
             registry.define(
                             "$similar" + parameters,
                             call -> PosixRegex.compile(
@@ -48,32 +52,26 @@ final class PatternFunctions {
                         "~(text, text) bool",
                         call -> PosixRegex.compile(call.getText(1), "").test(call.getText(0)))
                 .withSpecialization(arguments -> FunctionRegistry.BUILT_IN.createCall("regexp_like", arguments));
-        registry.define(
-                        "substring(text, text) text",
-                        call -> findAll(call, "").stream()
-                                .findFirst()
-                                .map(match -> match.group(Math.min(1, match.groupCount())))
-                                .orElse(null))
+        registry.define("substring(text, text) text", call -> {
+                    RegexMatcher matcher = createMatcher(call, "");
+                    return matcher.findNext() ? matcher.getGroup(Math.min(1, matcher.getGroupCount())) : null;
+                })
                 .neverFailsIf(arguments -> hasValidPattern("substring", arguments));
-        registry.define(
-                "regexp_substr(text, text) text",
-                call -> findAll(call, "").stream()
-                        .findFirst()
-                        .map(MatchResult::group)
-                        .orElse(null));
-        registry.define("regexp_count(text, text) int4", call ->
-                (long) findAll(call, "g").size());
+        registry.define("regexp_substr(text, text) text", call -> {
+            RegexMatcher matcher = createMatcher(call, "");
+            return matcher.findNext() ? matcher.getGroup(0) : null;
+        });
+        registry.define("regexp_count(text, text) int4", call -> {
+            long count = 0;
+            for (RegexMatcher matcher = createMatcher(call, ""); matcher.findNext(); ) {
+                count++;
+            }
+            return count;
+        });
         for (String flags : List.of("", ", text")) {
             registry.define("regexp_replace(text, text, text" + flags + ") text", PatternFunctions::replace)
                     .neverFailsIf(arguments -> hasValidPattern("regexp_replace", arguments));
-            registry.define(
-                    "regexp_match(text, text" + flags + ") text[]",
-                    call -> findAll(call, call.getText(2, "")).stream()
-                            .findFirst()
-                            .map(match -> IntStream.rangeClosed(Math.min(1, match.groupCount()), match.groupCount())
-                                    .mapToObj(match::group)
-                                    .toList())
-                            .orElse(null));
+            registry.define("regexp_match(text, text" + flags + ") text[]", PatternFunctions::findGroups);
             registry.define("regexp_split_to_array(text, text" + flags + ") text[]", PatternFunctions::split);
         }
     }
@@ -88,20 +86,20 @@ final class PatternFunctions {
     }
 
     private static @Nullable Expression specializeLike(List<Expression> arguments) {
-        if (arguments.size() == 2
-                && Literals.findValue(arguments.getLast()) instanceof String pattern
-                && !pattern.contains("\\")) {
-            return new Call("like", "({0} LIKE {1})", arguments, SqlType.BOOLEAN, false);
-        }
-        if (!hasValidPattern("like", arguments)) {
+        if (!(Literals.findValue(arguments.get(1)) instanceof String text)
+                || text.length() > MAX_NATIVE_PATTERN_LENGTH
+                || !hasValidPattern("like", arguments)) {
             return null;
         }
         String escape = arguments.size() > 2 ? String.valueOf(Literals.findValue(arguments.getLast())) : "\\";
-        Literal regex = literal("(?s)" + translateLike(String.valueOf(Literals.findValue(arguments.get(1))), escape));
+        LikePattern pattern = new LikePattern(text, escape);
+        if (arguments.size() == 2 && !text.contains(escape) && pattern.isLinearInDuckDb()) {
+            return new Call("like", "({0} LIKE {1})", arguments, SqlType.BOOLEAN, false);
+        }
         return new Call(
                 "like_regex",
                 "regexp_full_match({0}, {1})",
-                List.of(arguments.getFirst(), regex),
+                List.of(arguments.getFirst(), literal(pattern.toRegex())),
                 SqlType.BOOLEAN,
                 false);
     }
@@ -113,53 +111,58 @@ final class PatternFunctions {
         return escape;
     }
 
-    private static boolean matchesLike(String text, String pattern, String escape) {
-        return PosixRegex.compile("^" + translateLike(pattern, escape) + "$", "")
-                .test(text);
+    private static RegexMatcher createMatcher(Arguments call, String flags) {
+        return PosixRegex.compile(call.getText(1), flags).createMatcher(call.getText(0));
     }
 
-    /** Returns a regular expression that is valid in PostgreSQL and in DuckDB. */
-    private static String translateLike(String pattern, String escape) {
-        int escapeCode = checkEscape(escape).isEmpty() ? -1 : escape.codePointAt(0);
-        StringBuilder regex = new StringBuilder();
-        boolean isEscaped = false;
-        for (int code : pattern.codePoints().toArray()) {
-            if (!isEscaped && code == escapeCode) {
-                isEscaped = true;
-                continue;
-            }
-            boolean isWildcard = !isEscaped && (code == '%' || code == '_');
-            regex.append(isWildcard ? (code == '%' ? ".*" : ".") : PosixRegex.quote(code));
-            isEscaped = false;
+    private static @Nullable List<@Nullable String> findGroups(Arguments call) {
+        RegexMatcher matcher = createMatcher(call, call.getText(2, ""));
+        if (!matcher.findNext()) {
+            return null;
         }
-        if (isEscaped) {
-            throw fail(INVALID_ESCAPE_SEQUENCE, "LIKE pattern must not end with escape character");
+        List<@Nullable String> groups = new ArrayList<>();
+        long length = 0;
+        for (int number = Math.min(1, matcher.getGroupCount()); number <= matcher.getGroupCount(); number++) {
+            String group = matcher.getGroup(number);
+            length += group == null ? 0 : group.length();
+            StringFunctions.checkGrowth(length, call.getText(0).length());
+            groups.add(group);
         }
-        return regex.toString();
-    }
-
-    private static List<MatchResult> findAll(Arguments call, String flags) {
-        return PosixRegex.compile(call.getText(1), flags.replace("g", "")).find(call.getText(0), flags.contains("g"));
+        return groups;
     }
 
     private static String replace(Arguments call) {
         String text = call.getText(0);
+        String flags = call.getText(3, "");
+        RegexMatcher matcher = createMatcher(call, flags.replace("g", ""));
         StringBuilder result = new StringBuilder();
         int end = 0;
-        for (MatchResult match : findAll(call, call.getText(3, ""))) {
-            StringFunctions.checkLength(
-                    result.length() + (long) call.getText(2).length() * Math.max(1, match.end() - match.start()));
-            result.append(text, end, match.start())
-                    .append(REPLACEMENT_ESCAPE.matcher(call.getText(2)).replaceAll(escape -> {
-                        char symbol = escape.group(1).charAt(0);
-                        int group = symbol == '&' ? 0 : symbol - '0';
-                        String captured = group <= match.groupCount() ? match.group(group) : null;
-                        return Matcher.quoteReplacement(
-                                symbol == '\\' ? "\\" : Objects.requireNonNullElse(captured, ""));
-                    }));
-            end = match.end();
+        for (boolean isFirst = true; (isFirst || flags.contains("g")) && matcher.findNext(); isFirst = false) {
+            result.append(text, end, matcher.getStart());
+            appendReplacement(result, call.getText(2), matcher);
+            end = matcher.getEnd();
         }
         return result.append(text, end, text.length()).toString();
+    }
+
+    private static void appendReplacement(StringBuilder result, String replacement, RegexMatcher matcher) {
+        if (replacement.length() > MAX_UNCHECKED_LENGTH) {
+            EvaluationBudget.checkDeadline();
+        }
+        for (int index = 0; index < replacement.length(); index++) {
+            char symbol = replacement.charAt(index);
+            boolean isEscape = symbol == '\\'
+                    && index + 1 < replacement.length()
+                    && "123456789&\\".indexOf(replacement.charAt(index + 1)) >= 0;
+            symbol = isEscape ? replacement.charAt(++index) : symbol;
+            int number = symbol == '&' ? 0 : symbol - '0';
+            if (!isEscape || symbol == '\\') {
+                result.append(symbol);
+            } else if (number <= matcher.getGroupCount()) {
+                result.append(Objects.requireNonNullElse(matcher.getGroup(number), ""));
+            }
+            StringFunctions.checkGrowth(result.length(), matcher.getEnd());
+        }
     }
 
     /** Ignores empty matches at either end of the text and directly after another match. */
@@ -167,10 +170,11 @@ final class PatternFunctions {
         String text = call.getText(0);
         List<String> parts = new ArrayList<>();
         int end = 0;
-        for (MatchResult match : findAll(call, call.getText(2, "") + "g")) {
-            if (match.end() > end && match.start() < text.length()) {
-                parts.add(text.substring(end, match.start()));
-                end = match.end();
+        for (RegexMatcher matcher = createMatcher(call, call.getText(2, "")); matcher.findNext(); ) {
+            if (matcher.getEnd() > end && matcher.getStart() < text.length()) {
+                EvaluationBudget.reserveElements(parts.size());
+                parts.add(text.substring(end, matcher.getStart()));
+                end = matcher.getEnd();
             }
         }
         parts.add(text.substring(end));

@@ -2,10 +2,14 @@ package dev.carpool.sql.function;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.sql.value.EvaluationBudget;
 import dev.carpool.sql.value.Values;
+import dev.carpool.storage.TextLengths;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.duckdb.DuckDBColumnType;
@@ -19,8 +23,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes the Java implementations of PostgreSQL's functions callable from generated DuckDB SQL. */
 public final class PostgresFunctions {
-    /** DuckDB neither counts a vector's text against its memory limit nor interrupts a call. */
-    private static final long MAX_VECTOR_LENGTH = 1 << 29;
+    /** DuckDB holds the results of a vector outside the heap and outside its own memory limit. */
+    private static final long MAX_VECTOR_LENGTH =
+            Math.max(128 << 20, Runtime.getRuntime().maxMemory() / 4);
+
+    private static final Duration VECTOR_TIMEOUT = Duration.ofSeconds(20);
+
+    /** Results are passed to DuckDB in batches of about this many characters. */
+    private static final int BATCH_LENGTH = 1 << 18;
 
     private PostgresFunctions() {}
 
@@ -38,46 +48,66 @@ public final class PostgresFunctions {
     }
 
     private static void evaluateChunk(DuckDBDataChunkReader input, DuckDBWritableVector output) {
-        int rowCount = Math.toIntExact(input.rowCount());
-        if (rowCount == 0) {
+        if (input.rowCount() == 0) {
             return;
         }
-        JavaCall javaCall = JavaCall.parseId(input.vector(0).getString(0));
-        List<DuckDBReadableVector> vectors = IntStream.range(1, Math.toIntExact(input.columnCount()))
-                .mapToObj(input::vector)
-                .toList();
-        String result = null;
-        long totalLength = 0;
-        List<@Nullable String> previous = null;
         try {
-            for (int row = 0; row < rowCount; row++) {
-                List<@Nullable String> texts = new ArrayList<>(vectors.size());
-                for (DuckDBReadableVector vector : vectors) {
-                    texts.add(vector.isNull(row) ? null : vector.getString(row));
-                }
-                // Scans are clustered, so that runs of equal arguments are common.
-                if (!texts.equals(previous)) {
-                    Object value = javaCall.evaluate(texts);
-                    result = value == null ? null : Values.formatStored(value, javaCall.resultType());
-                }
-                previous = texts;
-                if (result == null) {
-                    output.setNull(row);
-                    continue;
-                }
-                totalLength += result.length();
-                if (totalLength > MAX_VECTOR_LENGTH) {
-                    throw new CarpoolException(
-                            ErrorCode.PROGRAM_LIMIT_EXCEEDED,
-                            "the results of a function for %d rows exceed %d characters"
-                                    .formatted(rowCount, MAX_VECTOR_LENGTH));
-                }
-                output.setString(row, result);
-            }
+            EvaluationBudget.call(VECTOR_TIMEOUT, () -> {
+                evaluateRows(input, output);
+                return output;
+            });
         } catch (CarpoolException exception) {
             // Only the message passes through DuckDB.
             throw new IllegalArgumentException(
                     exception.getCode().getSqlState() + ": " + exception.getMessage(), exception);
         }
+    }
+
+    private static void evaluateRows(DuckDBDataChunkReader input, DuckDBWritableVector output) {
+        int rowCount = Math.toIntExact(input.rowCount());
+        JavaCall javaCall = JavaCall.parseId(input.vector(0).getString(0));
+        List<DuckDBReadableVector> vectors = IntStream.range(1, Math.toIntExact(input.columnCount()))
+                .mapToObj(input::vector)
+                .toList();
+        long[] argumentLengths = TextLengths.getRowLengths(vectors, rowCount);
+        @Nullable String[] results = new String[rowCount];
+        List<@Nullable String> previous = null;
+        int batchStart = 0;
+        long batchLength = 0;
+        long resultLength = 0;
+        for (int row = 0; row < rowCount; row++) {
+            EvaluationBudget.reserveText(argumentLengths[row]);
+            List<@Nullable String> texts = new ArrayList<>(vectors.size());
+            for (DuckDBReadableVector vector : vectors) {
+                texts.add(vector.isNull(row) ? null : vector.getString(row));
+            }
+            // Scans are clustered, so that runs of equal arguments are common.
+            String result = texts.equals(previous) ? results[row - 1] : evaluateRow(javaCall, texts);
+            results[row] = result;
+            previous = texts;
+            int length = result == null ? 0 : result.length();
+            resultLength += length;
+            if (resultLength > MAX_VECTOR_LENGTH) {
+                throw new CarpoolException(
+                        ErrorCode.PROGRAM_LIMIT_EXCEEDED,
+                        "the results of %s for %d rows exceed the limit of %d characters"
+                                .formatted(javaCall.function().getName(), rowCount, MAX_VECTOR_LENGTH));
+            }
+            batchLength += length + argumentLengths[row];
+            if (batchLength > BATCH_LENGTH || row == rowCount - 1) {
+                output.setStrings(batchStart, Arrays.copyOfRange(results, batchStart, row + 1));
+                Arrays.fill(results, batchStart, row + 1, null);
+                batchStart = row + 1;
+                batchLength = 0;
+                previous = null;
+            }
+            EvaluationBudget.releaseMemory();
+        }
+    }
+
+    private static @Nullable String evaluateRow(JavaCall javaCall, List<@Nullable String> texts) {
+        EvaluationBudget.checkDeadline();
+        Object value = javaCall.evaluate(texts);
+        return value == null ? null : Values.formatStored(value, javaCall.resultType());
     }
 }

@@ -8,8 +8,10 @@ import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.core.expression.Expression.Literal;
+import dev.carpool.sql.value.EvaluationBudget;
 import dev.carpool.sql.value.Values;
 import java.time.DateTimeException;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
@@ -39,6 +41,8 @@ final class ScalarFunction {
 
     private static final Pattern DECLARATION = Pattern.compile("(\\S+)\\((.*?)(\\.\\.\\.)?\\) (\\S+)");
 
+    private static final Duration FOLDING_TIMEOUT = Duration.ofSeconds(5);
+
     private final String key;
     private final String name;
     private final List<String> parameters;
@@ -48,6 +52,7 @@ final class ScalarFunction {
     private @Nullable String template;
     private Specialization specialization = _ -> null;
     private Predicate<List<Expression>> isSafe = _ -> false;
+    private Predicate<List<Expression>> isTemplateUsable = _ -> true;
     private boolean isStrict = true;
 
     /** The declaration is {@code name(type, type) type}. A trailing {@code ...} repeats the last parameter. */
@@ -68,6 +73,12 @@ final class ScalarFunction {
     /** Sets native DuckDB SQL that cannot fail. */
     ScalarFunction withSql(String sqlTemplate) {
         return withFailingSql(sqlTemplate).neverFails();
+    }
+
+    /** Like {@link #withSql}, but calls whose arguments do not satisfy {@code condition} are evaluated in Java. */
+    ScalarFunction withSqlIf(Predicate<List<Expression>> condition, String sqlTemplate) {
+        isTemplateUsable = condition;
+        return withSql(sqlTemplate);
     }
 
     /** Sets native DuckDB SQL that raises the same errors as the implementation. */
@@ -140,7 +151,8 @@ final class ScalarFunction {
                     .<@Nullable String>map(argument -> ((Literal) argument).text())
                     .toList();
             try {
-                return BindingSession.fold(() -> Literals.of(javaCall.evaluate(texts), resultType));
+                return BindingSession.fold(() -> EvaluationBudget.call(
+                        FOLDING_TIMEOUT, () -> Literals.of(javaCall.evaluate(texts), resultType)));
             } catch (CarpoolException exception) {
                 if (exception.getCode() == STATEMENT_TOO_COMPLEX) {
                     throw exception;
@@ -154,7 +166,7 @@ final class ScalarFunction {
         }
         return new Call(
                 name,
-                template != null ? template : javaCall.toTemplate(),
+                template != null && isTemplateUsable.test(arguments) ? template : javaCall.toTemplate(),
                 arguments,
                 resultType,
                 !isSafe.test(arguments));

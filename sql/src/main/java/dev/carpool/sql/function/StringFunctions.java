@@ -11,13 +11,16 @@ import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.sql.parser.Keywords;
+import dev.carpool.sql.value.EvaluationBudget;
 import dev.carpool.sql.value.NumberPattern;
 import dev.carpool.sql.value.Types;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -52,8 +55,8 @@ final class StringFunctions {
                 .neverFails();
         registry.define(
                         "replace(text, text, text) text",
-                        call -> join(split(call.getText(0), call.getText(1)), call.getText(2)))
-                .withSql("replace({0}, {1}, {2})");
+                        call -> TextSearch.replaceText(call.getText(0), call.getText(1), call.getText(2)))
+                .withSqlIf(TextGrowth::isReplacementBounded, "replace({0}, {1}, {2})");
         registry.define(
                         "reverse(text) text",
                         call -> new StringBuilder(call.getText(0)).reverse().toString())
@@ -128,10 +131,12 @@ final class StringFunctions {
                         call -> call.getText(0).isEmpty() ? 0L : call.getText(0).codePointAt(0))
                 .withSql("ascii({0})");
         registry.define("strpos(text, text) int4", call -> {
-                    int index = call.getText(0).indexOf(call.getText(1));
+                    int index = TextSearch.findIndex(call.getText(0), call.getText(1), 0);
                     return index < 0 ? 0L : call.getText(0).codePointCount(0, index) + 1L;
                 })
-                .withSql("CAST(strpos({0}, {1}) AS INTEGER)");
+                .withSqlIf(
+                        arguments -> TextGrowth.areBounded(arguments.subList(1, 2)),
+                        "CAST(strpos({0}, {1}) AS INTEGER)");
         registry.define("starts_with(text, text) bool", call -> call.getText(0).startsWith(call.getText(1)))
                 .withSql("starts_with({0}, {1})");
         registry.defineAlias("char_length", "length");
@@ -189,15 +194,9 @@ final class StringFunctions {
             registry.define(name + "(text) text", implementation).withSql(duckDbName + "({0}, ' ')");
             registry.define(name + "(text, text) text", implementation).withSql(duckDbName + "({0}, {1})");
         });
-        registry.define("split_part(text, text, int4) text", call -> {
-                    int position = call.getInt(2);
-                    if (position == 0) {
-                        throw fail(INVALID_PARAMETER_VALUE, "field position must not be zero");
-                    }
-                    List<String> parts = split(call.getText(0), call.getText(1));
-                    int index = position > 0 ? position - 1 : parts.size() + position;
-                    return index >= 0 && index < parts.size() ? parts.get(index) : "";
-                })
+        registry.define(
+                        "split_part(text, text, int4) text",
+                        call -> getField(call.getText(0), call.getText(1), call.getLong(2)))
                 .neverFailsIf(arguments -> Literals.isNonZeroNumber(arguments.getLast()));
     }
 
@@ -208,8 +207,24 @@ final class StringFunctions {
                                 .formatted(from, to, name));
     }
 
-    static List<String> split(String text, String delimiter) {
-        return delimiter.isEmpty() ? List.of(text) : List.of(text.split(Pattern.quote(delimiter), -1));
+    /** A negative {@code position} counts from the end. */
+    private static String getField(String text, String delimiter, long position) {
+        if (position == 0) {
+            throw fail(INVALID_PARAMETER_VALUE, "field position must not be zero");
+        }
+        long fieldIndex = position > 0
+                ? position - 1
+                : TextSearch.findOccurrences(text, delimiter).count() + 1 + position;
+        if (fieldIndex < 0) {
+            return "";
+        }
+        int[] bounds = IntStream.concat(IntStream.of(-delimiter.length()), TextSearch.findOccurrences(text, delimiter))
+                .skip(fieldIndex)
+                .limit(2)
+                .toArray();
+        return bounds.length == 0
+                ? ""
+                : text.substring(bounds[0] + delimiter.length(), bounds.length > 1 ? bounds[1] : text.length());
     }
 
     private static long countCodePoints(String text) {
@@ -232,28 +247,28 @@ final class StringFunctions {
     }
 
     private static String trim(String text, String characters, boolean trimsStart, boolean trimsEnd) {
+        IntPredicate isTrimmed = TextSearch.createMembershipTest(characters);
         int start = 0;
         int end = text.length();
-        while (trimsStart && start < end && characters.indexOf(text.codePointAt(start)) >= 0) {
+        while (trimsStart && start < end && isTrimmed.test(text.codePointAt(start))) {
             start = text.offsetByCodePoints(start, 1);
         }
-        while (trimsEnd && start < end && characters.indexOf(text.codePointBefore(end)) >= 0) {
+        while (trimsEnd && start < end && isTrimmed.test(text.codePointBefore(end))) {
             end = text.offsetByCodePoints(end, -1);
         }
         return text.substring(start, end);
     }
 
     private static String translate(String text, String from, String to) {
-        int[] replacements = to.codePoints().toArray();
+        Map<Integer, Integer> replacements = new HashMap<>();
+        var targets = to.codePoints().iterator();
+        from.codePoints()
+                .forEach(source -> replacements.putIfAbsent(source, targets.hasNext() ? targets.nextInt() : -1));
         StringBuilder result = new StringBuilder();
-        text.codePoints().forEach(codePoint -> {
-            int index = from.indexOf(codePoint);
-            if (index < 0) {
-                result.appendCodePoint(codePoint);
-            } else if (from.codePointCount(0, index) < replacements.length) {
-                result.appendCodePoint(replacements[from.codePointCount(0, index)]);
-            }
-        });
+        text.codePoints()
+                .map(codePoint -> replacements.getOrDefault(codePoint, codePoint))
+                .filter(codePoint -> codePoint >= 0)
+                .forEach(result::appendCodePoint);
         return result.toString();
     }
 
@@ -273,6 +288,14 @@ final class StringFunctions {
         if (length > MAX_RESULT_LENGTH) {
             throw fail(
                     PROGRAM_LIMIT_EXCEEDED, "requested length %d exceeds the limit of %d", length, MAX_RESULT_LENGTH);
+        }
+        EvaluationBudget.reserveText(length);
+    }
+
+    /** Like {@link #checkLength}, but accepts a result that is no longer than the input that it was made from. */
+    static void checkGrowth(long resultLength, long inputLength) {
+        if (resultLength > inputLength) {
+            checkLength(resultLength);
         }
     }
 

@@ -44,8 +44,12 @@ public record DateTimePattern(List<Element> elements) {
     private static final Set<String> ZONE_FIELDS = Set.of("TZ", "TZH", "TZM", "OF");
     private static final List<String> ROMAN_MONTHS =
             List.of("I", "II", "III", "IV", "V", "VI", "VII", "VIII", "IX", "X", "XI", "XII");
-    private static final LoadingCache<String, DateTimePattern> CACHE =
-            Caffeine.newBuilder().maximumSize(256).executor(Runnable::run).build(DateTimePattern::compile);
+    private static final int MAX_CACHED_LENGTH = 1 << 16;
+    private static final LoadingCache<String, DateTimePattern> CACHE = Caffeine.newBuilder()
+            .maximumWeight(MAX_CACHED_LENGTH)
+            .<String, DateTimePattern>weigher((format, _) -> format.length() + 1)
+            .executor(Runnable::run)
+            .build(DateTimePattern::compile);
 
     /**
      * A field, or literal text.
@@ -57,6 +61,7 @@ public record DateTimePattern(List<Element> elements) {
     public record Element(String field, String text, boolean isPadded, String ordinalSuffix) {}
 
     public static DateTimePattern parse(String format) {
+        EvaluationBudget.reserveElements(format.length());
         return CACHE.get(format);
     }
 

@@ -37,6 +37,7 @@ public final class NumberPattern {
     private NumberPattern() {}
 
     public static NumberPattern parse(String format) {
+        EvaluationBudget.reserveElements(format.length());
         NumberPattern pattern = new NumberPattern();
         TOKEN.matcher(format).results().forEach(token -> pattern.addToken(token.group()));
         return pattern;

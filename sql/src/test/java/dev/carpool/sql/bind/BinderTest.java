@@ -201,7 +201,7 @@ final class BinderTest {
         assertFails(
                 "SELECT 1 FROM shops GROUP BY " + "CUBE (name, region), ".repeat(10) + "name", STATEMENT_TOO_COMPLEX);
         assertFails("SELECT " + "repeat('x', 1000000), ".repeat(1000) + "1", STATEMENT_TOO_COMPLEX);
-        assertFails("SELECT repeat('a', 60) ~ '^(.*a){30}x'", STATEMENT_TOO_COMPLEX);
+        assertFails("SELECT repeat('a', 301) ~ '^(a*)(a*)(a*)(a*)(a*)\\1\\2\\3\\4\\5$'", STATEMENT_TOO_COMPLEX);
         String doublings = IntStream.range(0, 40)
                 .mapToObj(level -> ", t%d AS (TABLE t%2$d UNION ALL TABLE t%2$d)".formatted(level + 1, level))
                 .collect(Collectors.joining());

@@ -1,0 +1,85 @@
+package dev.carpool.sql.value;
+
+import static dev.carpool.core.ErrorCode.PROGRAM_LIMIT_EXCEEDED;
+import static dev.carpool.core.ErrorCode.STATEMENT_TOO_COMPLEX;
+import static dev.carpool.sql.value.SqlErrors.fail;
+
+import java.time.Duration;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
+
+/**
+ * Bounds the time and the heap of function calls that run in Java, where no interrupt of DuckDB reaches them. Calls that
+ * need much heap run one at a time in a process, so that their needs do not add up.
+ */
+public final class EvaluationBudget {
+    private static final ScopedValue<EvaluationBudget> CURRENT = ScopedValue.newInstance();
+    private static final long MAX_CALL_BYTES = Runtime.getRuntime().maxMemory() / 3;
+    private static final long MAX_CONCURRENT_CALL_BYTES = MAX_CALL_BYTES / 32;
+    private static final ReentrantLock LARGE_CALL_LOCK = new ReentrantLock(true);
+
+    /** A text exists as a String and as UTF-8, and often as a builder. */
+    private static final int BYTES_PER_CHARACTER = 4;
+
+    /** The objects of one parsed array element or JSON member. */
+    private static final int BYTES_PER_ELEMENT = 128;
+
+    private final Duration timeout;
+    private long deadlineNanos;
+
+    private EvaluationBudget(Duration timeout) {
+        this.timeout = timeout;
+        this.deadlineNanos = System.nanoTime() + timeout.toNanos();
+    }
+
+    /** Calls {@code body}, in which {@link #checkDeadline} fails after {@code timeout}. */
+    public static <T> T call(Duration timeout, Supplier<T> body) {
+        try {
+            return ScopedValue.where(CURRENT, new EvaluationBudget(timeout)).call(body::get);
+        } finally {
+            releaseMemory();
+        }
+    }
+
+    /** Each loop whose time is not linear in its input calls this. */
+    public static void checkDeadline() {
+        if (CURRENT.isBound() && System.nanoTime() - CURRENT.get().deadlineNanos > 0) {
+            throw fail(
+                    STATEMENT_TOO_COMPLEX,
+                    "a function needs more than %d s for its arguments",
+                    CURRENT.get().timeout.toSeconds());
+        }
+    }
+
+    /** Call this before allocating texts of {@code characterCount} characters in all. */
+    public static void reserveText(long characterCount) {
+        reserveBytes(characterCount * BYTES_PER_CHARACTER);
+    }
+
+    /** Call this before a list grows to {@code elementCount} elements. */
+    public static void reserveElements(long elementCount) {
+        reserveBytes(elementCount * BYTES_PER_ELEMENT);
+    }
+
+    /** Throws PROGRAM_LIMIT_EXCEEDED if the heap is too small. A wait for other calls does not count toward the timeout. */
+    static void reserveBytes(long byteCount) {
+        if (byteCount > MAX_CALL_BYTES) {
+            throw fail(
+                    PROGRAM_LIMIT_EXCEEDED,
+                    "a function needs more than %d MiB, a third of the node's heap, for one value",
+                    MAX_CALL_BYTES >> 20);
+        }
+        if (byteCount > MAX_CONCURRENT_CALL_BYTES && CURRENT.isBound() && !LARGE_CALL_LOCK.isHeldByCurrentThread()) {
+            long startNanos = System.nanoTime();
+            LARGE_CALL_LOCK.lock();
+            CURRENT.get().deadlineNanos += System.nanoTime() - startNanos;
+        }
+    }
+
+    /** Ends the reservations of the calling thread. */
+    public static void releaseMemory() {
+        if (LARGE_CALL_LOCK.isHeldByCurrentThread()) {
+            LARGE_CALL_LOCK.unlock();
+        }
+    }
+}
