@@ -25,10 +25,14 @@ import org.jspecify.annotations.Nullable;
 final class ProjectionServer {
     private static final long CACHE_BYTES = 64 << 20;
     private static final int ENTRY_OVERHEAD_BYTES = 256;
+    private static final int MAX_CHECKSUM_COUNT = 4096;
 
     private final Database database;
     private final Catalog catalog;
     private final AsyncCache<VersionRange, Encoded> chunksByRange;
+    private final AsyncCache<ProjectionVersion, Long> checksums;
+
+    private record ProjectionVersion(long incarnation, ReferenceProjection projection, long changeVersion) {}
 
     /** Both versions are change versions of the projection, so sites at different versions share a range. */
     private record VersionRange(
@@ -55,6 +59,10 @@ final class ProjectionServer {
                 .maximumWeight(CACHE_BYTES)
                 .weigher((VersionRange _, Encoded encoded) -> ENTRY_OVERHEAD_BYTES + encoded.getByteCount())
                 .buildAsync();
+        checksums = Caffeine.newBuilder()
+                .executor(databaseExecutor)
+                .maximumSize(MAX_CHECKSUM_COUNT)
+                .buildAsync();
     }
 
     ProjectionChanges readProjection(@Nullable ReferenceCopy copy, ProjectionRequest request) {
@@ -67,7 +75,9 @@ final class ProjectionServer {
         long toVersion = copy.getToVersion();
         long readVersion = Math.min(Math.max(request.fromVersion(), copy.getBaseVersion()), toVersion);
         long fromVersion = copy.getLastChangeVersion(projection, readVersion);
-        boolean isCopy = !request.isIncremental() || fromVersion > request.fromVersion();
+        boolean isCopy = !request.isIncremental()
+                || fromVersion > request.fromVersion()
+                || (request.checksum() != 0 && request.checksum() != getChecksum(copy, projection, readVersion));
         VersionRange range = new VersionRange(
                 copy.getIncarnation(),
                 projection,
@@ -81,6 +91,15 @@ final class ProjectionServer {
         LinkMeter.addPayload("reference_columns", encoded.getByteCount());
         return new ProjectionChanges(
                 isCopy ? fromVersion : 0, toVersion, range.givenProjections(), encoded.baseChunks(), encoded.chunks());
+    }
+
+    private long getChecksum(ReferenceCopy copy, ReferenceProjection projection, long version) {
+        return checksums
+                .get(
+                        new ProjectionVersion(
+                                copy.getIncarnation(), projection, copy.getLastChangeVersion(projection, version)),
+                        _ -> copy.getTable(projection.table()).computeChecksum(database, projection.columns(), version))
+                .join();
     }
 
     /** Returns the projections that the site holds as they are at readVersion, each at its last change. */

@@ -36,6 +36,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReferenceStoreTest {
     private static final int PRODUCT_COUNT = 5000;
@@ -149,6 +151,40 @@ class ReferenceStoreTest {
         waitUntil(() -> cluster.getGateway(0).getConnectedSites().contains(0));
         assertThat(fetchCategories(0, laterVersion)).containsExactly(List.of("milk", "1"));
         assertThat(ledger.getTotals().transferBytesSent() - sentBytes).isLessThan(1000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReplicaDiscardsACommitThatARestoredClusterLacks(boolean isSiteRestarted, @TempDir Path backup)
+            throws IOException {
+        cluster.commit(0, List.of(upsert("products", 3, "tea", 1, "name")));
+        cluster.commit(1, List.of(upsert("sales", 1, 1, 1, "2026-01-01", 3, "1.00")));
+        List<Path> directories = List.of(
+                cluster.getSiteDirectory(0),
+                cluster.getHubDirectory(0),
+                cluster.getHubDirectory(1),
+                cluster.getHubDirectory(2));
+        stopHubsAndSource();
+        for (Path directory : directories) {
+            TransferTest.copyTree(Files.createDirectories(directory), backup.resolve(directory.getFileName()));
+        }
+        startHubsAndSource();
+        assertThat(fetchCategories(0, cluster.commit(0, List.of(upsert("products", 3, "lost", 1, "name")))))
+                .containsExactly(List.of("lost", "1"));
+
+        stopHubsAndSource();
+        for (Path directory : directories) {
+            Files.move(directory, backup.resolve("replaced-" + directory.getFileName()));
+            Files.move(backup.resolve(directory.getFileName()), directory);
+        }
+        if (isSiteRestarted) {
+            cluster.stopSite(1);
+            cluster.startSite(1);
+        }
+        startHubsAndSource();
+        long version = cluster.commit(0, List.of(upsert("products", 4, "milk", 1, "name")));
+
+        assertThat(fetchCategories(0, version)).containsExactly(List.of("tea", "1"));
     }
 
     @Test
@@ -340,5 +376,16 @@ class ReferenceStoreTest {
     private List<List<String>> readRows(int hubIndex, String table, long version) {
         return TestingLinkCluster.queryRows(
                 cluster.getHub(hubIndex).database(), open(hubIndex, version).getRelationSql(table));
+    }
+
+    private void stopHubsAndSource() {
+        cluster.stopSite(0);
+        List.of(0, 1, 2).forEach(cluster::stopHub);
+    }
+
+    private void startHubsAndSource() {
+        List.of(0, 1, 2).forEach(cluster::startHub);
+        cluster.startSite(0);
+        waitUntil(() -> cluster.getGateway(0).getConnectedSites().containsAll(IntRanges.of(0, 1)));
     }
 }

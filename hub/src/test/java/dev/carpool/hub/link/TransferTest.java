@@ -462,7 +462,7 @@ class TransferTest {
         return transfer.chunks().stream().mapToLong(chunk -> chunk.length).sum();
     }
 
-    private static void copyTree(Path source, Path target) throws IOException {
+    static void copyTree(Path source, Path target) throws IOException {
         try (Stream<Path> paths = Files.walk(source)) {
             for (Path path : paths.toList()) {
                 Files.copy(path, target.resolve(source.relativize(path).toString()));

@@ -27,6 +27,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -37,7 +38,8 @@ import org.slf4j.LoggerFactory;
 /**
  * A site's replica of the reference columns that its transfers look up. A request's stamp says when each column last
  * changed, so the site asks a hub only for a column that it lacks or that changed, and then only for the changed cells.
- * The stamp also has the incarnation of site 0, so the replica can survive a restart without any other check.
+ * * <p>A cluster that is restored from a backup keeps the incarnation of site 0, and can lack a commit that the replica has. So
+ * after each new connection to a hub, a column is compared with a hub's by checksum before its next use.
  */
 public final class ReferenceReplica {
     /** The history that a first copy includes, so that requests at slightly older versions need no second copy. */
@@ -55,6 +57,10 @@ public final class ReferenceReplica {
     private final LongSupplier oldestReadableVersion;
     private final Map<ReferenceProjection, Slot> slots = new ConcurrentHashMap<>();
     private final Map<String, OrderedLock> copyLocks = new ConcurrentHashMap<>();
+    private final AtomicLong verificationEpoch = new AtomicLong();
+
+    /** A copy matched a hub's at {@code version}. With Long.MAX_VALUE, it does at each version that it has or will get. */
+    private record Verification(long epoch, long version) {}
 
     /** A projection that is known from baseVersion to toVersion. */
     private record Copy(long incarnation, HistoryTable table, long baseVersion, long toVersion) {
@@ -82,6 +88,11 @@ public final class ReferenceReplica {
         }
     }
 
+    /** Call it for each new connection to a hub, before that hub's first request. */
+    public void requireVerification() {
+        verificationEpoch.incrementAndGet();
+    }
+
     /** Returns the reference data of a transfer, after reading what is missing from {@code hub}. It blocks. */
     public ReferenceView openView(TransferKey key, Function<ProjectionRequest, ProjectionChanges> hub) {
         List<ReferenceProjection> projections = ReferenceProjection.findAll(key.definition(), catalog);
@@ -102,6 +113,7 @@ public final class ReferenceReplica {
         private final ReferenceProjection projection;
         private final ReentrantLock updateLock = new ReentrantLock();
         private volatile @Nullable Copy current;
+        private volatile Verification verification = new Verification(-1, 0);
 
         Slot(ReferenceProjection projection) {
             this.projection = projection;
@@ -109,13 +121,19 @@ public final class ReferenceReplica {
 
         HistoryTable getTable(
                 TransferKey key, long lastChangeVersion, Function<ProjectionRequest, ProjectionChanges> hub) {
+            // A copy is replaced before its verification is, so they are read in the other order.
+            boolean isVerified = isVerifiedAt(key.getLaterVersion());
             Copy copy = findUsableCopy(key);
-            if (copy != null && copy.toVersion() >= lastChangeVersion) {
+            if (isVerified && copy != null && copy.toVersion() >= lastChangeVersion) {
                 return copy.table();
             }
             updateLock.lock();
             try {
                 copy = findUsableCopy(key);
+                if (copy != null && !isVerifiedAt(key.getLaterVersion())) {
+                    readChanges(copy, key, hub, Map.of());
+                    copy = findUsableCopy(key);
+                }
                 if (copy == null || copy.toVersion() < lastChangeVersion) {
                     copy = updateCopy(copy, key, hub);
                 }
@@ -129,6 +147,11 @@ public final class ReferenceReplica {
             } finally {
                 updateLock.unlock();
             }
+        }
+
+        private boolean isVerifiedAt(long version) {
+            Verification latest = verification;
+            return latest.epoch() == verificationEpoch.get() && latest.version() >= version;
         }
 
         private @Nullable Copy findUsableCopy(TransferKey key) {
@@ -160,8 +183,10 @@ public final class ReferenceReplica {
                     new TreeMap<>(Comparator.comparing(other -> other.columns().toString()));
             int keyLength = catalog.getTable(projection.table()).primaryKey().size();
             slots.forEach((other, slot) -> {
+                boolean isVerified = slot.isVerifiedAt(Long.MAX_VALUE);
                 Copy copy = slot.current;
-                if (keyLength > 0
+                if (isVerified
+                        && keyLength > 0
                         && other.table().equals(projection.table())
                         && other.columns().size() > keyLength
                         && !other.equals(projection)
@@ -183,13 +208,20 @@ public final class ReferenceReplica {
             List<HeldProjection> held = new ArrayList<>();
             otherCopies.forEach((other, otherCopy) ->
                     held.add(new HeldProjection(other, otherCopy.baseVersion(), otherCopy.toVersion())));
+            long epoch = verificationEpoch.get();
+            // The hub may not have reached the copy's version.
+            long fromVersion = copy == null
+                    ? key.getEarlierVersion() - INITIAL_HISTORY_MICROS
+                    : Math.min(copy.toVersion(), key.getLaterVersion());
+            long checksum = copy == null || isVerifiedAt(Long.MAX_VALUE)
+                    ? 0
+                    : CompletableFuture.supplyAsync(
+                                    () -> copy.table().computeChecksum(database, projection.columns(), fromVersion),
+                                    databaseExecutor)
+                            .join();
             long requestedAtNanos = System.nanoTime();
-            ProjectionChanges changes = hub.apply(new ProjectionRequest(
-                    projection,
-                    incarnation,
-                    copy != null,
-                    copy != null ? copy.toVersion() : key.getEarlierVersion() - INITIAL_HISTORY_MICROS,
-                    held));
+            ProjectionChanges changes = hub.apply(
+                    new ProjectionRequest(projection, incarnation, copy != null, fromVersion, checksum, held));
             LOG.debug(
                     "Received {} after elapsed_ms={}",
                     projection,
@@ -210,6 +242,8 @@ public final class ReferenceReplica {
                 return readChanges(copy, key, hub, Map.of());
             }
             current = updated;
+            boolean isPartial = copy != null && changes.baseVersion() == 0 && fromVersion < copy.toVersion();
+            verification = new Verification(epoch, isPartial ? fromVersion : Long.MAX_VALUE);
             return updated;
         }
 
@@ -237,6 +271,9 @@ public final class ReferenceReplica {
         }
 
         private Copy extendCopy(Copy copy, ProjectionChanges changes) {
+            if (changes.toVersion() <= copy.toVersion()) {
+                return copy;
+            }
             long oldestVersion = Math.min(oldestReadableVersion.getAsLong(), copy.toVersion());
             long baseVersion =
                     oldestVersion - copy.baseVersion() > PRUNE_INTERVAL_MICROS ? oldestVersion : copy.baseVersion();

@@ -230,6 +230,7 @@ public final class HubLinks implements AutoCloseable {
     private LinkProtocol.HandshakeReply handleHandshake(Handshake handshake, RpcConnection connection) {
         LinkProtocol.HandshakeReply reply = history.acceptHandshake(handshake, connection);
         long incarnation = reply.latestCommit().incarnation();
+        producer.recordNewSession();
         sessions.put(connection, new HubSession(connection, incarnation, producer, spool, ledger));
         // A disconnect or a new incarnation may have preceded the insertion, and then missed this session.
         if (!connection.isOpen() || store.getIncarnation() != incarnation) {

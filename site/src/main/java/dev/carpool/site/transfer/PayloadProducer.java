@@ -167,6 +167,11 @@ final class PayloadProducer {
         });
     }
 
+    /** Call it before the first request of each connection to a hub. */
+    void recordNewSession() {
+        replica.requireVerification();
+    }
+
     /** Returns the spooled payload, or joins its computation, or starts it. */
     Result produceCells(Fetch fetch, Requester requester) {
         SpoolKey key = new SpoolKey(requester.getIncarnation(), fetch.key());

@@ -4,6 +4,7 @@ import static dev.carpool.core.SqlText.quoteIdentifier;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.SqlText;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression.Column;
@@ -105,6 +106,15 @@ public final class HistoryTable {
     public String getSnapshotSql(long version) {
         return "(SELECT %s FROM %s WHERE \"$start\" <= %3$d AND \"$end\" > %3$d)"
                 .formatted(ZeroSigns.getValuesSql(columns), nameSql, version);
+    }
+
+    /** Returns a checksum of some columns at a version, which is never 0. */
+    public long computeChecksum(Database database, List<String> columnNames, long version) {
+        return database.queryLong("SELECT (coalesce(sum(hash(hash(%s))), 0) %% %d + 1)::BIGINT FROM %s"
+                .formatted(
+                        columnNames.stream().map(SqlText::quoteIdentifier).collect(Collectors.joining(", ")),
+                        Long.MAX_VALUE,
+                        getSnapshotSql(version)));
     }
 
     /** Returns the signed rows of the versions after fromVersion, up to and including toVersion. */

@@ -98,6 +98,7 @@ public final class LinkProtocol {
      * Asks for a projection from fromVersion up to the hub's latest version.
      *
      * @param isIncremental whether the site holds the projection at fromVersion
+     * @param checksum of the site's rows at fromVersion, or 0. If the hub's differs, it answers with a copy.
      * @param heldProjections other projections of the table that the site holds, from which a copy may be predicted
      */
     public record ProjectionRequest(
@@ -105,6 +106,7 @@ public final class LinkProtocol {
             long incarnation,
             boolean isIncremental,
             long fromVersion,
+            long checksum,
             List<HeldProjection> heldProjections) {}
 
     /** A projection that a site can read at every version from baseVersion to toVersion. */
