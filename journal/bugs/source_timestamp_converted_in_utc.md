@@ -12,4 +12,4 @@
 
 **Cost:** Such a store stalls until the types agree.
 
-**Test:** `SourceValuesTest.stallsAtTimestamptzDeclaredWithoutZoneOutsideUtc`, which fails on the earlier code. The reproduction script passes.
+**Test:** `SourceValuesTest.stallsAtTimestamptzDeclaredWithoutZoneOutsideUtc`, which fails on the earlier code. The reproduction script passes. `SourceLimitsTest.keepsTimesThatASessionInAnotherZoneRetypes` is expected to fail.

@@ -12,4 +12,4 @@
 
 **Cost:** A site that restarts while it lags behind a DROP COLUMN may read that table again.
 
-**Test:** `SourcePartitionsTest.repairsTableAfterDdlThatWasUndone`, which fails on the earlier code. The reproduction script passes.
+**Test:** `SourcePartitionsTest.repairsTableAfterDdlThatWasUndone`, which fails on the earlier code. The reproduction script passes. `SourceLimitsTest.followsLabelThatAnOlderTransactionRenamesAndAddsAgain` is expected to fail.

@@ -151,6 +151,10 @@ final class RepairPlanner {
      * TABLESPACE keep each row's xmin. After TRUNCATE, SET LOGGED or ALTER COLUMN TYPE, every row has a later one.
      */
     private boolean hasOldRow(SourceTable table, String leafSql) throws SQLException {
+        if (position.xmin() > snapshot.xmax()) {
+            // A crash has lost asynchronous commits, and PostgreSQL assigns their ids again.
+            return false;
+        }
         String sql = "SELECT FROM %s WHERE %s AND ((xmin::text::bigint - %d) & 4294967295) >= %d LIMIT 1"
                 .formatted(table.getSqlName(), leafSql, position.xmin(), snapshot.xmax() - position.xmin());
         return !Database.query(source, sql, _ -> true).isEmpty();

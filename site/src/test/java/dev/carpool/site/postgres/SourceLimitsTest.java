@@ -2,6 +2,8 @@ package dev.carpool.site.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.carpool.storage.Database;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -78,6 +80,39 @@ class SourceLimitsTest extends TestingSourceBase {
             site.execute("SELECT pg_reload_conf()");
             site.waitUntilSourceHasRow("SELECT 1 WHERE current_setting('max_slot_wal_keep_size') <> '-1'");
         }
+    }
+
+    @Test
+    @ExpectedToFail(value = "transient_ddl_is_missed", withExceptions = AssertionError.class)
+    void followsLabelThatAnOlderTransactionRenamesAndAddsAgain() throws SQLException {
+        createSite(
+                "",
+                "CREATE TYPE state AS ENUM ('open'); CREATE TABLE t (id int PRIMARY KEY, state state)",
+                "CREATE TABLE t (id int PRIMARY KEY, state text)");
+        site.startAndAwait();
+        site.close();
+        site.execute("ALTER TYPE state ADD VALUE 'a'");
+        try (Connection migration = server.connect(site.name)) {
+            Database.execute(migration, "BEGIN; SELECT pg_current_xact_id()");
+            site.execute("INSERT INTO t VALUES (1, 'a')");
+            Database.execute(
+                    migration, "ALTER TYPE state RENAME VALUE 'a' TO 'b'; ALTER TYPE state ADD VALUE 'a'; COMMIT");
+        }
+        site.start();
+
+        site.assertEqualToSource("SELECT CAST(state AS text) FROM %s", "t");
+    }
+
+    @Test
+    @ExpectedToFail(value = "source_timestamp_converted_in_utc", withExceptions = AssertionError.class)
+    void keepsTimesThatASessionInAnotherZoneRetypes() throws SQLException {
+        createSite("CREATE TABLE t (id int PRIMARY KEY, sold_at timestamp)");
+        site.execute("INSERT INTO t VALUES (1, '2026-03-02 08:00')");
+        site.startAndAwait();
+        site.execute("SET TimeZone = 'Asia/Tokyo'; ALTER TABLE t ALTER sold_at TYPE timestamptz");
+
+        assertThat(site.querySite("SELECT CAST(sold_at AS text) FROM %s", "t", site.awaitVersion()))
+                .containsExactly(List.of("2026-03-02 08:00:00"));
     }
 
     private static long getCurrentVersion() {

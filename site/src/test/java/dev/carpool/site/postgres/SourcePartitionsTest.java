@@ -3,6 +3,7 @@ package dev.carpool.site.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.storage.Database;
 import java.sql.Connection;
@@ -182,6 +183,21 @@ class SourcePartitionsTest extends TestingSourceBase {
         site.assertEqualToSource(ROWS, "good");
         assertThatThrownBy(() -> site.source.getStore().checkReadable(Map.of("bad", List.of()), site.awaitVersion()))
                 .hasMessageContaining("cannot read table bad");
+    }
+
+    @Test
+    void noticesTruncationAfterTransactionIdsHaveMovedBack() throws Exception {
+        createSite(SCHEMA);
+        site.execute("INSERT INTO t VALUES (1, 1)");
+        site.startAndAwait();
+        site.close();
+        site.replacePosition(position -> ((ObjectNode) position)
+                .put("xmin", position.get("xmin").asLong() + 100_000)
+                .toString());
+        site.execute("TRUNCATE t_0; INSERT INTO t VALUES (2, 2)");
+        site.start();
+
+        site.assertEqualToSource(ROWS, "t");
     }
 
     private void awaitVersionOrStall(String expectedReason) {
