@@ -23,6 +23,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
@@ -204,6 +205,25 @@ class SessionStateTest {
                         () -> execute(
                                 "SELECT count(*), version() FROM generate_series(1, 100000) a, generate_series(1, 100000) b WHERE a + b <> 7 * a % 1000"))
                 .hasMessageContaining("canceling statement due to statement timeout");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "5.5 | 2026-01-01 05:30:00+05:30 | 2026-07-01 05:30:00+05:30",
+                "''CET-1CEST,M3.5.0,M10.5.0/3''' | 2026-01-01 01:00:00+01 | 2026-07-01 02:00:00+02",
+                "''AEST-10AEDT,M10.1.0,M4.1.0/3''' | 2026-01-01 11:00:00+11 | 2026-07-01 10:00:00+10"
+            })
+    void timeZoneMayBeAFractionOrHaveRules(String zone, String expectedInJanuary, String expectedInJuly)
+            throws SQLException {
+        execute("SET TIME ZONE " + zone);
+
+        assertThat(
+                        queryRows(
+                                connection,
+                                "SELECT (timestamptz '2026-01-01 00:00Z' + (id - 1) * interval '4344 hours')::text FROM items WHERE id <= 2 ORDER BY id"))
+                .containsExactly(expectedInJanuary, expectedInJuly);
     }
 
     private void execute(String sql) throws SQLException {

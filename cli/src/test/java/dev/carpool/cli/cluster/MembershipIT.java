@@ -8,6 +8,7 @@ import dev.carpool.coordinator.membership.MembershipStatus;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.config.Membership;
 import dev.carpool.core.config.Role;
+import dev.carpool.core.config.Topology;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -23,6 +24,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The life of a cluster of real processes, in which a site, a hub and the leader are replaced while clients query it. */
@@ -68,6 +70,34 @@ class MembershipIT {
                     .extracting(Membership.SiteSet::sites)
                     .containsExactly(IntRanges.of(0, 1, 2), IntRanges.of(0, 1, 2, 4), IntRanges.of(0, 1, 4));
             assertThat(answers).isNotEmpty().allSatisfy(answer -> checkAnswer(answer, status.membership()));
+        }
+    }
+
+    @Test
+    @Timeout(300)
+    void removedLeaderThatKeepsRunningVotesAgainOnceItIsAdded(@TempDir Path directory) throws Exception {
+        try (TestingCluster testing = new TestingCluster(directory)) {
+            testing.start(1, 1, 1);
+            testing.membership.addMachine(Role.COORDINATOR);
+            try (ClusterClient client = new ClusterClient(testing.cluster.readClusterFile())) {
+                String leader = testing.send(
+                                testing.cluster.readClusterFile().getNode("coordinator-1"), "/v1/status", null)
+                        .path("leader")
+                        .asText("coordinator-1");
+                Topology both = client.getMembership().membership().topology();
+                Topology without = both.withCoordinators(both.coordinators().stream()
+                        .filter(node -> !node.name().equals(leader))
+                        .toList());
+
+                for (Topology topology : List.of(without, both)) {
+                    client.changeTopology(client.getMembership().membership().version(), topology);
+                    while (!ClusterUpdate.findPending(client.getMembership()).isEmpty()) {
+                        Thread.sleep(100);
+                    }
+                }
+
+                assertThat(client.getMembership().voters()).hasSize(2);
+            }
         }
     }
 

@@ -1,6 +1,7 @@
 package dev.carpool.gateway.session;
 
 import dev.carpool.sql.value.DateTimes;
+import dev.carpool.sql.value.PosixZones;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Arrays;
@@ -92,7 +93,7 @@ record SettingDefinition(
 
     private static Optional<String> normalizeTimeZone(String value) {
         ZoneId zone = DateTimes.parseSessionZone(value);
-        if (zone instanceof ZoneOffset) {
+        if (zone instanceof ZoneOffset || PosixZones.isPosixZone(zone)) {
             return Optional.of(value.contains("/") ? value : value.toUpperCase(Locale.ROOT));
         }
         return Optional.of(zone.getId());

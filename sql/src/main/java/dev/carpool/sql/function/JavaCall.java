@@ -4,6 +4,7 @@ import dev.carpool.core.Json;
 import dev.carpool.core.SqlText;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.sql.value.EvaluationBudget;
+import dev.carpool.sql.value.PosixZones;
 import dev.carpool.sql.value.Types;
 import dev.carpool.sql.value.Values;
 import java.net.URLDecoder;
@@ -36,7 +37,7 @@ record JavaCall(ScalarFunction function, List<SqlType> argumentTypes, SqlType re
                 FunctionRegistry.BUILT_IN.getByKey(parts.get(0)),
                 types.subList(1, types.size()),
                 types.getFirst(),
-                ZoneId.of(parts.get(1)));
+                PosixZones.getZoneById(parts.get(1)));
     }
 
     String toTemplate() {

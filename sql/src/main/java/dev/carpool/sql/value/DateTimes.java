@@ -71,6 +71,9 @@ public final class DateTimes {
         if (region != null) {
             return ZoneId.of(region).normalized();
         }
+        if (name.matches("[-+]?(\\d|1[0-5])\\.\\d{1,9}")) {
+            return ZoneOffset.ofTotalSeconds((int) (Double.parseDouble(name) * 3600));
+        }
         return name.contains(":") ? parseZone(name) : findOffset(name).orElseGet(() -> parseZone(name));
     }
 
@@ -90,7 +93,7 @@ public final class DateTimes {
             return Optional.of(ZoneId.of(region).normalized());
         }
         Matcher posix = POSIX_ZONE.matcher(lowerCase);
-        return posix.matches() ? findOffset(posix.group(1), -1) : Optional.empty();
+        return posix.matches() ? findOffset(posix.group(1), -1) : PosixZones.findZone(lowerCase);
     }
 
     /** Parses an ISO 8601 offset. */
@@ -98,7 +101,7 @@ public final class DateTimes {
         return findOffset(text, 1);
     }
 
-    private static Optional<ZoneId> findOffset(String text, int direction) {
+    static Optional<ZoneId> findOffset(String text, int direction) {
         Matcher offset = OFFSET.matcher(text);
         if (!offset.matches()) {
             return Optional.empty();
