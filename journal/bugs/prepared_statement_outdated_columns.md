@@ -8,7 +8,7 @@
 
 **Fix:** A portal compares the executed fields with the described ones, and raises PostgreSQL's 0A000 with the routine `RevalidateCachedQuery`, on which drivers prepare again.
 
-**What failed on the way:** nothing.
+**What failed on the way:** nothing. The reproduction script drops a column, so it was rerun as a copy that passes `--allow-drop`.
 
 **Cost:** The refused execution has already run.
 

@@ -8,7 +8,7 @@
 
 **Fix:** A node replies with its users if they are newer, and the leader logs them. A site's newer users can only remove users, since a store's machine must not grant anything.
 
-**What failed on the way:** nothing.
+**What failed on the way:** The first fix also stopped a restore that lacked only barriers. The hubs now keep a second mark, for the last entry that changed something.
 
 **Cost:** The restore needs `POST /v1/recovery`.
 

@@ -8,7 +8,7 @@
 
 **Fix:** The binder records every column that the text names. Naming a missing column fails also in a view that was stored earlier. `ViewTypes` describes views again after a schema change.
 
-**What failed on the way:** nothing.
+**What failed on the way:** nothing. The reproduction script drops a column, so it was rerun as a copy that passes `--allow-drop`.
 
 **Cost:** The first catalog read after a schema change binds every visible view.
 

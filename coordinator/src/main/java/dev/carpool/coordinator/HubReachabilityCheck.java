@@ -80,7 +80,7 @@ public final class HubReachabilityCheck implements AutoCloseable {
         try {
             tick.incrementAndGet();
             boolean isLeader = log.findLeaderTerm().isPresent();
-            int hubCount = probeHubs(isLeader ? log.getCommitMark() : CommitMark.NONE);
+            int hubCount = probeHubs(isLeader ? log.getCommitMarks() : HubWitness.Marks.NONE);
             long reachableCount = countReachableHubs();
             if (isLeader && reachableCount < hubCount) {
                 findSuccessor(reachableCount)
@@ -94,7 +94,7 @@ public final class HubReachabilityCheck implements AutoCloseable {
     }
 
     /** Returns the number of hubs. An error other than a connection failure also shows that a hub is reachable. */
-    private int probeHubs(CommitMark mark) {
+    private int probeHubs(HubWitness.Marks mark) {
         Map<String, CompletableFuture<HubWitness.Reply>> replies = hubs.exchangeMark(membership.createHubRequest(mark));
         replies.forEach((name, call) -> {
             var _ = call.whenCompleteAsync(
@@ -111,7 +111,7 @@ public final class HubReachabilityCheck implements AutoCloseable {
                         if (reply != null) {
                             // The topology comes first, because it names the peers for which the log waits.
                             membership.addHubReply(reply);
-                            log.addCommitMark(name, replies.size(), reply.mark());
+                            log.addCommitMark(name, replies.size(), reply.marks());
                         }
                     },
                     EventLoops.VIRTUAL_THREADS);

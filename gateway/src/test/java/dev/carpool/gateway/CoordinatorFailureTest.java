@@ -336,6 +336,37 @@ class CoordinatorFailureTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"10", "20000"})
+    void newestCopyOfARollingBackupFollowsTheOthers(String snapshotEntries) throws IOException {
+        try (TestingCoordinators cluster = new TestingCoordinators(
+                directory, 3, Map.of("raft.snapshot_entries", snapshotEntries, "raft.election_timeout_ms", "600"))) {
+            awaitCurrentMark(cluster);
+            CommitMark backedUpMark = cluster.hubMark.get();
+            for (int index = 0; index < 3; index++) {
+                runQueries(cluster, index, 10);
+                cluster.stopNode(index);
+                copyDirectory(directory.resolve("coordinator-" + index), directory.resolve("backup-" + index));
+                cluster.startNode(index);
+                cluster.awaitHealthy(index);
+            }
+            IntStream.range(0, 3).forEach(cluster::stopNode);
+            for (int index = 0; index < 3; index++) {
+                FileUtils.deleteFully(directory.resolve("coordinator-" + index));
+                Files.move(directory.resolve("backup-" + index), directory.resolve("coordinator-" + index));
+            }
+            cluster.hubMark.set(backedUpMark);
+            IntStream.range(0, 2).forEach(cluster::startNode);
+            cluster.awaitHealthy(0);
+            List<String> queryIds = runQueries(cluster, 0, 2);
+
+            cluster.startNode(2);
+
+            cluster.awaitHealthy(2);
+            assertAnswers(cluster, 2, queryIds);
+        }
+    }
+
     private static void fillSegment(TestingCoordinators cluster, int nodeIndex) {
         for (int index = 0; index < 10; index++) {
             cluster.awaitQuery(

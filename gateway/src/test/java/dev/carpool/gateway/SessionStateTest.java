@@ -212,18 +212,35 @@ class SessionStateTest {
             delimiter = '|',
             value = {
                 "5.5 | 2026-01-01 05:30:00+05:30 | 2026-07-01 05:30:00+05:30",
-                "''CET-1CEST,M3.5.0,M10.5.0/3''' | 2026-01-01 01:00:00+01 | 2026-07-01 02:00:00+02",
-                "''AEST-10AEDT,M10.1.0,M4.1.0/3''' | 2026-01-01 11:00:00+11 | 2026-07-01 10:00:00+10"
+                "CET-1CEST,M3.5.0,M10.5.0/3 | 2026-01-01 01:00:00+01 | 2026-07-01 02:00:00+02",
+                "AEST-10AEDT,M10.1.0,M4.1.0/3 | 2026-01-01 11:00:00+11 | 2026-07-01 10:00:00+10"
             })
     void timeZoneMayBeAFractionOrHaveRules(String zone, String expectedInJanuary, String expectedInJuly)
             throws SQLException {
-        execute("SET TIME ZONE " + zone);
+        execute("SET TIME ZONE '" + zone + "'");
 
         assertThat(
                         queryRows(
                                 connection,
                                 "SELECT (timestamptz '2026-01-01 00:00Z' + (id - 1) * interval '4344 hours')::text FROM items WHERE id <= 2 ORDER BY id"))
                 .containsExactly(expectedInJanuary, expectedInJuly);
+    }
+
+    @Test
+    void replacedViewKeepsItsScale() throws SQLException {
+        execute("CREATE VIEW scaled AS SELECT price FROM items");
+
+        assertSqlState(
+                "42P16", () -> execute("CREATE OR REPLACE VIEW scaled AS SELECT price::numeric(8,0) FROM items"));
+    }
+
+    @Test
+    void fetchOfZeroRowsIsRefusedOnceItWouldRepeatARow() throws SQLException {
+        execute("DECLARE c CURSOR WITH HOLD FOR SELECT id FROM items");
+        assertThat(queryRows(connection, "FETCH 0 c")).isEmpty();
+        execute("FETCH c");
+
+        assertSqlState("55000", () -> execute("FETCH 0 c"));
     }
 
     private void execute(String sql) throws SQLException {

@@ -158,14 +158,19 @@ final class TestingCoordinators implements AutoCloseable {
                         scheduler,
                         request -> HUB_NAMES.stream()
                                 .collect(Collectors.toMap(
-                                        name -> name, name -> exchangeMark(index, name, request.mark())))));
+                                        name -> name,
+                                        name -> exchangeMark(
+                                                index, name, request.marks().lastEntry())))));
     }
 
     private CompletableFuture<HubWitness.Reply> exchangeMark(int index, String hubName, CommitMark mark) {
         return index == indexWithoutHubs && cutHubNames.contains(hubName)
                 ? CompletableFuture.failedFuture(new CarpoolException(ErrorCode.CONNECTION_FAILURE, "No hub"))
-                : CompletableFuture.completedFuture(
-                        new HubWitness.Reply(hubMark.accumulateAndGet(mark, CommitMark::max), null, null, List.of()));
+                : CompletableFuture.completedFuture(new HubWitness.Reply(
+                        new HubWitness.Marks(hubMark.accumulateAndGet(mark, CommitMark::max), hubMark.get()),
+                        null,
+                        null,
+                        List.of()));
     }
 
     void stopNode(int index) {

@@ -39,20 +39,32 @@ public final class HubWitness implements ConnectionListener, AutoCloseable {
 
     private final ScheduledExecutorService writer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("commit-mark-writer").factory());
-    private final NodeStateFile<CommitMark> file;
+    private final NodeStateFile<Marks> file;
     private final LiveTopology topology;
     private final Catalog catalog;
-    private final AtomicReference<CommitMark> highestMark;
+    private final AtomicReference<Marks> highestMark;
     private final Map<Integer, UnlistedSite> unlistedSites = new ConcurrentHashMap<>();
-    private CommitMark storedMark;
+    private Marks storedMark;
     private boolean hasWriteFailed;
 
-    /** The leader's mark, or {@link CommitMark#NONE} from another coordinator, and the versions that the caller has. */
-    public record Request(CommitMark mark, long topologyVersion, long catalogVersion) {}
+    /**
+     * The leader's latest entry, and its latest that changed a query, a view, the users, the nodes or the schema. The
+     * entries between them can be lost without harm.
+     */
+    public record Marks(CommitMark lastEntry, CommitMark lastChange) {
+        public static final Marks NONE = new Marks(CommitMark.NONE, CommitMark.NONE);
 
-    /** The hub's mark, and its topology and catalog if they are newer than the caller's. */
+        public Marks max(Marks other) {
+            return new Marks(lastEntry.max(other.lastEntry), lastChange.max(other.lastChange));
+        }
+    }
+
+    /** The leader's marks, or {@link Marks#NONE} from another coordinator, and the versions that the caller has. */
+    public record Request(Marks marks, long topologyVersion, long catalogVersion) {}
+
+    /** The hub's marks, and its topology and catalog if they are newer than the caller's. */
     public record Reply(
-            CommitMark mark,
+            Marks marks,
             LiveTopology.@Nullable Versioned newerTopology,
             @Nullable CatalogSnapshot newerCatalog,
             List<UnlistedSite> unlistedSites) {}
@@ -64,8 +76,8 @@ public final class HubWitness implements ConnectionListener, AutoCloseable {
     public HubWitness(NodeConfig config, LiveTopology topology, RpcHandlers handlers) {
         this.topology = topology;
         catalog = config.catalog();
-        file = new NodeStateFile<>(config, "commit-mark", CommitMark.class);
-        storedMark = file.readIfIntact().orElse(CommitMark.NONE);
+        file = new NodeStateFile<>(config, "commit-mark", Marks.class);
+        storedMark = file.readIfIntact().orElse(Marks.NONE);
         highestMark = new AtomicReference<>(storedMark);
         handlers.addListener(this)
                 .restrictTo(topology::isCoordinator)
@@ -78,7 +90,7 @@ public final class HubWitness implements ConnectionListener, AutoCloseable {
         LiveTopology.Versioned ownTopology = topology.getVersioned();
         CatalogSnapshot ownCatalog = catalog.getSnapshot();
         return new Reply(
-                highestMark.accumulateAndGet(request.mark(), CommitMark::max),
+                highestMark.accumulateAndGet(request.marks(), Marks::max),
                 ownTopology.version() > request.topologyVersion() ? ownTopology : null,
                 ownCatalog.version() > request.catalogVersion() ? ownCatalog : null,
                 unlistedSites.values().stream()
@@ -107,7 +119,7 @@ public final class HubWitness implements ConnectionListener, AutoCloseable {
     }
 
     private void storeMark() {
-        CommitMark mark = Objects.requireNonNull(highestMark.get());
+        Marks mark = Objects.requireNonNull(highestMark.get());
         try {
             if (!mark.equals(storedMark)) {
                 file.write(mark);

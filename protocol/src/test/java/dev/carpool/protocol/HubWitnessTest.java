@@ -22,15 +22,16 @@ class HubWitnessTest {
 
     @Test
     void markSurvivesADeposedLeaderAndARestart() {
-        CommitMark highest = new CommitMark(2, 9);
+        HubWitness.Marks highest = new HubWitness.Marks(new CommitMark(2, 9), new CommitMark(2, 8));
         try (HubWitness witness = startWitness()) {
             witness.exchangeMark(new HubWitness.Request(highest, 0, 0));
-            witness.exchangeMark(new HubWitness.Request(new CommitMark(1, 12), 0, 0));
+            witness.exchangeMark(
+                    new HubWitness.Request(new HubWitness.Marks(new CommitMark(1, 12), CommitMark.NONE), 0, 0));
         }
 
         try (HubWitness witness = startWitness()) {
-            assertThat(witness.exchangeMark(new HubWitness.Request(CommitMark.NONE, 0, 0))
-                            .mark())
+            assertThat(witness.exchangeMark(new HubWitness.Request(HubWitness.Marks.NONE, 0, 0))
+                            .marks())
                     .isEqualTo(highest);
         }
     }

@@ -71,10 +71,10 @@ class RestoreIT {
         AtomicBoolean isStopped = new AtomicBoolean();
         AtomicInteger commitCount = new AtomicInteger();
         Thread writer = Thread.ofVirtual().start(() -> commitSales(isStopped, commitCount));
-        List<String> names = List.of("hub-1", COORDINATOR, "site-0", "site-1");
+        List<String> names = List.of("hub-1", COORDINATOR, "site-1", "site-0");
         int backedUpCount = 0;
         for (String name : names) {
-            backedUpCount = commitCount.get();
+            backedUpCount = name.equals("site-1") ? commitCount.get() : backedUpCount;
             backUpNode(name);
         }
         String lostId = submitQuery();

@@ -3,6 +3,7 @@ package dev.carpool.coordinator.access;
 import static dev.carpool.sql.value.SqlErrors.fail;
 
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.config.User;
 import dev.carpool.core.config.User.UserRole;
 import dev.carpool.core.query.View;
@@ -11,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** A CREATE VIEW or DROP VIEW. A transaction applies it to its own copy of the views, and again to the latest at commit. */
 public sealed interface ViewChange {
@@ -73,12 +75,20 @@ public sealed interface ViewChange {
                 throw fail(ErrorCode.DUPLICATE_TABLE, "relation \"%s\" already exists", view.name());
             }
             checkOwner(old, user);
-            if (Collections.indexOfSubList(formatColumns(view), formatColumns(old)) != 0) {
+            if (Collections.indexOfSubList(formatColumns(view), formatColumns(old)) != 0
+                    || IntStream.range(0, old.columns().size()).anyMatch(index -> changesScale(old, index))) {
                 throw fail(
                         ErrorCode.INVALID_TABLE_DEFINITION,
                         "cannot drop, rename or change the type of a column of view \"%s\"; drop the view first",
                         view.name());
             }
+        }
+
+        /** A view from before scales were stored has none, and may get any. */
+        private boolean changesScale(View old, int columnIndex) {
+            SqlType type = old.columns().get(columnIndex).type();
+            return type.isExactNumber()
+                    && !type.equals(view.columns().get(columnIndex).type());
         }
 
         private static List<List<String>> formatColumns(View view) {

@@ -4,6 +4,7 @@ import dev.carpool.coordinator.log.RecoveryGate.PeerPosition;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.protocol.CommitMark;
+import dev.carpool.protocol.HubWitness;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -34,19 +35,26 @@ final class LogWitnesses {
     private final boolean isNew;
     private final long startNanos;
     private final Map<String, Report> reportsByPeer = new HashMap<>();
-    private final Map<String, CommitMark> marksByHub = new HashMap<>();
+    private final Map<String, HubWitness.Marks> marksByHub = new HashMap<>();
     private int hubCount;
     private long firstMarkNanos;
     private boolean isRefused;
     private boolean isLossAccepted;
+    private boolean isLossHarmless;
 
     /**
      * A coordinator's reply.
      *
      * @param isLossAccepted whether an operator has told it to go on without the entries that no log has
      * @param minQueryId the lower bound of the ids that it assigns
+     * @param contradictsSnapshot whether it leads, and its log lacks the last entry of the caller's snapshot
      */
-    record Report(PeerPosition position, boolean hasCaughtUp, boolean isLossAccepted, long minQueryId) {}
+    record Report(
+            PeerPosition position,
+            boolean hasCaughtUp,
+            boolean isLossAccepted,
+            long minQueryId,
+            boolean contradictsSnapshot) {}
 
     /** {@code isNew} is set for a node with neither a log nor a marker. */
     LogWitnesses(
@@ -69,7 +77,7 @@ final class LogWitnesses {
     }
 
     /** Records a hub's first mark. Later ones could only raise the bound needlessly. */
-    synchronized void addMark(String hubName, int currentHubCount, CommitMark mark) {
+    synchronized void addMark(String hubName, int currentHubCount, HubWitness.Marks mark) {
         firstMarkNanos = marksByHub.isEmpty() ? nanoClock.getAsLong() : firstMarkNanos;
         hubCount = currentHubCount;
         marksByHub.putIfAbsent(hubName, mark);
@@ -89,7 +97,7 @@ final class LogWitnesses {
             gate.trustDisk();
         }
         boolean hasEnoughPeers = !peerNames.get().isEmpty() && gate.hasEnoughPositions();
-        if (hasEnoughPeers && reportsByPeer.values().stream().anyMatch(Report::hasCaughtUp)) {
+        if (hasEnoughPeers && isAnyPeerRunning()) {
             return Optional.empty();
         }
         boolean isFounding = isNew && !isRefused && peerNames.get().isEmpty();
@@ -101,7 +109,8 @@ final class LogWitnesses {
                             : "Waiting for a hub to confirm that the query log on disk is current");
         }
         if (isLost()) {
-            return isLossAccepted
+            isLossHarmless = getNewestEntry().compareTo(toTermIndex(getMarks().lastChange())) >= 0;
+            return isLossAccepted || isLossHarmless
                     ? Optional.empty()
                     : Optional.of(
                             "No coordinator's query log reaches index %d of term %d, which the hubs have seen. Start the coordinators on their latest data, or give up the later queries and views: POST /v1/recovery with {\"mode\": \"accept\"} to a coordinator"
@@ -130,7 +139,15 @@ final class LogWitnesses {
 
     /** Returns the lowest term in which to go on. After a loss, the new entries must rank above the lost ones. */
     synchronized long getMinTerm() {
-        return isLossAccepted ? getMark().getTerm() + TERM_INCREMENT : 0;
+        return isLossAccepted || isLossHarmless ? getMark().getTerm() + TERM_INCREMENT : 0;
+    }
+
+    synchronized boolean isAnyPeerRunning() {
+        return reportsByPeer.values().stream().anyMatch(Report::hasCaughtUp);
+    }
+
+    synchronized boolean isSnapshotContradicted() {
+        return reportsByPeer.values().stream().anyMatch(Report::contradictsSnapshot);
     }
 
     synchronized boolean isAnyPeerAhead() {
@@ -173,7 +190,14 @@ final class LogWitnesses {
     }
 
     private TermIndex getMark() {
-        CommitMark mark = marksByHub.values().stream().reduce(CommitMark.NONE, CommitMark::max);
+        return toTermIndex(getMarks().lastEntry());
+    }
+
+    private HubWitness.Marks getMarks() {
+        return marksByHub.values().stream().reduce(HubWitness.Marks.NONE, HubWitness.Marks::max);
+    }
+
+    private static TermIndex toTermIndex(CommitMark mark) {
         return TermIndex.valueOf(mark.term(), mark.index());
     }
 

@@ -8,6 +8,7 @@ import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.Topology;
 import dev.carpool.protocol.CommitMark;
+import dev.carpool.protocol.HubWitness;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
@@ -175,16 +176,17 @@ public final class QueryLog implements AutoCloseable {
         return raft.transferLeadership(peerName);
     }
 
-    /** Returns the last entry that this node has applied. */
-    public CommitMark getCommitMark() {
-        return raft.getCommitMark();
+    /** Returns the last entries that this node has applied. */
+    public HubWitness.Marks getCommitMarks() {
+        return raft.getCommitMarks();
     }
 
     /** Records an entry that a hub knows to be committed. Until it has caught up, this node elects no log without it. It may block. */
-    public void addCommitMark(String hubName, int hubCount, CommitMark mark) {
-        raft.getWitnesses().addMark(hubName, hubCount, mark);
+    public void addCommitMark(String hubName, int hubCount, HubWitness.Marks marks) {
+        raft.getWitnesses().addMark(hubName, hubCount, marks);
+        CommitMark mark = marks.lastEntry();
         if (findLeaderTerm().isPresent()
-                && mark.compareTo(getCommitMark()) > 0
+                && mark.compareTo(getCommitMarks().lastEntry()) > 0
                 && isCheckingMark.compareAndSet(false, true)) {
             try {
                 supersedeLostEntries(mark);
@@ -290,7 +292,7 @@ public final class QueryLog implements AutoCloseable {
     private void supersedeLostEntries(CommitMark mark) {
         try {
             commit(new Command.Barrier());
-            if (mark.compareTo(getCommitMark()) > 0) {
+            if (mark.compareTo(getCommitMarks().lastEntry()) > 0) {
                 LOG.error("A hub has seen {}, which the query log has lost. The log continues in a later term", mark);
                 raft.advanceTermBeyond(mark);
             }

@@ -10,7 +10,7 @@ import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.protocol.CommitMark;
-import dev.carpool.transport.rpc.Empty;
+import dev.carpool.protocol.HubWitness;
 import dev.carpool.transport.rpc.MethodId;
 import dev.carpool.transport.rpc.Priority;
 import dev.carpool.transport.rpc.RpcMethod;
@@ -66,13 +66,13 @@ final class RaftNode implements AutoCloseable {
             RaftGroupId.valueOf(UUID.nameUUIDFromBytes("carpool-query-log".getBytes(StandardCharsets.UTF_8)));
     private static final RpcMethod<Payload, LogIndex> APPEND =
             new RpcMethod<>(MethodId.RAFT_FORWARD, Payload.class, LogIndex.class, Priority.DELTA);
-    private static final RpcMethod<Empty, LogWitnesses.Report> GET_POSITION =
-            new RpcMethod<>(MethodId.RAFT_GET_POSITION, Empty.class, LogWitnesses.Report.class, Priority.CONTROL);
+    private static final RpcMethod<StoredSnapshot, LogWitnesses.Report> GET_POSITION = new RpcMethod<>(
+            MethodId.RAFT_GET_POSITION, StoredSnapshot.class, LogWitnesses.Report.class, Priority.CONTROL);
     private static final Duration CANDIDACY_SUSPENSION = Duration.ofSeconds(5);
     private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
     private static final long MAX_FIRST_ELECTION_TIMEOUT_MS = 600;
-    private static final Instant QUERY_ID_EPOCH = Instant.parse("2026-01-01T00:00:00Z");
+    private static final Instant CLOCK_EPOCH = Instant.parse("2026-01-01T00:00:00Z");
     /** Above the average rate of queries that any cluster sustains. */
     private static final long QUERY_IDS_PER_MILLISECOND = 10;
 
@@ -95,6 +95,9 @@ final class RaftNode implements AutoCloseable {
 
     /** The index at which an entry committed. */
     record LogIndex(long index) {}
+
+    /** A starting node's current term, and the last entry of its snapshot. */
+    record StoredSnapshot(long currentTerm, long term, long index) {}
 
     private record Running(RaftServer.Division division, ElectionTimer electionTimer, StallDetector stallDetector) {}
 
@@ -133,11 +136,12 @@ final class RaftNode implements AutoCloseable {
         peers.getHandlers()
                 .register(
                         GET_POSITION,
-                        (_, _) -> new LogWitnesses.Report(
+                        (request, _) -> new LogWitnesses.Report(
                                 getPosition(),
                                 hasCaughtUp,
                                 witnesses.isLossAccepted() && !hasCaughtUp,
-                                getOwnMinQueryId()));
+                                getOwnMinQueryId(),
+                                contradictsSnapshot(request)));
     }
 
     /** Loads the log and joins the group, with the recovery gate closed. */
@@ -147,11 +151,17 @@ final class RaftNode implements AutoCloseable {
         }
         // A sole voter would elect itself, although the cluster has grown since this log was copied.
         if (stored.damage() != null
+                || witnesses.isSnapshotContradicted()
                 || (stored.voterSets().equals(List.of(Set.of(config.name()))) && witnesses.isAnyPeerAhead())) {
             StoredLog.moveAside(getDirectory(config));
             isDiskOutdated = true;
         }
-        stateMachine.setMinTerm(witnesses.getMinTerm());
+        // Nodes that were restored from different times go on without the newest copy, whose terms they must not use
+        // again.
+        long clockTerm = isNew || witnesses.isAnyPeerRunning()
+                ? 0
+                : CLOCK_EPOCH.until(Instant.now()).toSeconds();
+        stateMachine.setMinTerm(Math.max(clockTerm, witnesses.getMinTerm()));
         RaftProperties properties =
                 createProperties(config, config.settings().get(ClusterSettings.RAFT_SNAPSHOT_ENTRIES));
         RaftServer server = RaftServer.newBuilder()
@@ -179,7 +189,14 @@ final class RaftNode implements AutoCloseable {
     Optional<String> pollWitnesses() {
         if (running == null || !gate.hasEnoughPositions()) {
             for (String peerName : peers.getPeerNames()) {
-                var _ = peers.call(peerName, GET_POSITION, Empty.INSTANCE, Duration.ofSeconds(1))
+                var _ = peers.call(
+                                peerName,
+                                GET_POSITION,
+                                new StoredSnapshot(
+                                        stored.currentTerm(),
+                                        stored.snapshot().getTerm(),
+                                        stored.snapshot().getIndex()),
+                                Duration.ofSeconds(1))
                         .whenComplete((report, error) -> {
                             if (report != null) {
                                 witnesses.addReport(peerName, report);
@@ -298,9 +315,12 @@ final class RaftNode implements AutoCloseable {
         return requestTransfer(RaftPeerId.valueOf(peerName)).exceptionallyCompose(_ -> requestTransfer(null));
     }
 
-    CommitMark getCommitMark() {
+    HubWitness.Marks getCommitMarks() {
         TermIndex applied = stateMachine.getLastAppliedTermIndex();
-        return new CommitMark(applied.getTerm(), applied.getIndex());
+        TermIndex changed = stateMachine.getLastChange();
+        return new HubWitness.Marks(
+                new CommitMark(applied.getTerm(), applied.getIndex()),
+                new CommitMark(changed.getTerm(), changed.getIndex()));
     }
 
     /** Sends an entry to the given leader. After a failure, the entry may or may not commit. */
@@ -333,12 +353,24 @@ final class RaftNode implements AutoCloseable {
                 .getRaftServer();
     }
 
+    /** Raft truncates a follower's conflicting entries, but takes its snapshot for a prefix of the leader's log. */
+    private boolean contradictsSnapshot(StoredSnapshot snapshot) {
+        RaftServer.Division division = findDivision().orElse(null);
+        if (division == null || snapshot.index() < 0 || findLeaderTerm().orElse(-1) < snapshot.currentTerm()) {
+            return false;
+        }
+        TermIndex entry = division.getRaftLog().getTermIndex(snapshot.index());
+        return entry == null
+                ? getLastEntry(division).getIndex() < snapshot.index()
+                : entry.getTerm() != snapshot.term();
+    }
+
     private long getOwnMinQueryId() {
         return isNew && !witnesses.isLossAccepted() ? 1 : restartMinQueryId;
     }
 
     private static long computeMinQueryId(Instant now) {
-        return Math.max(1, QUERY_ID_EPOCH.until(now).toMillis() * QUERY_IDS_PER_MILLISECOND);
+        return Math.max(1, CLOCK_EPOCH.until(now).toMillis() * QUERY_IDS_PER_MILLISECOND);
     }
 
     private static Path getDirectory(NodeConfig config) {

@@ -52,6 +52,7 @@ final class RatisStateMachine extends BaseStateMachine {
     private final QueryTable table;
     private final Listener listener;
     private final long snapshotEntryCount;
+    private volatile TermIndex lastChange = TermIndex.INITIAL_VALUE;
     private volatile long minTerm;
     private volatile long corruptSnapshotIndex = RaftLog.INVALID_LOG_INDEX;
     private volatile @Nullable RaftStorageDirectory directory;
@@ -75,6 +76,11 @@ final class RatisStateMachine extends BaseStateMachine {
         this.table = table;
         this.listener = listener;
         this.snapshotEntryCount = snapshotEntryCount;
+    }
+
+    /** Returns the last applied entry that was more than a barrier or an expiry, or a later one. */
+    TermIndex getLastChange() {
+        return lastChange;
     }
 
     /** Makes the server start in this term or a later one. */
@@ -159,6 +165,9 @@ final class RatisStateMachine extends BaseStateMachine {
         try (InputStream input = entry.getStateMachineLogEntry().getLogData().newInput()) {
             for (Command command : LogFormat.decodeEntry(input)) {
                 table.apply(command, entry.getTerm()).ifPresent(listener::onQueryChanged);
+                if (!(command instanceof Command.Barrier || command instanceof Command.Expire)) {
+                    lastChange = TermIndex.valueOf(entry);
+                }
             }
         } catch (IOException e) {
             // Throwing stops the Raft server. Skipping the entry would make this replica diverge.
@@ -255,6 +264,7 @@ final class RatisStateMachine extends BaseStateMachine {
             table.restoreSnapshot(LogFormat.readSnapshot(input));
         }
         setLastAppliedTermIndex(snapshot.getTermIndex());
+        lastChange = snapshot.getTermIndex();
         listener.onSnapshotRestored();
         listener.onIndexApplied(snapshot.getIndex());
     }

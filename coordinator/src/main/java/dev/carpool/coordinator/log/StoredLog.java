@@ -45,10 +45,9 @@ import org.slf4j.LoggerFactory;
 record StoredLog(
         long currentTerm,
         TermIndex lastEntry,
+        TermIndex snapshot,
         List<Set<String>> voterSets,
         @Nullable String damage) {
-    static final StoredLog EMPTY = new StoredLog(0, TermIndex.INITIAL_VALUE, List.of(), null);
-
     private static final Logger LOG = LoggerFactory.getLogger(StoredLog.class);
     private static final Pattern SEGMENT_NAME = Pattern.compile("log_(?:inprogress_(\\d+)|(\\d+)-(\\d+))");
 
@@ -63,7 +62,7 @@ record StoredLog(
         Path current = directory.resolve("current");
         List<Path> invalidSnapshots = new ArrayList<>();
         TermIndex lastEntry = findValidSnapshot(directory.resolve("sm"), invalidSnapshots);
-        long snapshotIndex = lastEntry.getIndex();
+        TermIndex validSnapshot = lastEntry;
         Optional<LogEntryProto> configuration = readConfiguration(current.resolve("raft-meta.conf"));
         for (Map.Entry<Long, Path> file : listSegments(current).entrySet()) {
             Path path = file.getValue();
@@ -87,7 +86,7 @@ record StoredLog(
                 truncateSegment(path, bytes, segment.endOffset());
             }
             for (LogEntryProto entry : segment.entries()) {
-                lastEntry = entry.getIndex() > snapshotIndex ? TermIndex.valueOf(entry) : lastEntry;
+                lastEntry = entry.getIndex() > validSnapshot.getIndex() ? TermIndex.valueOf(entry) : lastEntry;
                 if (entry.hasConfigurationEntry()
                         && entry.getIndex()
                                 >= configuration.map(LogEntryProto::getIndex).orElse(0L)) {
@@ -114,6 +113,7 @@ record StoredLog(
         return new StoredLog(
                 currentTerm,
                 lastEntry,
+                validSnapshot,
                 configuration
                         .map(entry -> toVoterSets(entry.getConfigurationEntry()))
                         .orElse(List.of()),
@@ -139,7 +139,7 @@ record StoredLog(
     }
 
     private static StoredLog createDamaged(String damage) {
-        return new StoredLog(0, TermIndex.INITIAL_VALUE, List.of(), damage);
+        return new StoredLog(0, TermIndex.INITIAL_VALUE, TermIndex.INITIAL_VALUE, List.of(), damage);
     }
 
     /** Returns the position of the newest valid snapshot, and adds the invalid ones to invalidSnapshots. */

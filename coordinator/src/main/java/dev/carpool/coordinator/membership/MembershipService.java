@@ -13,7 +13,6 @@ import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.SiteLink;
 import dev.carpool.core.config.Topology;
-import dev.carpool.protocol.CommitMark;
 import dev.carpool.protocol.HubCaller;
 import dev.carpool.protocol.HubWitness;
 import dev.carpool.protocol.PublishTopology;
@@ -78,8 +77,8 @@ public final class MembershipService implements AutoCloseable {
         return catalog;
     }
 
-    public HubWitness.Request createHubRequest(CommitMark mark) {
-        return new HubWitness.Request(mark, topology.getVersioned().version(), catalog.getNewestVersion());
+    public HubWitness.Request createHubRequest(HubWitness.Marks marks) {
+        return new HubWitness.Request(marks, topology.getVersioned().version(), catalog.getNewestVersion());
     }
 
     /** Records a hub's newer topology and catalog. If the log lacks them, it was lost or restored, and the leader adds them. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.carpool.coordinator.log.RecoveryGate.PeerPosition;
 import dev.carpool.protocol.CommitMark;
+import dev.carpool.protocol.HubWitness.Marks;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -14,7 +15,7 @@ class LogWitnessesTest {
     private static final PeerPosition EMPTY = new PeerPosition(0, 0, -1, true, List.of());
     private static final PeerPosition OLD = new PeerPosition(1, 1, 5, false, List.of());
     private static final PeerPosition CURRENT = new PeerPosition(1, 1, 9, false, List.of());
-    private static final CommitMark MARK = new CommitMark(1, 9);
+    private static final Marks MARK = new Marks(new CommitMark(1, 9), new CommitMark(1, 9));
 
     private long nowNanos;
     private RecoveryGate gate;
@@ -35,7 +36,7 @@ class LogWitnessesTest {
     void restoredNodeWaitsForTheLogThatReachesTheMark() {
         createNode(OLD, "a", "b");
         addPeer("a", OLD);
-        witnesses.addMark("hub-1", 2, CommitMark.NONE);
+        witnesses.addMark("hub-1", 2, Marks.NONE);
         witnesses.addMark("hub-2", 2, MARK);
         assertThat(canStartAfterAnHour()).isFalse();
         assertThatThrownBy(witnesses::acceptLoss).hasMessageContaining("[b]");
@@ -59,7 +60,7 @@ class LogWitnessesTest {
     void addedNodesDoNotFoundALogWhileARunningNodeRefusesThem() {
         createNode(EMPTY, "added", "running");
         addPeer("added", EMPTY);
-        witnesses.addMark("added-hub", 1, CommitMark.NONE);
+        witnesses.addMark("added-hub", 1, Marks.NONE);
         witnesses.addRefusal();
 
         assertThat(canStartAfterAnHour()).isFalse();
@@ -69,9 +70,18 @@ class LogWitnessesTest {
     void majorityOfNewNodesFoundsALog() {
         createNode(EMPTY, "a", "b");
         addPeer("a", EMPTY);
-        witnesses.addMark("hub-1", 1, CommitMark.NONE);
+        witnesses.addMark("hub-1", 1, Marks.NONE);
 
         assertThat(canStartAfterAnHour()).isTrue();
+    }
+
+    @Test
+    void lossOfBarriersAloneNeedsNoOperator() {
+        createNode(OLD);
+        witnesses.addMark("hub-1", 1, new Marks(new CommitMark(2, 9), new CommitMark(1, 5)));
+
+        assertThat(canStartAfterAnHour()).isTrue();
+        assertThat(witnesses.getMinTerm()).isGreaterThan(2);
     }
 
     private void createNode(PeerPosition own, String... peerNames) {
@@ -81,7 +91,7 @@ class LogWitnessesTest {
 
     private void addPeer(String name, PeerPosition position) {
         gate.addPosition(name, position);
-        witnesses.addReport(name, new LogWitnesses.Report(position, false, false, 1));
+        witnesses.addReport(name, new LogWitnesses.Report(position, false, false, 1, false));
     }
 
     private boolean canStartAfterAnHour() {

@@ -9,7 +9,7 @@ import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.Role;
 import dev.carpool.core.config.Settings;
 import dev.carpool.core.config.Topology;
-import dev.carpool.protocol.CommitMark;
+import dev.carpool.protocol.HubWitness;
 import dev.carpool.transport.security.CertificateAuthority;
 import java.io.File;
 import java.nio.file.Path;
@@ -43,7 +43,7 @@ class QueryLogTest {
         };
         NodeConfig config = createConfig();
         try (QueryLog log = QueryLog.start(config, new LiveTopology(config), listener)) {
-            log.addCommitMark("hub-1", 1, CommitMark.NONE);
+            log.addCommitMark("hub-1", 1, HubWitness.Marks.NONE);
             while (!snapshotFiles.isDone()) {
                 var _ = log.append(new Command.Barrier());
                 Thread.sleep(20);

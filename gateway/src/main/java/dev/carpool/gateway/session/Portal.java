@@ -22,6 +22,7 @@ public final class Portal {
     private @Nullable Result result;
     private boolean isHoldable;
     private boolean hasFailed;
+    private boolean hasAdvanced;
 
     public Portal(
             SessionStatement statement, List<Argument> arguments, @Nullable List<Field> fields, BitSet binaryColumns) {
@@ -87,6 +88,14 @@ public final class Portal {
                                 arguments.stream().map(Argument::declaredType).toList(),
                                 0)
                         .fields());
+    }
+
+    void markAdvanced() {
+        hasAdvanced = true;
+    }
+
+    boolean hasAdvanced() {
+        return hasAdvanced;
     }
 
     /** A client discards the rows of a statement that fails, so the position no longer tells what it has. */

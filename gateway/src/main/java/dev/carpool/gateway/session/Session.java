@@ -403,7 +403,14 @@ public final class Session {
             throw new CarpoolException(
                     ErrorCode.INVALID_CURSOR_NAME, "portal \"%s\" is not a query".formatted(fetch.name()));
         }
+        if (fetch.rowCount() == 0 && !fetch.isMove() && portal.hasAdvanced()) {
+            // Like a cursor that PostgreSQL declares NO SCROLL, it cannot return its current row again.
+            throw new CarpoolException(ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE, "cursor can only scan forward");
+        }
         Result cursor = portal.getResult(this);
+        if (fetch.rowCount() > 0) {
+            portal.markAdvanced();
+        }
         Stream<List<@Nullable String>> rows = LongStream.iterate(
                         0, index -> index < fetch.rowCount() && cursor.rows().hasNext(), index -> index + 1)
                 .mapToObj(_ -> cursor.rows().next());
