@@ -1,5 +1,6 @@
 package dev.carpool.protocol;
 
+import dev.carpool.transport.rpc.FindSiteCatalog;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.config.LiveTopology;
@@ -44,6 +45,7 @@ public final class HubWitness implements ConnectionListener, AutoCloseable {
     private final Catalog catalog;
     private final AtomicReference<Marks> highestMark;
     private final Map<Integer, UnlistedSite> unlistedSites = new ConcurrentHashMap<>();
+    private final Map<RpcConnection, CatalogSnapshot> newerSiteCatalogs = new ConcurrentHashMap<>();
     private Marks storedMark;
     private boolean hasWriteFailed;
 
@@ -82,6 +84,7 @@ public final class HubWitness implements ConnectionListener, AutoCloseable {
         handlers.addListener(this)
                 .restrictTo(topology::isCoordinator)
                 .register(EXCHANGE, (request, _) -> exchangeMark(request));
+        FindSiteCatalog.register(handlers.restrictTo(topology::isCoordinator), () -> newerSiteCatalogs.values().stream());
         var _ = writer.scheduleWithFixedDelay(this::storeMark, 0, WRITE_INTERVAL_MS, TimeUnit.MILLISECONDS);
     }
 
@@ -101,6 +104,11 @@ public final class HubWitness implements ConnectionListener, AutoCloseable {
     /** A removed site has an older topology than the hub. One with a later topology was added after the hub's backup. */
     @Override
     public void onConnected(RpcConnection connection) {
+        if (SiteLink.findSiteId(connection.getPeerName()).stream().anyMatch(topology.get().getSiteIds()::contains)) {
+            var _ = connection
+                    .call(FindSiteCatalog.METHOD, new FindSiteCatalog(catalog.getSnapshot().version()), SITE_TIMEOUT)
+                    .thenAccept(reply -> newerSiteCatalogs.compute(connection, (_, _) -> connection.isOpen() ? reply.catalog() : null));
+        }
         SiteLink.findSiteId(connection.getPeerName()).stream()
                 .filter(siteId -> !topology.get().getSiteIds().contains(siteId))
                 .forEach(siteId -> connection
@@ -110,6 +118,11 @@ public final class HubWitness implements ConnectionListener, AutoCloseable {
                                 .forEach(link -> unlistedSites.put(siteId, new UnlistedSite(view.version(), link))))
                         .exceptionally(_ -> null)
                         .join());
+    }
+
+    @Override
+    public void onDisconnected(RpcConnection connection) {
+        newerSiteCatalogs.remove(connection);
     }
 
     @Override

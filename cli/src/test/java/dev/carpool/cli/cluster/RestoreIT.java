@@ -1,5 +1,6 @@
 package dev.carpool.cli.cluster;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.carpool.cli.cluster.ClusterSpec.Account;
@@ -155,6 +156,32 @@ class RestoreIT {
             }
         }
         assertThat(testing.querySum()).isEqualTo(3);
+    }
+
+    @Test
+    void currentSchemaTakesOverTheSitesCatalogAfterARestore() throws Exception {
+        List<String> names = List.of("hub-1", COORDINATOR);
+        for (String name : names) {
+            backUpNode(name);
+        }
+        String original = Files.readString(directory.resolve("schema.sql"));
+        addColumns(original, "note text");
+        addColumns(original, "note text, discount integer");
+        for (String name : names) {
+            testing.cluster.stopNode(getNode(name));
+            restoreNode(name);
+        }
+        testing.cluster.start();
+
+        assertThatThrownBy(() -> addColumns(original, "other text")).hasMessageContaining("A site has catalog_version=2");
+        addColumns(original, "note text, discount integer");
+
+        assertThat(testing.querySum()).isEqualTo(1);
+    }
+
+    private void addColumns(String schemaSql, String columns) throws Exception {
+        Path file = Files.writeString(directory.resolve("next.sql"), schemaSql.replace("amount bigint,", "amount bigint, " + columns + ","));
+        new ClusterSchema(testing.clusterDirectory, _ -> {}).setSchema(file, Map.of(), false, false);
     }
 
     private void commitSales(AtomicBoolean isStopped, AtomicInteger commitCount) {

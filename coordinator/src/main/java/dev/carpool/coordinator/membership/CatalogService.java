@@ -1,5 +1,11 @@
 package dev.carpool.coordinator.membership;
 
+import dev.carpool.transport.rpc.FindSiteCatalog;
+import dev.carpool.protocol.HubCaller;
+import dev.carpool.core.config.LiveTopology;
+import java.util.stream.Stream;
+import java.util.Comparator;
+import java.time.Duration;
 import dev.carpool.coordinator.log.Command;
 import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.core.CarpoolException;
@@ -16,12 +22,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Records the catalog in the query log, and keeps this coordinator's catalog equal to the logged one. */
 public final class CatalogService {
+    private static final Duration HUB_TIMEOUT = Duration.ofSeconds(2);
+
     private final LiveCatalog catalog;
     private final QueryLog log;
+    private final LiveTopology topology;
+    private final HubCaller hubs;
     private final AtomicReference<@Nullable CatalogSnapshot> newestHubCatalog = new AtomicReference<>();
     private CompletableFuture<?> pendingCommit = CompletableFuture.completedFuture(true);
 
-    CatalogService(LiveCatalog catalog, QueryLog log) {
+    CatalogService(LiveCatalog catalog, QueryLog log, LiveTopology topology, HubCaller hubs) {
+ this.topology = topology;
+ this.hubs = hubs;
         this.catalog = catalog;
         this.log = log;
     }
@@ -45,7 +57,9 @@ public final class CatalogService {
      */
     public CatalogSnapshot changeCatalog(long expectedVersion, List<TableSchema> declaredTables) {
         CatalogSnapshot current = getCatalog();
-        CatalogSnapshot next = SchemaChange.derive(current, declaredTables).catalog();
+        CatalogSnapshot next = findSiteCatalog(current)
+                .map(siteCatalog -> checkSiteCatalog(siteCatalog, declaredTables))
+                .orElseGet(() -> SchemaChange.derive(current, declaredTables).catalog());
         if (current.version() == expectedVersion) {
             log.commit(new Command.ChangeCatalog(next));
         }
@@ -57,6 +71,30 @@ public final class CatalogService {
                             .formatted(expectedVersion, result.version()));
         }
         return result;
+    }
+
+    /** Returns a connected site's later version of the catalog, which the coordinators and hubs have lost in a restore. */
+    private Optional<CatalogSnapshot> findSiteCatalog(CatalogSnapshot current) {
+        List<CompletableFuture<FindSiteCatalog.Reply>> replies = topology.get().hubs().stream()
+                .map(hub -> hubs.call(hub.name(), FindSiteCatalog.METHOD, new FindSiteCatalog(current.version()), HUB_TIMEOUT)
+                        .exceptionally(_ -> new FindSiteCatalog.Reply(null)))
+                .toList();
+        return replies.stream()
+                .flatMap(reply -> Stream.ofNullable(reply.join().catalog()))
+                .filter(siteCatalog -> siteCatalog.descendsFrom(current.computeId()))
+                .max(Comparator.comparingLong(CatalogSnapshot::version));
+    }
+
+    /** Any other successor would disconnect the site. Its catalog is taken over only if an operator asks for its tables. */
+    private static CatalogSnapshot checkSiteCatalog(CatalogSnapshot siteCatalog, List<TableSchema> declaredTables) {
+        List<String> steps = SchemaChange.derive(siteCatalog, declaredTables).steps();
+        if (!steps.isEmpty()) {
+            throw new CarpoolException(
+                    ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "A site has catalog_version=%d, which the restored coordinators lack. Apply the schema that the sites have first; this one differs by %s"
+                            .formatted(siteCatalog.version(), steps));
+        }
+        return siteCatalog;
     }
 
     long getNewestVersion() {

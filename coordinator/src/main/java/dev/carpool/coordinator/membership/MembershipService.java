@@ -66,7 +66,7 @@ public final class MembershipService implements AutoCloseable {
         this.topology = topology;
         this.log = log;
         this.clock = clock;
-        catalog = new CatalogService(LiveCatalog.from(config.catalog()), log);
+        catalog = new CatalogService(LiveCatalog.from(config.catalog()), log, topology, hubs);
         resultCopies = new ResultCopies(hubs);
         publisher = new TopologyPublisher(hubs, peers);
         PublishTopology.register(peers.getHandlers(), topology, () -> IntRanges.EMPTY);

@@ -1,5 +1,7 @@
 package dev.carpool.site.transfer;
 
+import java.util.stream.Stream;
+import dev.carpool.transport.rpc.FindSiteCatalog;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
@@ -102,6 +104,7 @@ public final class HubLinks implements AutoCloseable {
         PublishCatalog.register(handlers, catalog);
         PublishUsers.register(handlers, users, _ -> IntRanges.EMPTY);
         GetSiteTopology.register(handlers, topology);
+        FindSiteCatalog.register(handlers, () -> Stream.of(catalog.getSnapshot()));
         RpcOptions options = RpcOptions.of(config).withByteListener(new LedgerListener());
         dialer = new HubDialer(
                 () -> getDialedHubs(config), hub -> RpcClient.start(hub, options, handlers), this::isHubIdle);

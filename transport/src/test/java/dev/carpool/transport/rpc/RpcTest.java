@@ -251,7 +251,7 @@ final class RpcTest {
     }
 
     @Test
-    void connectionEndsWhenThePeersAuthorityIsNoLongerTrusted() throws IOException {
+    void connectionEndsWhenThePeersAuthorityIsNoLongerTrusted() throws Exception {
         RpcOptions options = createOptions("site-7");
         CompletableFuture<RpcConnection> closed = new CompletableFuture<>();
         serverHandlers.addListener(new ConnectionListener() {
@@ -267,7 +267,7 @@ final class RpcTest {
         CertificateAuthority.loadOrCreate(directory.resolve("next"));
         Files.write(options.tls().caFile(), Files.readAllBytes(directory.resolve("next/ca.pem")));
 
-        assertThat(closed.join().getPeerName()).isEqualTo("site-7");
+        assertThat(closed.get().getPeerName()).isEqualTo("site-7");
     }
 
     private RpcOptions createOptions(String nodeName) {
