@@ -168,12 +168,12 @@ class CoordinatorFailureTest {
     @CsvSource({"1, true", "3, false"})
     void restoredCoordinatorsServeOnceTheLossIsAcceptedAndReuseNoId(int nodeCount, boolean isEmpty) throws IOException {
         try (TestingCoordinators cluster = new TestingCoordinators(directory, nodeCount, Map.of())) {
-IntStream.range(0, nodeCount).forEach(cluster::stopNode);
+            IntStream.range(0, nodeCount).forEach(cluster::stopNode);
             for (int index = 0; index < nodeCount; index++) {
                 copyDirectory(directory.resolve("coordinator-" + index), directory.resolve("backup-" + index));
-cluster.startNode(index);
+                cluster.startNode(index);
             }
-IntStream.range(0, nodeCount).forEach(cluster::awaitHealthy);
+            IntStream.range(0, nodeCount).forEach(cluster::awaitHealthy);
             List<String> lostIds = runQueries(cluster, 0, 10);
             awaitCurrentMark(cluster);
             IntStream.range(0, nodeCount).forEach(cluster::stopNode);

@@ -40,6 +40,8 @@ class SessionOutageTest {
                 // By the end of a second append timeout, the reader has had one without a leader.
                 assertThat(cluster.send(leader, "ann", "GET", "/v1/tables", "").status())
                         .isEqualTo(503);
+                assertThat(queryRows(writer, "SELECT pg_catalog.current_setting('TimeZone'), pg_backend_pid()"))
+                        .hasSize(1);
                 cluster.startNode(1 - leader);
 
                 assertThat(rows.get()).containsExactly("7");

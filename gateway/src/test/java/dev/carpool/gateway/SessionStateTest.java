@@ -243,6 +243,21 @@ class SessionStateTest {
         assertSqlState("55000", () -> execute("FETCH 0 c"));
     }
 
+    @Test
+    void preparedFetchReadsACursorWithOtherColumns() throws SQLException {
+        try (Connection other = cluster.connect(0, "prepareThreshold=1&preferQueryMode=extendedForPrepared")) {
+            PreparedStatement fetch = other.prepareStatement("FETCH c");
+            other.createStatement().execute("DECLARE c CURSOR WITH HOLD FOR SELECT 1 AS a");
+            fetch.execute();
+            other.createStatement().execute("CLOSE c; DECLARE c CURSOR WITH HOLD FOR SELECT 2 AS b, 3 AS a");
+
+            ResultSet row = fetch.executeQuery();
+
+            assertThat(row.next()).isTrue();
+            assertThat(row.getInt("a")).isEqualTo(3);
+        }
+    }
+
     private void execute(String sql) throws SQLException {
         connection.createStatement().execute(sql);
     }

@@ -1,6 +1,5 @@
 package dev.carpool.protocol;
 
-import dev.carpool.transport.rpc.FindSiteCatalog;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.config.LiveTopology;
@@ -9,6 +8,7 @@ import dev.carpool.core.config.NodeStateFile;
 import dev.carpool.core.config.SiteLink;
 import dev.carpool.transport.rpc.ConnectionListener;
 import dev.carpool.transport.rpc.Empty;
+import dev.carpool.transport.rpc.FindSiteCatalog;
 import dev.carpool.transport.rpc.GetSiteTopology;
 import dev.carpool.transport.rpc.MethodId;
 import dev.carpool.transport.rpc.Priority;
@@ -84,7 +84,8 @@ public final class HubWitness implements ConnectionListener, AutoCloseable {
         handlers.addListener(this)
                 .restrictTo(topology::isCoordinator)
                 .register(EXCHANGE, (request, _) -> exchangeMark(request));
-        FindSiteCatalog.register(handlers.restrictTo(topology::isCoordinator), () -> newerSiteCatalogs.values().stream());
+        FindSiteCatalog.register(
+                handlers.restrictTo(topology::isCoordinator), () -> newerSiteCatalogs.values().stream());
         var _ = writer.scheduleWithFixedDelay(this::storeMark, 0, WRITE_INTERVAL_MS, TimeUnit.MILLISECONDS);
     }
 
@@ -104,10 +105,15 @@ public final class HubWitness implements ConnectionListener, AutoCloseable {
     /** A removed site has an older topology than the hub. One with a later topology was added after the hub's backup. */
     @Override
     public void onConnected(RpcConnection connection) {
-        if (SiteLink.findSiteId(connection.getPeerName()).stream().anyMatch(topology.get().getSiteIds()::contains)) {
+        if (SiteLink.findSiteId(connection.getPeerName()).stream()
+                .anyMatch(topology.get().getSiteIds()::contains)) {
             var _ = connection
-                    .call(FindSiteCatalog.METHOD, new FindSiteCatalog(catalog.getSnapshot().version()), SITE_TIMEOUT)
-                    .thenAccept(reply -> newerSiteCatalogs.compute(connection, (_, _) -> connection.isOpen() ? reply.catalog() : null));
+                    .call(
+                            FindSiteCatalog.METHOD,
+                            new FindSiteCatalog(catalog.getSnapshot().version()),
+                            SITE_TIMEOUT)
+                    .thenAccept(reply -> newerSiteCatalogs.compute(
+                            connection, (_, _) -> connection.isOpen() ? reply.catalog() : null));
         }
         SiteLink.findSiteId(connection.getPeerName()).stream()
                 .filter(siteId -> !topology.get().getSiteIds().contains(siteId))

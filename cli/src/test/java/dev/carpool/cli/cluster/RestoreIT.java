@@ -1,7 +1,7 @@
 package dev.carpool.cli.cluster;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.carpool.cli.cluster.ClusterSpec.Account;
 import dev.carpool.core.config.Role;
@@ -19,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Backups and restores of a cluster of real processes, as docs/recovery.md describes them. */
 @Timeout(300)
@@ -173,14 +174,35 @@ class RestoreIT {
         }
         testing.cluster.start();
 
-        assertThatThrownBy(() -> addColumns(original, "other text")).hasMessageContaining("A site has catalog_version=2");
+        assertThatThrownBy(() -> addColumns(original, "other text"))
+                .hasMessageContaining("A site has catalog_version=2");
         addColumns(original, "note text, discount integer");
 
         assertThat(testing.querySum()).isEqualTo(1);
     }
 
+    @Test
+    @ExpectedToFail(value = "restore_omits_site_added_again", withExceptions = AssertionError.class)
+    void siteThatWasRemovedBeforeTheBackupAndAddedAfterItReturns() throws Exception {
+        testing.membership.addSite(2, testing.writeSite(2, 2), null);
+        testing.membership.removeNode("site-2");
+        List<String> names = List.of("hub-1", COORDINATOR);
+        for (String name : names) {
+            backUpNode(name);
+        }
+        testing.membership.addSite(2, null, null);
+        for (String name : names) {
+            testing.cluster.stopNode(getNode(name));
+            restoreNode(name);
+        }
+        testing.cluster.start();
+
+        assertThat(testing.querySum()).isEqualTo(3);
+    }
+
     private void addColumns(String schemaSql, String columns) throws Exception {
-        Path file = Files.writeString(directory.resolve("next.sql"), schemaSql.replace("amount bigint,", "amount bigint, " + columns + ","));
+        Path file = Files.writeString(
+                directory.resolve("next.sql"), schemaSql.replace("amount bigint,", "amount bigint, " + columns + ","));
         new ClusterSchema(testing.clusterDirectory, _ -> {}).setSchema(file, Map.of(), false, false);
     }
 

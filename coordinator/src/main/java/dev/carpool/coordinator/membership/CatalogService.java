@@ -1,11 +1,5 @@
 package dev.carpool.coordinator.membership;
 
-import dev.carpool.transport.rpc.FindSiteCatalog;
-import dev.carpool.protocol.HubCaller;
-import dev.carpool.core.config.LiveTopology;
-import java.util.stream.Stream;
-import java.util.Comparator;
-import java.time.Duration;
 import dev.carpool.coordinator.log.Command;
 import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.core.CarpoolException;
@@ -14,10 +8,16 @@ import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.catalog.LiveCatalog;
 import dev.carpool.core.catalog.SchemaChange;
 import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.core.config.LiveTopology;
+import dev.carpool.protocol.HubCaller;
+import dev.carpool.transport.rpc.FindSiteCatalog;
+import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Records the catalog in the query log, and keeps this coordinator's catalog equal to the logged one. */
@@ -32,8 +32,8 @@ public final class CatalogService {
     private CompletableFuture<?> pendingCommit = CompletableFuture.completedFuture(true);
 
     CatalogService(LiveCatalog catalog, QueryLog log, LiveTopology topology, HubCaller hubs) {
- this.topology = topology;
- this.hubs = hubs;
+        this.topology = topology;
+        this.hubs = hubs;
         this.catalog = catalog;
         this.log = log;
     }
@@ -76,7 +76,8 @@ public final class CatalogService {
     /** Returns a connected site's later version of the catalog, which the coordinators and hubs have lost in a restore. */
     private Optional<CatalogSnapshot> findSiteCatalog(CatalogSnapshot current) {
         List<CompletableFuture<FindSiteCatalog.Reply>> replies = topology.get().hubs().stream()
-                .map(hub -> hubs.call(hub.name(), FindSiteCatalog.METHOD, new FindSiteCatalog(current.version()), HUB_TIMEOUT)
+                .map(hub -> hubs.call(
+                                hub.name(), FindSiteCatalog.METHOD, new FindSiteCatalog(current.version()), HUB_TIMEOUT)
                         .exceptionally(_ -> new FindSiteCatalog.Reply(null)))
                 .toList();
         return replies.stream()

@@ -160,9 +160,9 @@ final class QueryProtocol {
             }
             arguments.add(new Argument(text, prepared.declaredTypes().get(index)));
         }
-        List<Field> fields = prepared.fields();
+        List<Field> fields = session.getCurrentFields(prepared);
         BitSet binaryColumns = readFormats(message, fields == null ? 0 : fields.size());
-        session.getPortals().add(portalName, new Portal(prepared.statement(), arguments, fields, binaryColumns));
+        session.getPortals().add(portalName, new Portal(prepared, arguments, fields, binaryColumns));
         stream.write(new BackendMessage('2'));
     }
 
@@ -176,7 +176,7 @@ final class QueryProtocol {
             stream.write(BackendMessage.createRowDescription(prepared.fields(), new BitSet()));
         } else {
             Portal portal = session.getPortals().get(message.readString());
-            stream.write(BackendMessage.createRowDescription(portal.getFields(), portal.getBinaryColumns()));
+            stream.write(BackendMessage.createRowDescription(portal.describeFields(), portal.getBinaryColumns()));
         }
     }
 

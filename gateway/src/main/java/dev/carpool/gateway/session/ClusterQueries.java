@@ -38,7 +38,8 @@ import org.jspecify.annotations.Nullable;
 /** Runs one session's queries on the cluster, one at a time. */
 final class ClusterQueries {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
-    private static final Pattern SCHEMA_WORD = Pattern.compile("from|table|(to_)?reg.*|pg_.*|has_.*|format_type");
+    private static final Pattern SCHEMA_WORD = Pattern.compile(
+            "from|table|(to_)?reg.*|pg_(?!catalog$|backend_pid|is_in_recovery|typeof|client_encoding).*|has_.*|format_type");
     private static final int MAX_BATCH_BYTES = 32 << 10;
     private static final int MAX_DESCRIBED_STALL_COUNT = 5;
 

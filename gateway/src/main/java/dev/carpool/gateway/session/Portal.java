@@ -21,10 +21,18 @@ public final class Portal {
     private final BitSet binaryColumns;
     private @Nullable Result result;
     private boolean isHoldable;
+    private boolean needsDescription;
     private boolean hasFailed;
     private boolean hasAdvanced;
 
+    /** If fields are not those of the prepared statement, the client must describe the portal before it runs it. */
     public Portal(
+            PreparedQuery prepared, List<Argument> arguments, @Nullable List<Field> fields, BitSet binaryColumns) {
+        this(prepared.statement(), arguments, fields, binaryColumns);
+        needsDescription = !Objects.equals(fields, prepared.fields());
+    }
+
+    private Portal(
             SessionStatement statement, List<Argument> arguments, @Nullable List<Field> fields, BitSet binaryColumns) {
         this.statement = statement;
         this.arguments = arguments;
@@ -48,6 +56,12 @@ public final class Portal {
         return fields;
     }
 
+    /** Returns {@link #getFields} for a client, which then knows them. */
+    public @Nullable List<Field> describeFields() {
+        needsDescription = false;
+        return fields;
+    }
+
     /** Returns the indexes of the columns that the client wants in the binary format. */
     public BitSet getBinaryColumns() {
         return binaryColumns;
@@ -60,6 +74,9 @@ public final class Portal {
             throw new CarpoolException(
                     ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
                     "the portal cannot be run, since an earlier read of it failed");
+        }
+        if (needsDescription) {
+            throw new ResultTypeChangedException();
         }
         session.addRunningPortal(this);
         if (result != null) {

@@ -180,6 +180,13 @@ public final class Session {
         return describeStatement(parsed.getFirst(), declaredTypes, sql.length());
     }
 
+    /** Returns the fields of a new portal. Those of FETCH and EXECUTE are the current ones of their target. */
+    public @Nullable List<Field> getCurrentFields(PreparedQuery prepared) {
+        return prepared.statement() instanceof Fetch || prepared.statement() instanceof Execute
+                ? describeStatement(prepared.statement(), List.of(), 0).fields()
+                : prepared.fields();
+    }
+
     PreparedQuery describeStatement(SessionStatement statement, List<@Nullable WireType> declaredTypes, int sqlLength) {
         checkUsable(statement);
         List<Argument> placeholders =

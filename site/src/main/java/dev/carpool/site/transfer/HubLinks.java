@@ -1,7 +1,5 @@
 package dev.carpool.site.transfer;
 
-import java.util.stream.Stream;
-import dev.carpool.transport.rpc.FindSiteCatalog;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
@@ -27,6 +25,7 @@ import dev.carpool.transport.protocol.PublishCatalog;
 import dev.carpool.transport.rpc.ByteListener;
 import dev.carpool.transport.rpc.ConnectionListener;
 import dev.carpool.transport.rpc.Empty;
+import dev.carpool.transport.rpc.FindSiteCatalog;
 import dev.carpool.transport.rpc.GetSiteTopology;
 import dev.carpool.transport.rpc.RpcCall;
 import dev.carpool.transport.rpc.RpcClient;
@@ -50,6 +49,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

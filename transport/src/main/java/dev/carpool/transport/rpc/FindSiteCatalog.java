@@ -15,9 +15,11 @@ public record FindSiteCatalog(long version) {
     public record Reply(@Nullable CatalogSnapshot catalog) {}
 
     public static void register(RpcHandlers handlers, Supplier<Stream<CatalogSnapshot>> catalogs) {
-        handlers.register(METHOD, (request, _) -> new Reply(catalogs.get()
-                .filter(catalog -> catalog.version() > request.version())
-                .max(Comparator.comparingLong(CatalogSnapshot::version))
-                .orElse(null)));
+        handlers.register(
+                METHOD,
+                (request, _) -> new Reply(catalogs.get()
+                        .filter(catalog -> catalog.version() > request.version())
+                        .max(Comparator.comparingLong(CatalogSnapshot::version))
+                        .orElse(null)));
     }
 }
