@@ -6,10 +6,10 @@
 
 **Cause:** Such a row was kept as data, as by COPY.
 
-**Fix:** Trailing ones are skipped. One that precedes other rows is ambiguous, and is refused with its line.
+**Fix:** Trailing ones are skipped, unless they consist of commas; see csv_final_null_rows_are_dropped.md. One that precedes other rows is ambiguous, and is refused with its line.
 
 **What failed on the way:** nothing.
 
-**Cost:** An export whose rows may be wholly NULL needs another column, such as a row number. Without one, its trailing rows of NULLs are skipped.
+**Cost:** An export whose rows may be wholly NULL needs another column, such as a row number. Without one, its trailing rows of NULLs are skipped if it has one column or another separator.
 
 **Test:** `ExactImportTest.refusesRowThatMayBeEmptyOrNulls` and `readsCsvExactly`, which fails on the earlier code. The reproduction script passes.

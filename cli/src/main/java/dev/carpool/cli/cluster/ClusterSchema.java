@@ -106,6 +106,10 @@ public final class ClusterSchema {
                 boolean hasValue = column.isNullable()
                         || (column.defaultValue() != null
                                 && column.defaultValue().text() != null);
+                if (column.addedVersion() > current.version()
+                        && !findEmbeddedSites(spec, table).isEmpty()) {
+                    column.checkDefault();
+                }
                 if (column.addedVersion() > current.version() && !hasValue) {
                     checkNoEmbeddedSite(spec, table, column);
                 }

@@ -1,6 +1,8 @@
 package dev.carpool.core.catalog;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param addedVersion the catalog version that added the column to an existing table; otherwise 0
  * @param initialValue the default with which the column was added, which an embedded site gives to its earlier rows
  * @param timePrecision the fractional digits that a new time, timestamp or interval may have, if the type declares under 6
+ * @param defaultError why a declared constant default has no value here, so that a row cannot omit the column
  */
 public record ColumnSchema(
         String name,
@@ -22,7 +25,8 @@ public record ColumnSchema(
         @Nullable DefaultValue defaultValue,
         long addedVersion,
         @Nullable DefaultValue initialValue,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer timePrecision) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer timePrecision,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String defaultError) {
     /** A constant in PostgreSQL's text format; {@code text} is null for {@code DEFAULT NULL}. */
     public record DefaultValue(@Nullable String text) {}
 
@@ -32,17 +36,48 @@ public record ColumnSchema(
     }
 
     public ColumnSchema(String name, SqlType type, boolean isNullable) {
-        this(name, type, isNullable, name, null, 0, null, null);
+        this(name, type, isNullable, name, null, 0, null, null, null);
     }
 
     public ColumnSchema withDefault(@Nullable DefaultValue newDefault) {
         return new ColumnSchema(
-                name, type, isNullable, declaredName, newDefault, addedVersion, initialValue, timePrecision);
+                name,
+                type,
+                isNullable,
+                declaredName,
+                newDefault,
+                addedVersion,
+                initialValue,
+                timePrecision,
+                defaultError);
     }
 
     public ColumnSchema withTimePrecision(@Nullable Integer digitCount) {
         return new ColumnSchema(
-                name, type, isNullable, declaredName, defaultValue, addedVersion, initialValue, digitCount);
+                name,
+                type,
+                isNullable,
+                declaredName,
+                defaultValue,
+                addedVersion,
+                initialValue,
+                digitCount,
+                defaultError);
+    }
+
+    public ColumnSchema withDefaultError(@Nullable String error) {
+        return new ColumnSchema(
+                name, type, isNullable, declaredName, defaultValue, addedVersion, initialValue, timePrecision, error);
+    }
+
+    /** Throws if a row that omits this column cannot get its declared default. */
+    public void checkDefault() {
+        if (defaultError != null) {
+            throw new CarpoolException(
+                    ErrorCode.FEATURE_NOT_SUPPORTED,
+                    "column \"%s\" needs a value, since it has an unsupported default: %s"
+                            .formatted(declaredName, defaultError));
+        }
     }
 
     /** Returns whether two versions of a table's column hold the same values: it was at most widened between them. */

@@ -176,7 +176,8 @@ public final class SchemaChange {
                     declared.defaultValue(),
                     version,
                     declared.defaultValue(),
-                    declared.timePrecision());
+                    declared.timePrecision(),
+                    declared.defaultError());
         }
         ColumnSchema old = existing.get();
         boolean keepsName = old.type().equals(declared.type()) && old.isNullable() == declared.isNullable();
@@ -186,7 +187,8 @@ public final class SchemaChange {
         } else if (!keepsName) {
             steps.add("widen " + change);
         }
-        if (!Objects.equals(old.defaultValue(), declared.defaultValue())) {
+        if (!Objects.equals(old.defaultValue(), declared.defaultValue())
+                || !Objects.equals(old.defaultError(), declared.defaultError())) {
             steps.add("change the default of column " + label);
         }
         if (!Objects.equals(old.timePrecision(), declared.timePrecision())) {
@@ -200,7 +202,8 @@ public final class SchemaChange {
                 declared.defaultValue(),
                 old.addedVersion(),
                 old.initialValue(),
-                declared.timePrecision());
+                declared.timePrecision(),
+                declared.defaultError());
     }
 
     /** DuckDB's names ignore case. The version makes a suffix unique, since each name changes once in a version. */

@@ -150,6 +150,9 @@ final class TransactionParser {
                             : null;
             RequestedValue value = row.get(column.declaredName());
             boolean isSent = row.containsKey(column.declaredName());
+            if (appliesDefaults && !isSent) {
+                column.checkDefault();
+            }
             knownCount += isSent ? 1 : 0;
             texts.add(value != null ? value.toInputText(column.type(), column) : isSent ? null : omittedText);
         }

@@ -83,14 +83,14 @@ final class CsvReader {
             long nullRowLine = 0;
             for (CSVRecord record : records) {
                 if (isBlankRow(record)) {
-                    // At the end of a file, where spreadsheets and editors leave such rows, they are taken for empty.
                     nullRowLine = nullRowLine == 0 && isValidBlankRow(record) ? line : nullRowLine;
+                    // Editors leave final blank lines, and spreadsheets final separators. Programs export with commas.
+                    if (nullRowLine > 0 && record.size() > 1 && headerLine.separator() == ',') {
+                        throw createAmbiguousRowError(nullRowLine);
+                    }
                 } else {
                     if (nullRowLine > 0) {
-                        throw new CarpoolException(
-                                ErrorCode.BAD_COPY_FILE_FORMAT,
-                                "line %d: the row is ambiguous: it may be empty, or a row of NULLs; delete it, or add a column such as a row number"
-                                        .formatted(nullRowLine));
+                        throw createAmbiguousRowError(nullRowLine);
                     }
                     checkFieldCount(record);
                     consumer.accept(record, line);
@@ -198,6 +198,13 @@ final class CsvReader {
     private boolean isBlankRow(CSVRecord record) {
         return record.stream().allMatch(field -> field == null || field.isBlank())
                 && (!isValidBlankRow(record) || streamImportedIndexes().allMatch(index -> isBlankNull(record, index)));
+    }
+
+    private static CarpoolException createAmbiguousRowError(long line) {
+        return new CarpoolException(
+                ErrorCode.BAD_COPY_FILE_FORMAT,
+                "line %d: the row is ambiguous: it may be empty, or a row of NULLs; delete it, or add a column such as a row number"
+                        .formatted(line));
     }
 
     private boolean isValidBlankRow(CSVRecord record) {

@@ -60,7 +60,9 @@ record Header(List<String> names) {
     private boolean isOptional(TableSchema table, ColumnSchema column) {
         boolean hasDefault = column.defaultValue() != null;
         return column.name().equals(table.siteColumn())
-                || (column.addedVersion() > 0 && (hasDefault || column.isNullable()) && !hasSimilarField(table, column))
+                || (column.addedVersion() > 0
+                        && (hasDefault || (column.isNullable() && column.defaultError() == null))
+                        && !hasSimilarField(table, column))
                 || (hasDefault
                         && countMatches(table)
                                 == names.stream()

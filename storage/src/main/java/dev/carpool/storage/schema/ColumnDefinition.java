@@ -134,7 +134,10 @@ final class ColumnDefinition {
             } else if (token.isIdentifier()
                     && !needsOperand
                     && caseDepth == 0
-                    && !(TypeName.isIntervalField(token) && tokens.peek(-1).type() == Token.Type.STRING)) {
+                    && !token.is("to")
+                    && !(TypeName.isIntervalField(token)
+                            && (tokens.peek(-1).type() == Token.Type.STRING
+                                    || tokens.peek(-1).is("to")))) {
                 return;
             } else {
                 caseDepth += token.is("case") ? 1 : token.is("end") ? -1 : 0;

@@ -48,6 +48,10 @@ final class ConstantDefaults {
     static Optional<ColumnSchema.DefaultValue> find(DdlCursor cursor, ColumnTypes types, ColumnDefinition column) {
         ConstantDefaults parser = new ConstantDefaults(cursor.copyListItem(), types);
         Value value = parser.castValue(parser.readExpression(), column, false);
+        if (parser.isConstant && parser.tokens.isAtAny("to")) {
+            throw new CarpoolException(
+                    ErrorCode.FEATURE_NOT_SUPPORTED, "Carpool does not evaluate a range of interval fields");
+        }
         if (!parser.isConstant || !ColumnDefinition.isConstraintStartOrEnd(parser.tokens.peek())) {
             return Optional.empty();
         }
@@ -165,12 +169,18 @@ final class ConstantDefaults {
         return new Value(result.toPlainString(), NUMERIC);
     }
 
-    /** Keeps the written text of a value that its type holds exactly. A type that Carpool lacks, such as bpchar, changes nothing. */
+    /** Keeps the written text of a value that its type holds exactly. Of the types that Carpool lacks, bpchar and name change nothing. */
     private Value castValue(Value value, ColumnDefinition target, boolean isExplicit) {
         SqlType type = target.type;
         String text = value.text;
-        if (type == null || text == null) {
+        if (text == null) {
             return value;
+        }
+        if (type == null) {
+            String item = String.valueOf(target.unsupportedItem);
+            return item.matches("(?i)type (pg_catalog\\.)?(bpchar|name|n|char|character)(\\[])?")
+                    ? value
+                    : refuse("it uses the " + item);
         }
         if (type.kind().name().matches("DATE|TIME.*")
                 && RELATIVE_TIME.matcher(text).matches()) {

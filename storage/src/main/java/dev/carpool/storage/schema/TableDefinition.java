@@ -82,6 +82,7 @@ final class TableDefinition {
                         Objects.requireNonNull(column.type),
                         !column.isNotNull && !primaryKey.contains(columnName))
                 .withDefault(column.defaultValue)
+                .withDefaultError(column.defaultError)
                 .withTimePrecision(column.timePrecision)));
         return new TableSchema(name.name(), schemas, primaryKey, null).withNamespace(name.namespace());
     }
@@ -94,8 +95,7 @@ final class TableDefinition {
 
     private void readAlterColumn() {
         tokens.accept("column");
-        String columnName = tokens.expectLabel();
-        ColumnDefinition column = columns.get(columnName);
+        ColumnDefinition column = columns.get(tokens.expectLabel());
         if (column == null) {
             return;
         }
@@ -105,7 +105,7 @@ final class TableDefinition {
             column.isNotNull = false;
         } else if (tokens.accept("set", "default")) {
             column.readDefault(tokens, types);
-            checkDefault(columnName, column);
+
         } else if (tokens.accept("drop", "default")) {
             column.dropDefault();
         } else if (tokens.accept("type") || tokens.accept("set", "data", "type")) {
@@ -161,18 +161,10 @@ final class TableDefinition {
         if (!isExcluded.test(fullName)) {
             columns.put(columnName, column);
             checkName("column", columnName);
-            checkDefault(columnName, column);
+
             if (column.unsupportedItem != null) {
                 addProblem("column \"%s\" has the unsupported %s".formatted(fullName, column.unsupportedItem));
             }
-        }
-    }
-
-    private void checkDefault(String columnName, ColumnDefinition column) {
-        if (column.defaultError != null) {
-            addProblem(
-                    "column \"%s.%s\" has an unsupported default: %s; write its value as a literal, or remove the default"
-                            .formatted(name.name(), columnName, column.defaultError));
         }
     }
 

@@ -66,7 +66,7 @@ class ExactImportTest {
             id text, v text                     | "id","v"/"a","x"/"b",""/c,y             | [x, , y]
             id int, v text                      | "id","v"/"1","a/b"/"2",""//             | [a/b, null]
             id text NOT NULL, v text NOT NULL   | id,v/"",""/"!"," "/,/c,x                | [,  , x]
-            id int, v int                       | id,v/1,2/,//                            | [2]
+            id int, v int                       | id;v/1;2/;//                            | [2]
             """)
     void readsCsvExactly(String columnsSql, String content, String expectedValues) throws IOException {
         Files.writeString(importDirectory.resolve("t.csv"), content.replace('/', '\n'));
@@ -87,12 +87,13 @@ class ExactImportTest {
         assertThat(importValues("id int, v " + type)).containsExactly(expected);
     }
 
-    @Test
-    void refusesRowThatMayBeEmptyOrNulls() throws IOException {
-        Files.writeString(importDirectory.resolve("t.csv"), "id,v\n1,2\n,\n3,4\n");
+    @ParameterizedTest
+    @ValueSource(strings = {"id;v\n1;2\n;\n3;4\n", "id,v\n1,2\n,\n"})
+    void refusesRowThatMayBeEmptyOrNulls(String content) throws IOException {
+        Files.writeString(importDirectory.resolve("t.csv"), content);
 
         assertThatThrownBy(() -> importValues("id int, v int")).hasMessageContaining("line 3: the row is ambiguous");
-        assertThat(importValues("id int NOT NULL, v int")).containsExactly("2", "4");
+        assertThat(importValues("id int NOT NULL, v int")).startsWith("2").doesNotContainNull();
     }
 
     @ParameterizedTest

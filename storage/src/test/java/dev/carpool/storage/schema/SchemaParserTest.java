@@ -201,11 +201,22 @@ class SchemaParserTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"date DEFAULT 'infinity'", "int DEFAULT 7 / 2", "time(0) DEFAULT '10:00:00.5'"})
-    void refusesConstantDefaultThatItCannotApply(String definition) {
-        assertThatThrownBy(
-                        () -> SchemaParser.parseTables("CREATE TABLE t (c %s)".formatted(definition), Settings.EMPTY))
-                .hasMessageContaining("\"t.c\" has an unsupported default");
+    @ValueSource(
+            strings = {
+                "date DEFAULT 'infinity'",
+                "int DEFAULT 7 / 2",
+                "time(0) DEFAULT '10:00:00.5'",
+                "int DEFAULT B'101'::integer",
+                "int DEFAULT ('101'::\"bit\")::integer",
+                "interval DEFAULT interval '1:30' hour to minute"
+            })
+    void refusesOnlyTheUseOfAConstantDefaultThatItCannotApply(String definition) {
+        ColumnSchema column = SchemaParser.parseTables("CREATE TABLE t (c %s)".formatted(definition), Settings.EMPTY)
+                .getFirst()
+                .getColumn("c");
+
+        assertThat(column.defaultValue()).isNull();
+        assertThatThrownBy(column::checkDefault).hasMessageContaining("unsupported default");
     }
 
     @ParameterizedTest
