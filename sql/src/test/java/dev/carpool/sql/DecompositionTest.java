@@ -10,14 +10,17 @@ import dev.carpool.core.aggregate.Fragment;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.QueryContext;
+import dev.carpool.storage.DuckDbThreads;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -87,6 +90,22 @@ class DecompositionTest {
                 .mapToObj(index ->
                         "SELECT %d, %s(net_amount) FROM sales WHERE product_id = %1$d".formatted(index, aggregate))
                 .collect(Collectors.joining(" " + operator + " ")));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT a, min(b) AS b FROM (%s) t GROUP BY a",
+                "SELECT a, max(b) OVER (PARTITION BY a) AS b FROM (%s) t"
+            })
+    void preparesDeeplyNestedLevelsQuickly(String levelTemplate) {
+        String sql = Stream.iterate("SELECT site_id AS a, opened_on AS b FROM sites", levelTemplate::formatted)
+                .skip(40)
+                .findFirst()
+                .orElseThrow();
+        FutureTask<CompiledQuery> check = new FutureTask<>(() -> checkStatement(sql));
+        DuckDbThreads.createBuilder("nested-").start(check);
+        assertThat(check).succeedsWithin(Duration.ofMinutes(2));
     }
 
     @Test

@@ -32,7 +32,7 @@ import java.util.stream.IntStream;
 
 /** Builds UNION, INTERSECT and EXCEPT, also over types whose equal values have several representations. */
 final class SetOperations {
-    private static final int MAX_OPERAND_COUNT = 1000;
+    private static final int MAX_OPERAND_COUNT = 500;
 
     private final BindContext context;
 

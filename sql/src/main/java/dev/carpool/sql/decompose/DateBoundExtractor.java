@@ -162,7 +162,8 @@ final class DateBoundExtractor {
         }
         if (!missingColumns.isEmpty()
                 || Relations.readsSiteTable(row, catalog)
-                || Relations.scansEnclosingTable(row, catalog)
+                || Relations.getScannedNames(row).stream()
+                        .anyMatch(name -> catalog.findTable(name).isEmpty())
                 || !Relations.getCorrelatedColumns(row).isEmpty()) {
             return Optional.empty();
         }

@@ -316,11 +316,10 @@ public final class Relations {
                 || (call.name().equals("sum") && call.output().type().isExactNumber());
     }
 
-    /** Returns whether the relation scans the table of a Recursive or With operator that is outside it. */
-    public static boolean scansEnclosingTable(Relation relation, Catalog catalog) {
+    /** Returns the names of the tables that the relation scans, apart from those that it defines itself. */
+    public static Set<String> getScannedNames(Relation relation) {
         Set<String> names = streamNodes(relation)
                 .flatMap(node -> node instanceof Scan scan ? Stream.of(scan.name()) : Stream.empty())
-                .filter(name -> catalog.findTable(name).isEmpty())
                 .collect(Collectors.toCollection(HashSet::new));
         streamNodes(relation).forEach(node -> {
             if (node instanceof Recursive recursive) {
@@ -329,7 +328,7 @@ public final class Relations {
                 names.remove(with.name());
             }
         });
-        return !names.isEmpty();
+        return names;
     }
 
     /** DuckDB evaluates the operands of a call on the rows that its FILTER rejects too, where they must not fail. */

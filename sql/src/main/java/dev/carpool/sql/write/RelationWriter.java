@@ -69,12 +69,12 @@ public final class RelationWriter {
 
     /** Returns a SELECT of the values over the relation, in the order of the keys. */
     public String toQuerySql(Relation relation, List<Expression> values, List<SortKey> keys) {
-        return renderQuery(new Decorrelator().rewrite(relation), values, keys);
+        return renderQuery(NestingLimiter.limitNesting(new Decorrelator().rewrite(relation)), values, keys);
     }
 
     /** Returns a SELECT whose columns have the names that {@link #getColumnName} gives. */
     public String toSql(Relation relation) {
-        return renderRelation(new Decorrelator().rewrite(relation));
+        return renderRelation(NestingLimiter.limitNesting(new Decorrelator().rewrite(relation)));
     }
 
     private String renderQuery(Relation relation, List<Expression> values, List<SortKey> keys) {
