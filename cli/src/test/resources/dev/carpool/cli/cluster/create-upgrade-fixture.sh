@@ -23,7 +23,8 @@ if [[ -n ${WITH_USERS:-} ]]; then
   "$carpool" cluster configure --directory . --topology topology.json
   # The archive keeps users.json, so its tokens are public constants.
   for name in carpool north removed; do
-    edit_json users.json --arg name $name --arg digest "$(printf test-token-$name | sha256sum | cut -c-64)" \
+    # shellcheck disable=SC2016  # The variables are those of jq.
+    edit_json users.json --arg name $name --arg digest "$(printf %s test-token-$name | sha256sum | cut -c-64)" \
       '(.users[] | select(.account.name == $name)) |= (.token = "test-token-" + $name | .verifiers.token_sha256 = $digest)'
   done
   "$carpool" cluster configure --directory . --topology topology.json
