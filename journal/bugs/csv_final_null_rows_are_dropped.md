@@ -12,4 +12,4 @@
 
 **Cost:** Such a file must be edited.
 
-**Test:** `ExactImportTest.refusesRowThatMayBeEmptyOrNulls`, whose new case was not run on the earlier code.
+**Test:** `ExactImportTest.refusesRowThatMayBeEmptyOrNulls`, whose new case was not run on the earlier code. `keepsFinalNullOfAnExportWithOneColumn` is expected to fail. The reproduction script was adapted to accept the refusal, and passes.

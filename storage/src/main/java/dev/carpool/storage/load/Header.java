@@ -34,6 +34,9 @@ record Header(List<String> names) {
             if (indexes.isEmpty() && isOptional(table, column)) {
                 indexes = List.of(OMITTED);
             }
+            if (indexes.isEmpty()) {
+                column.checkDefault();
+            }
             if (indexes.size() != 1) {
                 throw new CarpoolException(
                         indexes.isEmpty() ? ErrorCode.UNDEFINED_COLUMN : ErrorCode.AMBIGUOUS_COLUMN,

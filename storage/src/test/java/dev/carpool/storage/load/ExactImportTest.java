@@ -39,6 +39,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Files whose values a reader could change without an error. */
 class ExactImportTest {
@@ -112,6 +113,22 @@ class ExactImportTest {
         } else {
             assertThatThrownBy(() -> header.getFieldIndexes(table)).hasMessageContaining("\"discount\" is missing");
         }
+    }
+
+    @Test
+    void namesTheUnsupportedDefaultOfAnOmittedColumn() throws IOException {
+        Files.writeString(importDirectory.resolve("t.csv"), "id\n1\n");
+
+        assertThatThrownBy(() -> importValues("id int, v date DEFAULT 'infinity'"))
+                .hasMessageContaining("unsupported default");
+    }
+
+    @Test
+    @ExpectedToFail(value = "csv_final_null_rows_are_dropped", withExceptions = AssertionError.class)
+    void keepsFinalNullOfAnExportWithOneColumn() throws IOException {
+        Files.writeString(importDirectory.resolve("t.csv"), "v\n1\n\n");
+
+        assertThat(importValues("id int DEFAULT 0, v int")).hasSize(2);
     }
 
     @Test
