@@ -8,8 +8,8 @@
 
 **Fix:** results go to DuckDB in small batches, and their total for a vector has a limit. `EvaluationBudget` measures arguments before they are copied, and results and elements before they are allocated. It refuses a call that needs over a third of the heap with 54000, and runs large calls one at a time. `TextGrowth` sends a `replace` that can enlarge its input much to Java. The pattern caches are bounded by size.
 
-**What failed on the way:** nothing.
+**What failed on the way:** the first estimate counted only characters and elements. With heaps of 256 and 512 MiB, a padding of emoji, many numbers like `1e900` in a JSON value or an array, and `to_json` of control characters still ended a node. `ArgumentMemory` now counts exponents and escapes, and results count in UTF-8.
 
 **Cost:** the query above gets 54000 on a small node. Calls that need over about 1% of the heap wait for each other.
 
-**Test:** `FunctionLimitsTest.oversizedResultsAreRefused` and `resultsOfSeveralBatchesKeepTheirRows`.
+**Test:** `FunctionLimitsTest.oversizedVectorIsRefused`, `oversizedResultsAreRefused` and `resultsOfSeveralBatchesKeepTheirRows`.

@@ -3,7 +3,6 @@ package dev.carpool.sql.function;
 import dev.carpool.core.Json;
 import dev.carpool.core.SqlText;
 import dev.carpool.core.catalog.SqlType;
-import dev.carpool.sql.value.EvaluationBudget;
 import dev.carpool.sql.value.PosixZones;
 import dev.carpool.sql.value.Types;
 import dev.carpool.sql.value.Values;
@@ -14,16 +13,13 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A function with the types and the time zone of one call site. Its id is the first argument of {@code pg_call}. */
 record JavaCall(ScalarFunction function, List<SqlType> argumentTypes, SqlType resultType, ZoneId zone) {
     static final String SQL_FUNCTION_NAME = "pg_call";
-    private static final int MIN_RESERVED_LENGTH = 4096;
 
     /** The id lists the function's key, the time zone, the result type and the argument types. */
     static JavaCall parseId(String id) {
@@ -76,33 +72,10 @@ record JavaCall(ScalarFunction function, List<SqlType> argumentTypes, SqlType re
         return type.getDuckDbType().equals("VARCHAR");
     }
 
-    /** A parsed array or JSON value takes many times the memory of its text. */
-    private void reserveMemory(List<@Nullable String> texts) {
-        long length = 0;
-        for (String text : texts) {
-            length += text == null ? 0 : text.length();
-        }
-        if (length < MIN_RESERVED_LENGTH) {
-            return;
-        }
-        EvaluationBudget.reserveText(length);
-        EvaluationBudget.reserveElements(IntStream.range(0, texts.size())
-                .filter(index -> hasElements(resultType) || hasElements(argumentTypes.get(index)))
-                .mapToLong(index -> Objects.toString(texts.get(index), "")
-                        .chars()
-                        .filter(symbol -> symbol == ',' || symbol == '[' || symbol == '{')
-                        .count())
-                .sum());
-    }
-
-    private static boolean hasElements(SqlType type) {
-        return type.isArray() || Types.isJson(type);
-    }
-
     /** Evaluates the function over stored texts. */
     @Nullable
     Object evaluate(List<@Nullable String> texts) {
-        reserveMemory(texts);
+        ArgumentMemory.reserveMemory(this, texts);
         List<@Nullable Object> values = new ArrayList<>(texts.size());
         for (int index = 0; index < texts.size(); index++) {
             String text = texts.get(index);

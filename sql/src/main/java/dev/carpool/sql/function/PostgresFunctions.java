@@ -86,6 +86,9 @@ public final class PostgresFunctions {
             results[row] = result;
             previous = texts;
             int length = result == null ? 0 : result.length();
+            if (result != null && length > BATCH_LENGTH) {
+                EvaluationBudget.reserveText(EvaluationBudget.countBytes(result));
+            }
             resultLength += length;
             if (resultLength > MAX_VECTOR_LENGTH) {
                 throw new CarpoolException(

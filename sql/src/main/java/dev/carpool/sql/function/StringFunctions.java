@@ -63,7 +63,7 @@ final class StringFunctions {
                 .neverFails();
         registry.define("repeat(text, int4) text", call -> {
             checkLength(call.getText(0).length() * call.getLong(1));
-            return call.getText(0).repeat(Math.max(0, call.getInt(1)));
+            return repeatText(call.getText(0), Math.max(0, call.getInt(1)));
         });
         for (String parameters : List.of("(text, int4) text", "(text, int4, text) text")) {
             registry.define(
@@ -299,13 +299,18 @@ final class StringFunctions {
         }
     }
 
+    private static String repeatText(String text, int count) {
+        EvaluationBudget.reserveText(EvaluationBudget.countBytes(text) * count);
+        return text.repeat(count);
+    }
+
     private static String createPadding(Arguments call) {
         checkLength(call.getLong(1));
         String fill = call.getText(2, " ");
         long count = call.getLong(1) - countCodePoints(call.getText(0));
         return fill.isEmpty() || count <= 0
                 ? ""
-                : slice(fill.repeat((int) Math.ceilDiv(count, countCodePoints(fill))), 0, count);
+                : slice(repeatText(fill, (int) Math.ceilDiv(count, countCodePoints(fill))), 0, count);
     }
 
     private static String joinOutputs(Arguments call, int startIndex, String separator) {

@@ -4,6 +4,7 @@ import static dev.carpool.core.ErrorCode.PROGRAM_LIMIT_EXCEEDED;
 import static dev.carpool.core.ErrorCode.STATEMENT_TOO_COMPLEX;
 import static dev.carpool.sql.value.SqlErrors.fail;
 
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
@@ -25,6 +26,9 @@ public final class EvaluationBudget {
     private static final int BYTES_PER_ELEMENT = 128;
 
     private final Duration timeout;
+    private final long startCpuNanos = readCpuNanos();
+
+    /** The earliest wall-clock time at which the CPU time can be used up. */
     private long deadlineNanos;
 
     private EvaluationBudget(Duration timeout) {
@@ -32,7 +36,7 @@ public final class EvaluationBudget {
         this.deadlineNanos = System.nanoTime() + timeout.toNanos();
     }
 
-    /** Calls {@code body}, in which {@link #checkDeadline} fails after {@code timeout}. */
+    /** Calls {@code body}, in which {@link #checkDeadline} fails after {@code timeout} of CPU time, so that a busy machine fails nothing. */
     public static <T> T call(Duration timeout, Supplier<T> body) {
         try {
             return ScopedValue.where(CURRENT, new EvaluationBudget(timeout)).call(body::get);
@@ -44,11 +48,22 @@ public final class EvaluationBudget {
     /** Each loop whose time is not linear in its input calls this. */
     public static void checkDeadline() {
         if (CURRENT.isBound() && System.nanoTime() - CURRENT.get().deadlineNanos > 0) {
-            throw fail(
-                    STATEMENT_TOO_COMPLEX,
-                    "a function needs more than %d s for its arguments",
-                    CURRENT.get().timeout.toSeconds());
+            CURRENT.get().extendDeadline();
         }
+    }
+
+    private void extendDeadline() {
+        long remainingNanos = timeout.toNanos() - (readCpuNanos() - startCpuNanos);
+        if (remainingNanos <= 0) {
+            throw fail(STATEMENT_TOO_COMPLEX, "a function needs more than %d s for its arguments", timeout.toSeconds());
+        }
+        deadlineNanos = System.nanoTime() + remainingNanos;
+    }
+
+    /** A virtual thread has no CPU clock, and uses the wall clock. */
+    private static long readCpuNanos() {
+        long cpuNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        return cpuNanos >= 0 ? cpuNanos : System.nanoTime();
     }
 
     /** Call this before allocating texts of {@code characterCount} characters in all. */
@@ -56,12 +71,22 @@ public final class EvaluationBudget {
         reserveBytes(characterCount * BYTES_PER_CHARACTER);
     }
 
+    /** Returns the length of {@code text} in UTF-8, which is what a text outside ASCII must reserve. */
+    public static long countBytes(String text) {
+        long byteCount = 0;
+        for (int index = 0; index < text.length(); index++) {
+            char unit = text.charAt(index);
+            byteCount += unit < 0x80 ? 1 : unit < 0x800 || Character.isSurrogate(unit) ? 2 : 3;
+        }
+        return byteCount;
+    }
+
     /** Call this before a list grows to {@code elementCount} elements. */
     public static void reserveElements(long elementCount) {
         reserveBytes(elementCount * BYTES_PER_ELEMENT);
     }
 
-    /** Throws PROGRAM_LIMIT_EXCEEDED if the heap is too small. A wait for other calls does not count toward the timeout. */
+    /** Throws PROGRAM_LIMIT_EXCEEDED if the heap is too small. */
     static void reserveBytes(long byteCount) {
         if (byteCount > MAX_CALL_BYTES) {
             throw fail(
@@ -70,9 +95,7 @@ public final class EvaluationBudget {
                     MAX_CALL_BYTES >> 20);
         }
         if (byteCount > MAX_CONCURRENT_CALL_BYTES && CURRENT.isBound() && !LARGE_CALL_LOCK.isHeldByCurrentThread()) {
-            long startNanos = System.nanoTime();
             LARGE_CALL_LOCK.lock();
-            CURRENT.get().deadlineNanos += System.nanoTime() - startNanos;
         }
     }
 

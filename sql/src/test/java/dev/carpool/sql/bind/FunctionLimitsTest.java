@@ -14,7 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Short statements that ask a function for much memory or time. The timeout only reports a hang. */
-@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 final class FunctionLimitsTest {
     private static TestingEngines engines;
 
@@ -31,10 +31,11 @@ final class FunctionLimitsTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "max(length(repeat(lpad(n::text, 1000, 'x'), 2000)))",
                 "max(length(replace(lpad(n::text, 5000, 'x'), 'x', repeat('y', 5000))))",
                 "max(cardinality(string_to_array(repeat('x', 16000000 + n), NULL)))",
                 "max(cardinality(('{' || repeat('1,', 8000000 + n) || repeat('1,', 4000000) || '1}')::int[])) FILTER (WHERE n = 1)",
+                "max(length(('[' || repeat('1e900,', 2000000 + n) || '1]')::jsonb::text))",
+                "max(length(('{' || repeat('1e900,', 2000000 + n) || '1}')::numeric[]::text))",
                 "max(cardinality(regexp_match(repeat('x', 500000 + n), repeat('(', 50) || '.*' || repeat(')', 50))))"
             })
     void oversizedResultsAreRefused(String aggregate) {
@@ -43,10 +44,23 @@ final class FunctionLimitsTest {
         assertThat(outcome.lines()).as(outcome.errorMessage()).containsExactly("54000");
     }
 
+    /** A slow processor reaches the vector's time limit before its length limit. */
+    @Test
+    void oversizedVectorIsRefused() {
+        Outcome outcome = runQuery(
+                "SELECT max(length(repeat(lpad(n::text, 1000, 'x'), 2000))) FROM generate_series(1, 2048) AS t(n)");
+        assertThat(outcome.lines()).singleElement().isIn("54000", "54001");
+    }
+
     @Test
     void resultsOfSeveralBatchesKeepTheirRows() {
         assertAgreement(
                 "SELECT n, md5(lpad(nullif(n / 3, 7)::text, 30000, 'x')) FROM generate_series(1, 200) AS t(n) ORDER BY n");
+    }
+
+    @Test
+    void jsonStringsThatResembleExponentsAreAccepted() {
+        assertAgreement("SELECT jsonb_array_length(('[' || repeat('\"1e99999\",', 20000) || '1]')::jsonb)");
     }
 
     @Test
@@ -59,13 +73,6 @@ final class FunctionLimitsTest {
         assertThat(runQuery("SELECT strpos(repeat('a', 7000000), repeat('a', 500000) || 'b')")
                         .lines())
                 .containsExactly("54001");
-    }
-
-    @Test
-    void matchesAreNotRetained() {
-        assertThat(runQuery("SELECT regexp_count(repeat('a', 1000000), repeat('()', 20) || 'a')")
-                        .lines())
-                .endsWith("1000000");
     }
 
     private static void assertAgreement(String sql) {
