@@ -11,7 +11,7 @@ for each column, and the operand of `BETWEEN` or a simple `CASE` once for each u
 an aggregate that depends on the row order. Such a row subquery returns all fields as one array. A stage binds a
 repeated operand once.
 
-**What failed on the way:** nothing.
+**What failed on the way:** the first version could drop operators; see `shared_with_query_drops_filters_and_joins`.
 
 **Cost:** Outer conditions and aggregates are not pushed into a materialized query, and the operators that read it run
 on one hub.

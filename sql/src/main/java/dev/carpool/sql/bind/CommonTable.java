@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.sql.plan.Relation;
-import dev.carpool.sql.plan.Relation.Project;
 import dev.carpool.sql.plan.Relation.Scan;
 import dev.carpool.sql.plan.Relation.ScanColumn;
 import dev.carpool.sql.plan.Relation.Sort;
@@ -28,7 +27,11 @@ final class CommonTable {
     private final Consumer<CommonTable> bindingListener;
     private @Nullable Plan firstPlan;
     private boolean isReferenced;
+    private boolean isShared;
+
+    /** Set from the first reference on, if the query is not repeatable. */
     private @Nullable String storedName;
+
     private List<Column> storedColumns = List.of();
 
     /** Calls bindingListener after the query is first bound, and thus after the common tables that it reads. */
@@ -50,23 +53,31 @@ final class CommonTable {
     /** Returns a projected plan whose columns no other reference has. */
     Plan bindReference() {
         Plan plan = bindDefinition();
-        if (!isReferenced) {
-            isReferenced = true;
-            return plan;
-        }
+        boolean isFirst = !isReferenced;
+        isReferenced = true;
         if (storedName == null && Relations.isRepeatable(plan.relation())) {
-            return binding.get().project(context);
+            return isFirst ? plan : binding.get().project(context);
         }
 
         List<Column> columns = plan.relation().getOutput();
-        if (storedName == null) {
+        if (isFirst) {
             storedName = context.createRelationName();
             storedColumns = createColumns(columns);
+            return plan.mapRelation(_ -> createWith(createScan(columns, plan.order())));
         }
+        isShared = true;
         List<Column> output = createColumns(columns);
         Substitution renaming = Substitution.of(columns, output);
         List<SortKey> order = Relations.mapSortKeys(plan.order(), renaming);
         return new Plan(createScan(output, order), plan.names(), renaming.applyAll(plan.values()), order);
+    }
+
+    private With createWith(Relation body) {
+        Relation rows = bindDefinition().relation();
+        return new With(
+                requireNonNull(storedName),
+                Relations.createProject(rows, Relations.toAssignments(storedColumns, rows.getOutput())),
+                body);
     }
 
     private List<Column> createColumns(List<Column> columns) {
@@ -85,7 +96,10 @@ final class CommonTable {
         return order.isEmpty() ? scan : new Sort(scan, order, -1, 0);
     }
 
-    /** Adds the materialization to body, which contains all references, if they share one. */
+    /**
+     * The first reference has a With operator of its own until body, which contains all references, is bound. This
+     * moves that operator above body if there are other references, and otherwise inlines its definition.
+     */
     Relation attachTo(Relation body) {
         if (storedName == null) {
             return body;
@@ -94,27 +108,17 @@ final class CommonTable {
         if (body instanceof Sort sort) {
             return Relations.mapInputs(sort, this::attachTo);
         }
-        Project first = (Project) bindDefinition().relation();
-        return new With(
-                storedName,
-                new Project(
-                        first.input(),
-                        Relations.toAssignments(storedColumns, Relations.getValues(first.assignments()))),
-                replaceFirstReference(body, first.assignments().getFirst().output()));
+        Relation result = resolveFirstReference(body);
+        return isShared ? createWith(result) : result;
     }
 
-    /** An outer join may have appended a column to the projection that defines firstColumn. */
-    private Relation replaceFirstReference(Relation relation, Column firstColumn) {
-        if (relation instanceof Project project
-                && !project.assignments().isEmpty()
-                && project.assignments().getFirst().output().equals(firstColumn)) {
-            Plan plan = bindDefinition();
-            List<Column> output = plan.relation().getOutput();
-            return Relations.addColumns(
-                    createScan(output, plan.order()),
-                    project.assignments()
-                            .subList(output.size(), project.assignments().size()));
+    private Relation resolveFirstReference(Relation relation) {
+        if (relation instanceof With with && with.name().equals(storedName)) {
+            return isShared
+                    ? with.body()
+                    : Relations.createProject(
+                            with.definition(), Relations.toAssignments(with.getOutput(), storedColumns));
         }
-        return Relations.mapInputs(relation, input -> replaceFirstReference(input, firstColumn));
+        return Relations.mapInputs(relation, this::resolveFirstReference);
     }
 }
