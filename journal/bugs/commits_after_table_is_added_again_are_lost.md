@@ -19,3 +19,5 @@ commits within that error of the drop.
 
 **Test:** `StoreSchemaChangeTest.keepsTheRowsThatWereCommittedAfterATableWasAddedAgain` and
 `keepsTheValuesThatWereCommittedAfterAColumnWasAddedAgain`.
+
+The reproduction drops a table or column, which now needs `--allow-drop`. It passes in a copy that adds this option, with the same trigger and expected values.

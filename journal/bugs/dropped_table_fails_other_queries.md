@@ -16,3 +16,5 @@ but a replica without logged columns is never kept.
 **Cost:** none.
 
 **Test:** `RenamedTableTest.subscriptionWithoutColumnsEndsWithItsTable`.
+
+The reproduction drops a table or column, which now needs `--allow-drop`. It passes in a copy that adds this option, with the same trigger and expected values.

@@ -14,3 +14,5 @@ leader. Hubs that keep their data still pass their catalog on, so a restore must
 **Cost:** None.
 
 **Test:** `LiveCatalogTest.aHubForgetsItsSavedCatalogWithItsDataDirectory`.
+
+The reproduction drops a table or column, which now needs `--allow-drop`. It passes in a copy that adds this option, with the same trigger and expected values.

@@ -16,3 +16,5 @@ current schema, since its files are a new export.
 **Cost:** One more file beside the marker.
 
 **Test:** `StoreSchemaChangeTest.repeatedImportFollowsTheSchemaChangesSinceTheFirst`.
+
+The reproduction drops a table or column, which now needs `--allow-drop`. It passes in a copy that adds this option, with the same trigger and expected values.

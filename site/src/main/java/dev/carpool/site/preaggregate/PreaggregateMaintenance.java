@@ -39,6 +39,7 @@ public final class PreaggregateMaintenance implements AutoCloseable {
 
     private static final Duration MIN_IDLE_TIME_FOR_EVICTION = Duration.ofHours(1);
     private static final long MAX_INTERVAL_SECONDS = 60;
+    private static final long CONFIRMATION_POLL_MS = 100;
     private static final int MIN_COMPACTED_CELLS = 1000;
 
     private final Database database;
@@ -92,11 +93,20 @@ public final class PreaggregateMaintenance implements AutoCloseable {
                 database, config.catalog(), store, config.settings().get(ClusterSettings.SITE_PREAGGREGATE_MIN_ROWS));
     }
 
-    /** Runs a round at once, and then at intervals that are well within the retention of the store's history. */
+    /** Runs a round once the import is confirmed, and then at intervals that are well within the history's retention. */
     public void start(Duration historyRetention, Runnable afterRound) {
         isAwaitingImport = store.getLatestCommitVersion() == VersionedStore.IMPORT_VERSION;
         long intervalSeconds = Math.clamp(historyRetention.toSeconds() / 4, 1, MAX_INTERVAL_SECONDS);
-        var _ = timer.scheduleWithFixedDelay(() -> runLogged(afterRound), 0, intervalSeconds, TimeUnit.SECONDS);
+        scheduleRounds(intervalSeconds, afterRound);
+    }
+
+    private void scheduleRounds(long intervalSeconds, Runnable afterRound) {
+        if (store.getVerifier().isProvisional()) {
+            var _ = timer.schedule(
+                    () -> scheduleRounds(intervalSeconds, afterRound), CONFIRMATION_POLL_MS, TimeUnit.MILLISECONDS);
+        } else {
+            var _ = timer.scheduleWithFixedDelay(() -> runLogged(afterRound), 0, intervalSeconds, TimeUnit.SECONDS);
+        }
     }
 
     /** A newly imported site is not healthy before its first round ends. It serves requests all the same. */

@@ -14,8 +14,11 @@ import dev.carpool.storage.version.StoreOptions;
 import dev.carpool.storage.version.Transaction;
 import dev.carpool.storage.version.VersionedStore;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -24,6 +27,32 @@ class PreaggregateMaintenanceTest {
             "CREATE TABLE sales (site_id int, id int PRIMARY KEY, day date NOT NULL, amount numeric(8,2), flags bigint)",
             Set.of(),
             Settings.EMPTY);
+
+    @Test
+    void runsItsFirstRoundOnceTheHubsHaveConfirmedTheImport(@TempDir Path directory) {
+        try (Database database = Database.open(new Database.Options(null, 1, 256, directory.resolve("spill")));
+                VersionedStore store = VersionedStore.open(
+                        database,
+                        StoreOptions.of(directory, 1, CATALOG).withHubs(true),
+                        (connection, table) -> table.insertInitialRows(connection, """
+                        (SELECT 1 AS site_id, n AS id, DATE '2024-01-01' AS day, 1.5 AS amount, 0 AS flags FROM range(1000) t(n))"""));
+                PreaggregateMaintenance maintenance = new PreaggregateMaintenance(database, CATALOG, store, 1)) {
+            CompletableFuture<Boolean> isBuilt = new CompletableFuture<>();
+            maintenance.start(
+                    Duration.ofHours(1),
+                    () -> isBuilt.complete(
+                            !maintenance.getPreaggregates().getAll().isEmpty()));
+            assertThat(isBuilt.copy()
+                            .completeOnTimeout(true, 500, TimeUnit.MILLISECONDS)
+                            .join())
+                    .isTrue();
+            assertThat(maintenance.findUnavailableReason()).contains(PreaggregateMaintenance.BUILDING_REASON);
+
+            store.getVerifier().confirmImport();
+
+            assertThat(isBuilt).succeedsWithin(Duration.ofMinutes(2)).isEqualTo(true);
+        }
+    }
 
     @Test
     void keepsTheOtherMeasuresWhenOneColumnGetsExtremeValues(@TempDir Path directory) {
