@@ -18,6 +18,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -42,7 +43,7 @@ class StoreSimulationTest {
             Slice fragment,
             long version,
             CoverLease lease,
-            Set<Long> initialSegmentIds,
+            Map<Integer, Set<Long>> initialSegmentIds,
             CompletableFuture<FragmentCells> cells) {}
 
     @TempDir
@@ -181,7 +182,9 @@ class StoreSimulationTest {
                 fragment,
                 version,
                 lease,
-                getOfflineSegmentIds(hub),
+                TestingHub.SITES.stream()
+                        .boxed()
+                        .collect(Collectors.toMap(siteId -> siteId, siteId -> getSegmentIds(hub, siteId))),
                 lease.read(new WindowPlan.FragmentPlan(fragment, 0)));
     }
 
@@ -203,24 +206,28 @@ class StoreSimulationTest {
         }
     }
 
-    /** The version that the store named must be readable, unless a segment has turned out damaged or was evicted since. */
+    /** The version that the store named must be readable, unless each site that fails has since lost a segment to damage or eviction. */
     private static boolean verifyOlderRead(TestingHub hub, Read read, long version) {
         try {
             hub.verifyRead(read.cover(), read.fragment(), version);
             return true;
         } catch (SitesUnavailableException e) {
-            if (getOfflineSegmentIds(hub).containsAll(read.initialSegmentIds())) {
+            if (e.getSites().stream()
+                    .anyMatch(siteId -> getSegmentIds(hub, siteId)
+                            .containsAll(read.initialSegmentIds().get(siteId)))) {
                 throw e;
             }
             return false;
         }
     }
 
-    private static Set<Long> getOfflineSegmentIds(TestingHub hub) {
-        return TestingHub.SITES.subtract(hub.gateway.connectedSites).stream()
-                .boxed()
-                .flatMap(siteId ->
-                        hub.store.getSites().getSite(siteId).store().getState().streamSegments())
+    private static Set<Long> getSegmentIds(TestingHub hub, int siteId) {
+        return hub.store
+                .getSites()
+                .getSite(siteId)
+                .store()
+                .getState()
+                .streamSegments()
                 .map(Segment::getId)
                 .collect(Collectors.toSet());
     }

@@ -108,6 +108,15 @@ public final class Decomposer {
                     ErrorCode.STATEMENT_TOO_COMPLEX,
                     "the query's plan has more than %d operators".formatted(MAX_OPERATOR_COUNT));
         }
+        if (Relations.isEmpty(relation)) {
+            // The request can have lookups of site tables, which the residual cannot evaluate.
+            return PartialRows.create(
+                    relation,
+                    request,
+                    key -> ExpressionFactory.nullOf(key.type()),
+                    Partials.ONE,
+                    measure -> ExpressionFactory.nullOf(measure.getType()));
+        }
         if (!readsSiteTable(relation)) {
             return PartialRows.ofRows(relation, request);
         }
