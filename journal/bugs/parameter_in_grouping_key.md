@@ -8,11 +8,10 @@ was `ROWS $1 PRECEDING`.
 **Cause:** A statement is described with NULL for each parameter. The key folded to a constant, and constants never
 matched a key.
 
-**Fix:** A key that folds to a constant is identified by its operations, columns and parameters, and matches if it names
-a column. With several grouping sets, parameter numbers are part of every key's identity. A NULL frame offset is
+**Fix:** A key that folds to a constant is identified by its operations, columns and parameters, and matches if it has a column or a subquery. With several grouping sets, parameter numbers are part of every key's identity. A NULL frame offset is
 accepted while describing.
 
-**What failed on the way:** nothing.
+**What failed on the way:** the first version missed keys whose columns are all in a subquery, as a fuzzer showed.
 
 **Cost:** None.
 

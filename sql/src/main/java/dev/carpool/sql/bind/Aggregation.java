@@ -91,6 +91,7 @@ final class Aggregation {
             case Node.Construct construct -> construct.form().name();
             case Node.Cast cast -> isRedundant(cast) ? null : cast.typeName() + cast.modifiers();
             case Node.Parameter parameter -> "$" + parameter.number();
+            case Node.Subquery _ when includesOperands -> node.toString();
             case Node.Name _, Node.FieldReference _, Node.Constant _
             when includesOperands -> inputBinder.bind(node).toString();
             default -> null;
@@ -140,7 +141,8 @@ final class Aggregation {
         }
         return findInputKey(node)
                 .filter(key -> !(key.value() instanceof Literal)
-                        || Scope.streamNodes(node).anyMatch(Node.Name.class::isInstance))
+                        || Scope.streamNodes(node)
+                                .anyMatch(operand -> operand instanceof Node.Name || operand instanceof Node.Subquery))
                 .flatMap(this::findGroupedValue);
     }
 
