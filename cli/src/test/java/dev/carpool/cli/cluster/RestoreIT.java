@@ -195,7 +195,9 @@ class RestoreIT {
             testing.cluster.stopNode(getNode(name));
             restoreNode(name);
         }
-        testing.cluster.start();
+        testing.cluster.startNodes(List.of(getNode("hub-1"), getNode(COORDINATOR)));
+        // Longer than the backoff with which the site connects.
+        Thread.sleep(10_000);
 
         assertThat(testing.querySum()).isEqualTo(3);
     }
