@@ -34,6 +34,12 @@ final class JoinBuilder {
 
     /** Adds a conjunct, which with its subqueries in stage refers to usedFields. */
     void addCondition(Expression conjunct, Stage stage, List<Field> usedFields) {
+        if (kind == JoinKind.FULL
+                && !isIndependent(stage.attachTo(left), right)
+                && !isIndependent(stage.attachTo(right), left)) {
+            // The subqueries are evaluated on one input, where a guard cannot read the other.
+            stage.removeGuards();
+        }
         if (stage.isEmpty()) {
             conditions.add(conjunct);
         } else if (kind == JoinKind.INNER) {

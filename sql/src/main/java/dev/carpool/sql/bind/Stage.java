@@ -47,6 +47,8 @@ final class Stage {
     private int functionStepIndex;
     private final List<Supplier<Expression>> guards = new ArrayList<>();
 
+    private boolean appliesGuards = true;
+
     Stage(boolean allowsTableFunction) {
         this.allowsTableFunction = allowsTableFunction;
     }
@@ -74,6 +76,11 @@ final class Stage {
         return result;
     }
 
+    /** Makes the subqueries run for all rows, so that they no longer depend on the columns of their guards. */
+    void removeGuards() {
+        appliesGuards = false;
+    }
+
     Column addSubquery(ApplyKind kind, Relation subquery, @Nullable Expression comparison, Column output) {
         Expression isReached = and(guards.stream().map(Supplier::get).toList());
         Set<Column> compared =
@@ -87,7 +94,8 @@ final class Stage {
                         input,
                         subquery,
                         (rows, query) -> SubqueryGuard.guardApply(
-                                new Relation.Apply(rows, kind, query, comparison, output), isReached)),
+                                new Relation.Apply(rows, kind, query, comparison, output),
+                                appliesGuards ? isReached : ExpressionFactory.TRUE)),
                 inputs,
                 List.of(output)));
         outputs.add(output);
