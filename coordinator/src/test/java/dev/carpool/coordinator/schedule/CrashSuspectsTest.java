@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Queries that harm hubs, on virtual time. */
 class CrashSuspectsTest {
@@ -67,6 +68,23 @@ class CrashSuspectsTest {
 
         assertThat(simulation.submissions)
                 .allSatisfy(submission -> assertThat(submission.outcome).isCompleted());
+    }
+
+    @Test
+    @ExpectedToFail(value = "rolling_hub_restart_fails_query", withExceptions = AssertionError.class)
+    void answersALoneQueryWhileItsHubsRestartInTurn() {
+        TestingSimulation simulation = new TestingSimulation(1, 2, Map.of());
+        simulation.hubs.transferTime = Duration.ofSeconds(20);
+        Submission submission = simulation.submit("SELECT 1", Sites.ALL);
+        for (int restart = 0; restart < 4; restart++) {
+            simulation.runFor(Duration.ofSeconds(3));
+            simulation.hubs.crashHub("hub-" + (1 + restart % 2));
+            simulation.runFor(SECOND);
+            simulation.hubs.recoverHub("hub-" + (1 + restart % 2));
+        }
+        simulation.runFor(Duration.ofMinutes(2));
+
+        assertThat(submission.outcome).isCompleted();
     }
 
     @Test
