@@ -38,6 +38,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class BinderTest {
     private static final long NOW_MICROS = DateTimes.toEpochMicros(LocalDateTime.of(2026, 7, 1, 2, 0));
@@ -48,6 +49,18 @@ final class BinderTest {
         Relation.Project root = (Relation.Project)
                 BINDER.bind("SELECT " + expression + " FROM samples", context).root();
         return root.assignments().getFirst().value();
+    }
+
+    @Test
+    @ExpectedToFail(value = "back_reference_regex_is_refused", withExceptions = CarpoolException.class)
+    void removesRepeatedItemsWithABackReference() {
+        String items =
+                IntStream.range(0, 4000).mapToObj(index -> "w" + index / 2).collect(Collectors.joining(","));
+
+        assertThat(BINDER.bind("SELECT regexp_replace('" + items + "', '([^,]+)(,\\1)+', '\\1', 'g')", CONTEXT)
+                        .root()
+                        .toString())
+                .contains("w0,w1,w2,");
     }
 
     private static void assertFails(String sql, ErrorCode expectedCode) {
