@@ -45,7 +45,7 @@ final class ChangeDecoder {
 
     /** The repair's snapshot must not be consulted for ever, since transaction ids wrap around. */
     void endRepair() {
-        repair = new Repair(repair.snapshot(), List.of());
+        repair = new Repair(repair.snapshot(), repair.snapshotMicros(), List.of());
     }
 
     void addRelation(PgOutput.Relation relation) {
@@ -145,6 +145,17 @@ final class ChangeDecoder {
             }
         }
         return Optional.empty();
+    }
+
+    /** See {@link UnverifiedRows}. */
+    boolean hasUnverifiedRows() {
+        return decoders.values().stream()
+                .anyMatch(decoder -> !decoder.getUnverifiedRows().isEmpty());
+    }
+
+    /** See {@link UnverifiedRows#observeHeartbeat}. */
+    void observeHeartbeat(long heartbeatNanos) {
+        decoders.values().forEach(decoder -> decoder.getUnverifiedRows().observeHeartbeat(heartbeatNanos));
     }
 
     /** An invalid row of a repaired table may have left with its partition, and then no change would ever correct it. */

@@ -8,6 +8,7 @@ import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -57,12 +58,17 @@ final class CommitGate {
 
     private record Entry(Boundary boundary, List<Change> changes, long byteCount) {}
 
-    CommitGate(VersionedStore store, Heartbeats heartbeats, Source source, SourceCatalog catalog) {
+    CommitGate(
+            VersionedStore store,
+            Heartbeats heartbeats,
+            Source source,
+            SourceCatalog catalog,
+            Map<String, Long> labelLsns) {
         this.store = store;
         this.heartbeats = heartbeats;
         this.source = source;
         this.catalog = catalog;
-        this.positions = new SourcePosition.Encoder(catalog);
+        this.positions = new SourcePosition.Encoder(catalog, labelLsns);
     }
 
     /** Returns the end of the last commit that the store has received in this session, or 0. */

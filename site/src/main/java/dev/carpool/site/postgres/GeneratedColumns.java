@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Appends the generated columns that the stream omits to a table's tuples. Evaluating an expression again need not give
  * the stored value: its functions may have been replaced, or depend on the writer's settings. So a row with a key gets the
- * value that PostgreSQL has stored, unless its inputs have changed again. Then a later change of the stream replaces it.
+ * value that PostgreSQL has stored, unless its inputs have changed again. Then it is among the {@link UnverifiedRows}
+ * until a later change of the stream replaces it, if its expression can have another result than for the writer.
  */
 final class GeneratedColumns {
     /** Every instant has two dates in these zones. */
@@ -27,12 +29,21 @@ final class GeneratedColumns {
 
     private final SourceTable table;
     private final ControlConnection source;
+    private final LongPredicate isRecentXid;
+    private final UnverifiedRows unverifiedRows;
     private final Map<String, SourceTable.Generation> generations = new TreeMap<>();
     private List<String> streamedNames = List.of();
 
-    GeneratedColumns(SourceTable table, ControlConnection source) {
+    /** The stream may have rows from before a transaction for which {@code isRecentXid} holds. */
+    GeneratedColumns(SourceTable table, ControlConnection source, LongPredicate isRecentXid) {
         this.table = table;
         this.source = source;
+        this.isRecentXid = isRecentXid;
+        this.unverifiedRows = new UnverifiedRows(table);
+    }
+
+    UnverifiedRows getUnverifiedRows() {
+        return unverifiedRows;
     }
 
     boolean isGenerated(String columnName) {
@@ -63,11 +74,16 @@ final class GeneratedColumns {
                     ? completeTuple(oldTuple, null, xid)
                     : appendValues(oldTuple, Collections.nCopies(generations.size(), null), oldTuple.unchanged());
         }
-        return new PgOutput.Row(
-                row.oid(),
-                row.isInsert(),
-                oldTuple,
-                row.newTuple() == null ? null : completeTuple(row.newTuple(), oldTuple, xid));
+        UnverifiedRows.Lookup previous = row.isInsert() || unverifiedRows.isEmpty()
+                ? null
+                : unverifiedRows.removeRow(
+                        getKeySql(Objects.requireNonNull(oldTuple == null ? row.newTuple() : oldTuple), null));
+        PgOutput.Tuple newTuple = row.newTuple() == null ? null : completeTuple(row.newTuple(), oldTuple, xid);
+        if (previous != null && newTuple != null && newTuple.unchanged().length() > streamedNames.size()) {
+            // The update keeps a generated value of the unverified row.
+            unverifiedRows.addRow(getKeySql(newTuple, oldTuple), previous);
+        }
+        return new PgOutput.Row(row.lsn(), row.oid(), row.isInsert(), oldTuple, newTuple);
     }
 
     private PgOutput.Tuple completeTuple(PgOutput.Tuple tuple, PgOutput.@Nullable Tuple oldTuple, int xid)
@@ -76,6 +92,8 @@ final class GeneratedColumns {
         BitSet unchanged = (BitSet) tuple.unchanged().clone();
         List<String> valuesSql = new ArrayList<>();
         List<String> isKnownSql = new ArrayList<>(List.of("true"));
+        List<String> hasSameInputsSql = new ArrayList<>(List.of("true"));
+        List<String> expressionsSql = new ArrayList<>();
         for (Map.Entry<String, SourceTable.Generation> entry : generations.entrySet()) {
             SourceTable.Generation generation = entry.getValue();
             Map<String, String> inputsSql = getLiteralsSql(generation.inputCasts(), tuple, oldTuple);
@@ -95,6 +113,9 @@ final class GeneratedColumns {
                     ? "(SELECT %s FROM (SELECT %s) inputs)"
                             .formatted(generation.expressionSql(), joinSql(inputsSql, "%2$s AS %1$s", ", "))
                     : "NULL";
+            if (hasAllInputs) {
+                expressionsSql.add(computedSql);
+            }
             if (isKeyless) {
                 valuesSql.add(computedSql);
                 continue;
@@ -105,42 +126,67 @@ final class GeneratedColumns {
                     : "stored.xmin = '%s'".formatted(Integer.toUnsignedString(xid));
             valuesSql.add("CASE WHEN %s THEN stored.%s ELSE %s END"
                     .formatted(isCurrentSql, SqlText.quoteIdentifier(entry.getKey()), computedSql));
-            if (!hasAllInputs) {
-                isKnownSql.add(isCurrentSql);
-            }
+            (hasAllInputs ? hasSameInputsSql : isKnownSql).add(isCurrentSql);
         }
         String sql = "SELECT %s, %s".formatted(String.join(", ", valuesSql), String.join(" AND ", isKnownSql));
         if (!isKeyless) {
-            Map<String, String> keyCasts = table.relation().keyNames().stream()
-                    .filter(table::isFollowed)
-                    .collect(Collectors.toMap(name -> name, _ -> ""));
-            sql += " FROM (SELECT) one LEFT JOIN %s stored ON true%s"
+            sql += ", %s, stored.xmin = '%s' FROM (SELECT) one LEFT JOIN %s stored ON true%s"
                     .formatted(
+                            String.join(" AND ", hasSameInputsSql),
+                            Integer.toUnsignedString(xid),
                             table.getSqlName(),
-                            joinSql(getLiteralsSql(keyCasts, tuple, oldTuple), " AND stored.%s = %s", ""));
+                            joinSql(getKeySql(tuple, oldTuple), " AND stored.%s = %s", ""));
             source.awaitCommit(xid);
         }
         List<@Nullable String> values = selectRow(sql);
+        boolean hasOtherWriter = !isKeyless && !"t".equals(values.removeLast());
+        boolean hasSameInputs = isKeyless || "t".equals(values.removeLast());
         if (!"t".equals(values.removeLast())) {
             throw createRepairRequest("the stream omits one of several inputs");
         }
-        if (isKeyless) {
-            checkIndependentOfSettings(valuesSql);
+        if (isKeyless && dependsOnSettings(expressionsSql)) {
+            throw createRepairRequest("an expression depends on the session's settings");
+        }
+        if (hasOtherWriter
+                && !expressionsSql.isEmpty()
+                && (mayHaveOtherDefinition(hasSameInputs) || dependsOnSettings(expressionsSql))) {
+            unverifiedRows.addRow(
+                    getKeySql(tuple, oldTuple), new UnverifiedRows.Lookup(hasSameInputs, System.nanoTime()));
         }
         return appendValues(tuple, values, unchanged);
     }
 
+    /**
+     * Returns whether the row's values and the site's may come from different expressions or functions. An update can
+     * keep a value of any age. With {@code hasSameInputs}, the site has a later stored value instead of a computed one.
+     */
+    private boolean mayHaveOtherDefinition(boolean hasSameInputs) {
+        return generations.keySet().stream()
+                .map(name -> Objects.requireNonNull(table.relation().columns().get(name)))
+                .anyMatch(column -> hasSameInputs
+                        ? column.streamFunctionXids().anyMatch(isRecentXid)
+                        : column.hasPartitionExpressions()
+                                || !column.functionVersions().isEmpty());
+    }
+
+    private Map<String, String> getKeySql(PgOutput.Tuple tuple, PgOutput.@Nullable Tuple oldTuple) {
+        return getLiteralsSql(
+                table.relation().keyNames().stream()
+                        .filter(table::isFollowed)
+                        .collect(Collectors.toMap(name -> name, _ -> "")),
+                tuple,
+                oldTuple);
+    }
+
     /** Compares the values under several settings, in their binary format, which depends on none. */
-    private void checkIndependentOfSettings(List<String> valuesSql) throws SQLException, IOException {
+    private boolean dependsOnSettings(List<String> valuesSql) throws SQLException, IOException {
         String rowSql = "ROW(%s)".formatted(String.join(", ", valuesSql));
         String sql = PROBE_ZONES.stream()
                 .map(zone ->
                         "SET LOCAL TimeZone = '%s'; SET LOCAL extra_float_digits = 0; SET LOCAL bytea_output = escape; SELECT md5(record_send(%s))"
                                 .formatted(zone, rowSql))
                 .collect(Collectors.joining("; ", "SELECT md5(record_send(%s)); ".formatted(rowSql), ""));
-        if (selectRow(sql).stream().distinct().count() > 1) {
-            throw createRepairRequest("an expression depends on the session's settings");
-        }
+        return selectRow(sql).stream().distinct().count() > 1;
     }
 
     /** Returns a literal for each column of {@code casts}, apart from the unchanged TOAST values that neither tuple has. */

@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -69,7 +70,7 @@ final class InitialCopy implements TableLoader {
             store.replaceWithCopy(
                     this,
                     copyMicros,
-                    new SourcePosition.Encoder(catalog)
+                    new SourcePosition.Encoder(catalog, Map.of())
                             .encode(
                                     slotInfo.getConsistentPoint().asLong(),
                                     copyMicros,

@@ -19,6 +19,7 @@ sealed interface PgOutput {
 
     /** An insert has only a new tuple and a delete only an old one. An update has an old one if its key changed. */
     record Row(
+            long lsn,
             long oid,
             boolean isInsert,
             @Nullable Tuple oldTuple,

@@ -34,7 +34,7 @@ final class PgOutputReader {
         this.catalog = catalog;
     }
 
-    PgOutput readMessage(int byteCount) throws IOException {
+    PgOutput readMessage(long lsn, int byteCount) throws IOException {
         int type = input.receiveChar();
         return switch (type) {
             case 'B' -> {
@@ -46,7 +46,7 @@ final class PgOutputReader {
                 yield new PgOutput.Commit(readLong(), readLong() + PgOutput.POSTGRES_EPOCH_MICROS);
             }
             case 'R' -> readRelation();
-            case 'I', 'U', 'D' -> readRow(type);
+            case 'I', 'U', 'D' -> readRow(lsn, type);
             case 'T' -> {
                 int count = input.receiveInteger4();
                 input.skip(Byte.BYTES);
@@ -95,11 +95,11 @@ final class PgOutputReader {
         return new PgOutput.Relation(oid, columnNames, identityColumns);
     }
 
-    private PgOutput.Row readRow(int type) throws IOException {
+    private PgOutput.Row readRow(long lsn, int type) throws IOException {
         long oid = readUnsignedInt();
         BitSet followedIndexes = Objects.requireNonNull(followedIndexesByOid.get(oid));
         PgOutput.Tuple oldTuple = input.peekChar() == 'N' ? null : readTuple(followedIndexes);
-        return new PgOutput.Row(oid, type == 'I', oldTuple, type == 'D' ? null : readTuple(followedIndexes));
+        return new PgOutput.Row(lsn, oid, type == 'I', oldTuple, type == 'D' ? null : readTuple(followedIndexes));
     }
 
     private PgOutput.Tuple readTuple(BitSet followedIndexes) throws IOException {

@@ -202,6 +202,26 @@ public final class PostgresSource implements SiteSource {
             Thread.currentThread().interrupt();
         }
         store.close();
+        if (state.warnings.contains(SourceState.WAL_WARNING)
+                && store.getSourcePosition().isPresent()) {
+            dropUnlimitedSlot();
+        }
+    }
+
+    /** Nothing else would bound the slot's WAL while the site is stopped. The next start makes a new copy. */
+    private void dropUnlimitedSlot() {
+        ReplicationSlot slot = new ReplicationSlot(address.getSlotName());
+        try (Connection connection = address.connect()) {
+            if (!ReplicationSlot.hasWalLimit(connection)) {
+                slot.awaitRelease(connection);
+                slot.dropIfExists(connection);
+                LOGGER.warn("Dropped replication slot {}, since max_slot_wal_keep_size is -1", slot.name());
+            }
+        } catch (SQLException e) {
+            LOGGER.error("Cannot drop replication slot {}, whose WAL has no limit: {}", slot.name(), e.getMessage());
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
     }
 
     private void followSource() {

@@ -74,7 +74,7 @@ final class Preflight {
         }
         for (SourceTable table : catalog.tables()) {
             defects.addAll(table.findDefects());
-            defects.addAll(TypeConversions.findZoneDefects(connection, table));
+            defects.addAll(ZoneConversions.findDefects(connection, table));
             table.getMissingColumns().stream()
                     .filter(column -> !mayBeMissing(table.schema(), column, isRequired.test(table.schema())))
                     .forEach(column -> defects.add("%s has no column \"%s\", or it is generated"

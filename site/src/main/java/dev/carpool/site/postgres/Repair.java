@@ -18,8 +18,10 @@ import java.util.stream.Collectors;
  * Replaces parts of tables without a new incarnation. One commit of the store applies, in this order: the stream's
  * transactions that {@code snapshot} shows, the rows read in that snapshot, and the other transactions up to a
  * heartbeat that was written later. No version therefore has a transaction without the DDL that preceded it.
+ *
+ * @param snapshotMicros a time after every commit that {@code snapshot} shows, on the source's clock
  */
-record Repair(TransactionSnapshot snapshot, List<TableRepair> tables) {
+record Repair(TransactionSnapshot snapshot, long snapshotMicros, List<TableRepair> tables) {
     /** Below PostgreSQL's deadlock_timeout, so that a deadlock with the store's DDL fails the site's transaction. */
     static final int LOCK_TIMEOUT_MS = 500;
 
@@ -46,7 +48,7 @@ record Repair(TransactionSnapshot snapshot, List<TableRepair> tables) {
                         || !table.getFingerprint().equals(position.tables().get(SourcePosition.getKey(table.schema()))))
                 .toList();
         if (changedTables.isEmpty()) {
-            return new Repair(catalog.snapshot(), List.of());
+            return new Repair(catalog.snapshot(), catalog.readMicros(), List.of());
         }
         for (SourceTable table : changedTables) {
             // The stream does not tell the rows of a detaching partition from others, so the snapshot must contain
@@ -68,14 +70,13 @@ record Repair(TransactionSnapshot snapshot, List<TableRepair> tables) {
                                 changedTables.stream()
                                         .map(SourceTable::getSqlName)
                                         .collect(Collectors.joining(", "))));
-        TransactionSnapshot snapshot =
-                catalog.readUnchanged(source, publication).snapshot();
-        RepairPlanner planner = new RepairPlanner(source, position, snapshot, backfill);
+        SourceCatalog locked = catalog.readUnchanged(source, publication);
+        RepairPlanner planner = new RepairPlanner(source, position, locked.snapshot(), backfill);
         List<TableRepair> repairs = new ArrayList<>();
         for (SourceTable table : changedTables) {
             planner.planRepair(table, scopes.get(table.schema().name())).ifPresent(repairs::add);
         }
-        return new Repair(snapshot, repairs);
+        return new Repair(locked.snapshot(), locked.readMicros(), repairs);
     }
 
     /**

@@ -14,6 +14,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -29,11 +30,6 @@ import org.slf4j.LoggerFactory;
  */
 final class ReplicationSession {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicationSession.class);
-    /**
-     * PostgreSQL does not reveal when DDL committed. A repair's version is this long before the site first saw the DDL, so
-     * that the query which made it read the catalog has the repair.
-     */
-    private static final long REPAIR_LEAD_MICROS = 1_000_000;
 
     private static final long BACKFILL_POLL_MILLIS = 100;
     private static final long ADDITION_RETRY_MILLIS = 2000;
@@ -86,6 +82,7 @@ final class ReplicationSession {
             state.additionError = null;
             AddedTables.Selection selection = addedTables.selectTables(control);
             SourceCatalog catalog = selection.catalog();
+            position.ifPresent(json -> ZoneConversions.checkRetypedColumns(catalog, json));
             schemas = catalog.schemas();
             state.additionError = selection.error();
             state.setCatalog(catalog, schemas);
@@ -104,15 +101,22 @@ final class ReplicationSession {
                 followStream(new Connections(control, heartbeat, replication), catalog, buffer, repairBuffer);
             }
         } catch (CarpoolException e) {
-            abort();
-            try (Connection connection = address.connect()) {
-                checkWalLimit(connection, e.getMessage());
-            }
+            abortStalledSession(e.getMessage());
             throw e;
         } catch (SQLException | IOException e) {
+            if (e instanceof SQLException sqlError && ControlConnection.isLockTimeout(sqlError)) {
+                abortStalledSession("a lock timeout");
+            }
             throw Objects.requireNonNullElse(heartbeatError, e);
         } finally {
             abort();
+        }
+    }
+
+    private void abortStalledSession(String stallReason) throws SQLException {
+        abort();
+        try (Connection connection = address.connect()) {
+            checkWalLimit(connection, stallReason);
         }
     }
 
@@ -234,7 +238,6 @@ final class ReplicationSession {
         store.flush();
         SourcePosition position = SourcePosition.parse(store.getSourcePosition().orElseThrow());
         long confirmedLsn = slot.requireContinuation(source.control, position.lsn());
-        long repairMicros = state.observeCatalog(catalog) - REPAIR_LEAD_MICROS;
         ColumnBackfill backfill = new ColumnBackfill(store, heartbeats, catalog, options.siteId());
         backfill.updateStatuses();
         Repair repair = Repair.begin(source.control, position, catalog, state.tablesToRepair, backfill, slot.name());
@@ -244,6 +247,11 @@ final class ReplicationSession {
         SourceCatalog verified = Repair.end(source.control, source.heartbeat, catalog, slot.name());
         isCopying = false;
         state.copyError = null;
+        EnumLabelLsns labels = new EnumLabelLsns(position, catalog);
+        RecentCommits commits = repair.tables().isEmpty() && labels.getNewXids().isEmpty()
+                ? new RecentCommits(0, Map.of())
+                : RecentCommits.read(source.control, slot, repair.snapshotMicros(), labels.getNewXids());
+        Map<String, Long> labelLsns = labels.getLsns(commits, catalog.readLsn());
 
         ReplicationStream stream = new ReplicationStream(source.replication, slot, confirmedLsn, verified);
         // The slot is this session's now. Another consumer may have advanced it since it was read.
@@ -255,7 +263,7 @@ final class ReplicationSession {
         }
         StallHandler stalls = new StallHandler(source.control, stream);
         ControlConnection control = new ControlConnection(source.control, stalls);
-        CommitGate gate = new CommitGate(store, heartbeats, createGateSource(control, stalls), verified);
+        CommitGate gate = new CommitGate(store, heartbeats, createGateSource(control, stalls), verified, labelLsns);
         TransactionAssembler assembler = new TransactionAssembler(
                 new ChangeDecoder(
                         verified,
@@ -267,14 +275,17 @@ final class ReplicationSession {
                                 options.siteId(),
                                 control,
                                 verified.snapshot(),
-                                position.xmin())),
+                                position.xmin(),
+                                labelLsns)),
                 gate,
                 heartbeats,
                 buffer,
                 repair.tables().isEmpty()
                         ? null
                         : new TransactionAssembler.OpenRepair(repair.snapshot(), repairBuffer, heartbeatNanos),
-                repair.tables().isEmpty() ? position.commitMicros() : Math.max(position.commitMicros(), repairMicros),
+                repair.tables().isEmpty()
+                        ? position.commitMicros()
+                        : Math.max(position.commitMicros(), commits.lastCommitMicros()),
                 this::isPlausibleVersion);
         StreamReader reader = new StreamReader(store, stream, assembler, gate);
         Thread writer =
@@ -312,9 +323,7 @@ final class ReplicationSession {
         return new CommitGate.Source() {
             @Override
             public SourceCatalog readCatalog() throws SQLException, IOException {
-                SourceCatalog catalog = control.readCatalog(schemas, slot.name());
-                state.observeCatalog(catalog);
-                return catalog;
+                return control.readCatalog(schemas, slot.name());
             }
 
             @Override
@@ -362,8 +371,7 @@ final class ReplicationSession {
     private void checkWalLimit(Connection connection, String stallReason) throws SQLException {
         if (store.findUnavailableReason().isEmpty()
                 && slot.getUnconfirmedBytes(connection) > address.getMaxWalMib() << 20
-                && Database.query(connection, "SHOW max_slot_wal_keep_size", row -> row.getString(1))
-                        .contains("-1")) {
+                && !ReplicationSlot.hasWalLimit(connection)) {
             throw new CopyRequiredException("Replication slot %s was given up at max_wal_mib=%d, after this stall: %s."
                     .formatted(slot.name(), address.getMaxWalMib(), stallReason));
         }

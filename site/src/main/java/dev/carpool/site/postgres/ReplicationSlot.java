@@ -63,6 +63,12 @@ record ReplicationSlot(String name) {
                 .getFirst();
     }
 
+    /** Returns whether the server limits the WAL that a slot retains. */
+    static boolean hasWalLimit(Connection connection) throws SQLException {
+        return !Database.query(connection, "SHOW max_slot_wal_keep_size", row -> row.getString(1))
+                .contains("-1");
+    }
+
     /** Waits briefly for the process of a closed stream to exit. */
     void awaitRelease(Connection connection) throws SQLException, InterruptedException {
         String sql = "SELECT FROM pg_replication_slots WHERE slot_name = ? AND active";

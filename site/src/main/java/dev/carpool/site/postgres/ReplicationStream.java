@@ -52,8 +52,9 @@ final class ReplicationStream {
             switch (type) {
                 case 'd' -> {
                     if (socket.receiveChar() == 'w') {
-                        socket.skip(DATA_HEADER_BYTES);
-                        return reader.readMessage(byteCount - Byte.BYTES - DATA_HEADER_BYTES);
+                        long lsn = ByteBuffer.wrap(socket.receive(DATA_HEADER_BYTES))
+                                .getLong();
+                        return reader.readMessage(lsn, byteCount - Byte.BYTES - DATA_HEADER_BYTES);
                     }
                     // A keepalive, whose last byte requests a reply.
                     socket.skip(2 * Long.BYTES);

@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * @param unloggedNames the declared names of the tables that PostgreSQL cannot replicate, which are not listed either
  * @param isStandbyCandidate whether {@code synchronous_standby_names} may match the site's replication connection
  * @param hasWalLimit whether {@code max_slot_wal_keep_size} is set
- * @param readMicros the time of this read, on the source's clock
+ * @param readMicros a time after every commit that {@code snapshot} shows, on the source's clock
+ * @param readLsn a position in the WAL after those commits
  */
 record SourceCatalog(
         List<TableSchema> schemas,
@@ -38,7 +39,8 @@ record SourceCatalog(
         TransactionSnapshot snapshot,
         boolean isStandbyCandidate,
         boolean hasWalLimit,
-        long readMicros) {
+        long readMicros,
+        long readLsn) {
     private static final String SQL = readSql();
 
     record Declaration(String name, @Nullable String namespace, List<String> columnNames) {}
@@ -48,6 +50,7 @@ record SourceCatalog(
             boolean isStandbyCandidate,
             boolean hasWalLimit,
             long readMicros,
+            long readLsn,
             Map<String, SourceTable.Relation> tables) {}
 
     static SourceCatalog read(Connection connection, List<TableSchema> schemas, String publication)
@@ -83,7 +86,8 @@ record SourceCatalog(
                     reply.snapshot,
                     reply.isStandbyCandidate,
                     reply.hasWalLimit,
-                    reply.readMicros);
+                    reply.readMicros,
+                    reply.readLsn);
         } catch (JsonProcessingException e) {
             throw new UncheckedIOException(e);
         }

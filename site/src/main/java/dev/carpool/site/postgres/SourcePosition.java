@@ -1,5 +1,7 @@
 package dev.carpool.site.postgres;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.util.RawValue;
@@ -19,15 +21,24 @@ import java.util.Optional;
  * @param commitMicros the time of that commit, which tells it from a commit of another history at the same LSN
  * @param xmin every transaction with a lower id had ended when PostgreSQL last showed these fingerprints
  * @param tables by {@link #getKey}
+ * @param labelLsns for each enum label that may have an earlier label's name, the LSN from which the name means it
  */
-record SourcePosition(int formatVersion, long lsn, long commitMicros, long xmin, Map<String, TableFingerprint> tables) {
+record SourcePosition(
+        int formatVersion,
+        long lsn,
+        long commitMicros,
+        long xmin,
+        Map<String, TableFingerprint> tables,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Long> labelLsns) {
     static final int FORMAT_VERSION = 3;
 
     /** Writes positions. It encodes the fingerprints once, since every commit has a position. */
     static final class Encoder {
         private final RawValue tables;
+        private final RawValue labelLsns;
 
-        Encoder(SourceCatalog catalog) {
+        Encoder(SourceCatalog catalog, Map<String, Long> labelLsns) {
+            this.labelLsns = new RawValue(Json.toText(labelLsns));
             tables = new RawValue(
                     Json.MAPPER.valueToTree(catalog.getFingerprints()).toString());
         }
@@ -40,6 +51,7 @@ record SourcePosition(int formatVersion, long lsn, long commitMicros, long xmin,
                     .put("commit_micros", commitMicros)
                     .put("xmin", xmin)
                     .putRawValue("tables", tables)
+                    .putRawValue("label_lsns", labelLsns)
                     .toString();
         }
     }
@@ -109,6 +121,12 @@ record SourcePosition(int formatVersion, long lsn, long commitMicros, long xmin,
                 || tree.at("/fingerprint/table_names")
                         .valueStream()
                         .anyMatch(name -> name.asText().equals(getKey(table)));
+    }
+
+    /** Returns a table's fingerprint in a position of any format. */
+    static Optional<TableFingerprint> findFingerprint(String json, TableSchema table) {
+        return Optional.ofNullable(parseTree(json).path("tables").get(getKey(table)))
+                .map(tree -> Json.MAPPER.convertValue(tree, TableFingerprint.class));
     }
 
     private static JsonNode parseTree(String json) {

@@ -25,25 +25,12 @@ final class SourceState {
     /** By an added table's name, the open transactions that may have written it before it was published. */
     final Map<String, Set<String>> unpublishedWriters = new ConcurrentHashMap<>();
 
-    private @Nullable Map<String, TableFingerprint> lastFingerprints;
-    private long firstSeenMicros;
-
     volatile @Nullable String copyError;
     /** Why an added column or table cannot be read. The site follows the others meanwhile. */
     volatile @Nullable String additionError;
 
     volatile List<String> absentTables = List.of();
     volatile List<String> warnings = List.of();
-
-    /** Returns since when, on the source's clock, the site has read the fingerprints of {@code catalog}. */
-    long observeCatalog(SourceCatalog catalog) {
-        Map<String, TableFingerprint> fingerprints = catalog.getFingerprints();
-        if (!fingerprints.equals(lastFingerprints)) {
-            lastFingerprints = fingerprints;
-            firstSeenMicros = catalog.readMicros();
-        }
-        return firstSeenMicros;
-    }
 
     void setCatalog(SourceCatalog catalog, List<TableSchema> schemas) {
         absentTables = schemas.stream()

@@ -4,6 +4,7 @@ import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.TableSchema;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -12,6 +13,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** A declared table, and the relation at the source that it names. */
@@ -48,7 +50,7 @@ record SourceTable(TableSchema schema, Relation relation) {
      * {@code category} is {@code pg_type.typcategory}, and {@code baseType} is the type's name below any domains.
      *
      * @param elementType the type's name below any domains and arrays
-     * @param functionVersions changes with the user-defined functions that {@code generation} calls
+     * @param functionVersions the transactions that last wrote the user-defined functions that {@code generation} calls
      * @param hasPartitionExpressions whether a partition overrides {@code generation}
      * @param minTupleIndex with {@code maxTupleIndex}, the bounds of the column's current index in the stream's tuples
      * @param dropXids the transactions that dropped an earlier column, and so lowered that index
@@ -69,6 +71,12 @@ record SourceTable(TableSchema schema, Relation relation) {
         boolean mayHaveTupleIndex(int index, LongPredicate isRecentXid) {
             long dropCount = dropXids.stream().filter(isRecentXid::test).count();
             return generation != null || (index >= minTupleIndex && index <= maxTupleIndex + dropCount);
+        }
+
+        LongStream streamFunctionXids() {
+            return functionVersions.isEmpty()
+                    ? LongStream.empty()
+                    : Arrays.stream(functionVersions.split(",")).mapToLong(Long::parseLong);
         }
 
         boolean isEnum() {

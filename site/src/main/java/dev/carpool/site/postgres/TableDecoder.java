@@ -45,8 +45,8 @@ final class TableDecoder {
     private final TransactionSnapshot catalogSnapshot;
     private final long positionXmin;
 
-    /** By column index, the transaction that last wrote each label. */
-    private final Map<Integer, Map<String, Long>> enumLabelXids = new HashMap<>();
+    /** By column index and label, the LSN from which the stream's text means that label. */
+    private final Map<Integer, Map<String, Long>> enumLabelLsns = new HashMap<>();
 
     private final Map<UUID, Deque<InvalidRow>> invalidRows = new LinkedHashMap<>();
     private int invalidRowCount;
@@ -73,8 +73,10 @@ final class TableDecoder {
             int siteId,
             ControlConnection control,
             TransactionSnapshot catalogSnapshot,
-            long positionXmin) {
-        this.generatedColumns = new GeneratedColumns(table, control);
+            long positionXmin,
+            Map<String, Long> labelLsns) {
+        this.generatedColumns =
+                new GeneratedColumns(table, control, xid -> catalogSnapshot.isAtOrAfter(xid, positionXmin));
         this.catalogSnapshot = catalogSnapshot;
         this.positionXmin = positionXmin;
         this.isPending = isPending;
@@ -94,11 +96,11 @@ final class TableDecoder {
                                     .contains(columns.get(index).declaredName()));
             (isIdentity ? identityIndexes : otherIndexes).add(index);
             if (source != null && source.hasEnumElements()) {
-                enumLabelXids.put(
+                enumLabelLsns.put(
                         index,
                         source.fingerprint().enumLabels().entrySet().stream()
                                 .collect(Collectors.toMap(
-                                        Map.Entry::getValue, label -> TableFingerprint.getLabelXid(label.getKey()))));
+                                        Map.Entry::getValue, label -> labelLsns.getOrDefault(label.getKey(), 0L))));
             }
         }
     }
@@ -145,7 +147,12 @@ final class TableDecoder {
                 : Optional.of(invalidRows.values().iterator().next().getFirst().message);
     }
 
+    UnverifiedRows getUnverifiedRows() {
+        return generatedColumns.getUnverifiedRows();
+    }
+
     Change decodeTruncate() {
+        getUnverifiedRows().clear();
         invalidRows.clear();
         invalidRowCount = 0;
         return new Change(name, Operation.TRUNCATE, List.of());
@@ -177,7 +184,7 @@ final class TableDecoder {
         if (storedKey != null && isMoved) {
             changes.add(new Change(name, Operation.DELETE, storedKey));
         }
-        checkEnumLabels(texts, xid);
+        checkEnumLabels(texts, row.lsn());
         List<Integer> storedIndexes = previous == null
                 ? unchangedIndexes
                 : unchangedIndexes.stream()
@@ -228,14 +235,14 @@ final class TableDecoder {
 
     /**
      * A label that was added, used and renamed between two reads of the catalog shows only in the stream: the catalog lacks
-     * it, or has it from a later transaction than the row's.
+     * it, or has it from a commit after the row was written.
      */
-    private void checkEnumLabels(List<@Nullable String> texts, int xid) {
-        enumLabelXids.forEach((index, labelXids) -> {
+    private void checkEnumLabels(List<@Nullable String> texts, long lsn) {
+        enumLabelLsns.forEach((index, labelLsns) -> {
             String text = texts.get(index);
             for (Object label : text == null ? List.of() : getEnumLabels(index, text)) {
-                Long labelXid = labelXids.get(String.valueOf(label));
-                if (label != null && (labelXid == null || catalogSnapshot.isAtOrAfter(labelXid, xid))) {
+                Long labelLsn = labelLsns.get(String.valueOf(label));
+                if (label != null && (labelLsn == null || lsn < labelLsn)) {
                     throw new SessionRestartException(
                             "An enum label of %s was renamed".formatted(table.getSqlName()),
                             table,

@@ -9,6 +9,7 @@ import java.math.BigDecimal;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.LongPredicate;
@@ -19,7 +20,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Collects the stream's messages into the store's transactions. Every version of the store must be a state that the
- * source had, so consecutive transactions are merged during a {@link Repair}, and while the source has an invalid row.
+ * source had, so consecutive transactions are merged during a {@link Repair}, while the source has an invalid row,
+ * and while there are {@link UnverifiedRows}.
  */
 final class TransactionAssembler {
     private static final Logger LOGGER = LoggerFactory.getLogger(TransactionAssembler.class);
@@ -38,6 +40,9 @@ final class TransactionAssembler {
     private long minVersion;
     private boolean isMerged;
     private OptionalLong heartbeatNanos = OptionalLong.empty();
+
+    /** The last heartbeat among the transactions that the gate has not received. */
+    private OptionalLong pendingHeartbeatNanos = OptionalLong.empty();
     /** It counts only if the catalog is unchanged after its transaction. Otherwise a new session decodes the row again. */
     private @Nullable RuntimeException contradiction;
 
@@ -110,6 +115,7 @@ final class TransactionAssembler {
         try {
             if (message.prefix().equals(Heartbeats.PREFIX)) {
                 heartbeatNanos = heartbeats.parseNanos(message.content());
+                heartbeatNanos.ifPresent(this::addHeartbeat);
             } else if (message.prefix().equals(MIN_VERSION_PREFIX)) {
                 minVersion = Math.max(minVersion, parseVersion(message.content().strip()));
             }
@@ -118,6 +124,15 @@ final class TransactionAssembler {
                     "Ignoring message {}={}, which is not a number",
                     message.prefix(),
                     ValueParser.quote(message.content()));
+        }
+    }
+
+    private void addHeartbeat(long nanos) {
+        pendingHeartbeatNanos = OptionalLong.of(nanos);
+        try {
+            decoder.observeHeartbeat(nanos);
+        } catch (SessionRestartException e) {
+            contradiction = Objects.requireNonNullElse(contradiction, e);
         }
     }
 
@@ -137,21 +152,22 @@ final class TransactionAssembler {
                                         .formatted(MIN_VERSION_PREFIX, minVersion)));
     }
 
-    /** Merged transactions end only at a heartbeat. */
+    /** A repair or a stall ends only at a heartbeat. */
     private void endTransaction(PgOutput.Commit commit) throws SQLException, IOException, InterruptedException {
         if (heartbeatNanos.isEmpty()) {
             lastWriteMicros = repair == null ? commit.commitMicros() : Math.max(lastWriteMicros, commit.commitMicros());
         }
         Optional<String> stallReason = findStallReason();
         isMerged |= repair != null || stallReason.isPresent();
-        boolean canEndMerge =
-                heartbeatNanos.isPresent() && (repair == null || heartbeatNanos.getAsLong() - repair.endNanos >= 0);
-        if (isMerged && !canEndMerge && contradiction == null) {
+        boolean canEndMerge = pendingHeartbeatNanos.isPresent()
+                && (repair == null || pendingHeartbeatNanos.getAsLong() - repair.endNanos >= 0);
+        if (((isMerged && !canEndMerge) || decoder.hasUnverifiedRows()) && contradiction == null) {
             return;
         }
         xids.removeIf(gate::isVisible);
         CommitGate.Boundary boundary =
-                new CommitGate.Boundary(List.copyOf(xids), commit, lastWriteMicros, minVersion, heartbeatNanos);
+                new CommitGate.Boundary(List.copyOf(xids), commit, lastWriteMicros, minVersion, pendingHeartbeatNanos);
+        pendingHeartbeatNanos = OptionalLong.empty();
         if (contradiction != null) {
             gate.awaitVisibility(boundary);
             throw contradiction;

@@ -133,7 +133,8 @@ WITH server AS (
 SELECT json_build_object(
     'snapshot', pg_current_snapshot()::text,
     'is_standby_candidate', strpos(names, '*') > 0 OR (names <> '' AND strpos(names, lower(current_setting('application_name'))) > 0),
-    'read_micros', (extract(epoch FROM statement_timestamp()) * 1000000)::bigint,
+    'read_micros', (extract(epoch FROM clock_timestamp()) * 1000000)::bigint,
+    'read_lsn', CASE WHEN pg_is_in_recovery() THEN 0 ELSE (pg_current_wal_insert_lsn() - '0/0')::bigint END,
     'has_wal_limit', current_setting('max_slot_wal_keep_size') <> '-1',
     'tables', (SELECT coalesce(json_object_agg(name, to_jsonb(tables) - 'name'), '{}') FROM tables))
 FROM lower(current_setting('synchronous_standby_names')) AS names

@@ -103,6 +103,28 @@ class SourceStallTest extends TestingSourceBase {
         site.assertEqualToSource(ROWS, "t");
     }
 
+    @Test
+    void stoppingSiteDropsItsSlotOnAServerWithoutWalLimit() throws SQLException {
+        createSite("", SOURCE, SCHEMA);
+        site.startAndAwait();
+        site.execute("ALTER SYSTEM SET max_slot_wal_keep_size = -1");
+        try {
+            site.execute("SELECT pg_reload_conf()");
+            site.waitUntil(
+                    () -> site.awaitVersion() > 0 && !site.source.getWarnings().isEmpty());
+            site.close();
+
+            assertThat(site.querySource("SELECT 1 FROM pg_replication_slots WHERE database = current_database()"))
+                    .isEmpty();
+        } finally {
+            site.execute("ALTER SYSTEM RESET max_slot_wal_keep_size");
+            site.execute("SELECT pg_reload_conf()");
+        }
+        site.execute("INSERT INTO t (id) VALUES (1)");
+        site.start();
+        site.assertEqualToSource(ROWS, "t");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"*", "lagging_standby"})
     void neitherConfirmsNorShowsCommitThatWaitsForStandby(String standbyNames) throws Exception {

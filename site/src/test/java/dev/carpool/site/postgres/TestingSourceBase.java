@@ -3,6 +3,8 @@ package dev.carpool.site.postgres;
 import dev.carpool.core.testing.TestingPostgres;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -33,6 +35,10 @@ abstract class TestingSourceBase {
     @AfterEach
     void stopSite() {
         site.close();
+    }
+
+    static long getCurrentVersion() {
+        return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
     }
 
     void createSite(String schemaSql) throws SQLException {

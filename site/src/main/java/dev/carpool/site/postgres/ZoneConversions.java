@@ -1,0 +1,112 @@
+package dev.carpool.site.postgres;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.catalog.ColumnSchema;
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.storage.Database;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/** Checks the columns that have a time zone on one side only. The site converts their values in UTC. */
+final class ZoneConversions {
+    private static final String FILE_ZONE_SQL =
+            "(SELECT setting FROM pg_file_settings WHERE name ILIKE 'timezone' ORDER BY seqno DESC LIMIT 1)";
+
+    /** Matches a {@link TableFingerprint.Column#identity} whose types include timestamptz, with oid 1184. */
+    private static final Pattern ZONED_IDENTITY = Pattern.compile(".*/([^/]*,)?1184(,[^/]*)?");
+
+    private ZoneConversions() {}
+
+    /** Returns an error for each timestamptz column whose declared type has no zone, unless the store's zone is UTC. */
+    static List<String> findDefects(Connection connection, SourceTable table) throws SQLException {
+        List<String> names = findConvertedColumns(table).stream()
+                .filter(column -> !isDeclaredWithZone(column))
+                .map(ColumnSchema::declaredName)
+                .toList();
+        Optional<String> zone = names.isEmpty() ? Optional.empty() : describeLocalZone(connection);
+        return zone.stream()
+                .flatMap(description -> names.stream()
+                        .map(column ->
+                                ("column \"%s\" of %s is timestamptz in a database with %s, but the schema declares it without a time zone:"
+                                                + " give it the same type on both sides")
+                                        .formatted(column, table.getSqlName(), description)))
+                .toList();
+    }
+
+    /**
+     * Throws if a column has gained or lost its zone since {@code positionJson} in a session that may not have been in
+     * UTC. PostgreSQL keeps the table's file only for a conversion in UTC.
+     */
+    static void checkRetypedColumns(SourceCatalog catalog, String positionJson) {
+        for (SourceTable table : catalog.tables()) {
+            for (ColumnSchema column : findConvertedColumns(table)) {
+                if (SourcePosition.findFingerprint(positionJson, table.schema())
+                        .filter(earlier -> isRetyped(column.declaredName(), earlier, table.getFingerprint()))
+                        .isPresent()) {
+                    throw new CarpoolException(
+                            ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                            ("column \"%s\" of %s was converted to or from timestamptz in an unknown time zone: give it the same type"
+                                            + " on both sides, or delete the site's data directory to read it in UTC")
+                                    .formatted(column.declaredName(), table.getSqlName()));
+                }
+            }
+        }
+    }
+
+    private static boolean isRetyped(String columnName, TableFingerprint earlier, TableFingerprint current) {
+        TableFingerprint.Column before = earlier.columns().get(columnName);
+        TableFingerprint.Column after = current.columns().get(columnName);
+        return before != null
+                && after != null
+                && ZONED_IDENTITY.matcher(before.identity()).matches()
+                        != ZONED_IDENTITY.matcher(after.identity()).matches()
+                && current.leaves().entrySet().stream()
+                        .noneMatch(earlier.leaves().entrySet()::contains);
+    }
+
+    private static List<ColumnSchema> findConvertedColumns(SourceTable table) {
+        return table.schema().columns().stream()
+                .filter(column -> table.findColumn(column)
+                        .filter(source -> switch (TypeConversions.getElementType(column.type())
+                                .kind()) {
+                            case TIMESTAMP, DATE -> source.elementType().equals("timestamptz");
+                            case TIMESTAMPTZ -> Set.of("timestamp", "date").contains(source.elementType());
+                            default -> false;
+                        })
+                        .isPresent())
+                .toList();
+    }
+
+    private static boolean isDeclaredWithZone(ColumnSchema column) {
+        return TypeConversions.getElementType(column.type()).kind() == SqlType.Kind.TIMESTAMPTZ;
+    }
+
+    /** Describes a zone other than UTC that the store's sessions may start with. The driver hides the server's own default. */
+    private static Optional<String> describeLocalZone(Connection connection) throws SQLException {
+        boolean canReadFiles = Database.query(
+                        connection,
+                        "SELECT has_table_privilege('pg_file_settings', 'SELECT') AND has_function_privilege('pg_show_all_file_settings()', 'EXECUTE')",
+                        row -> row.getBoolean(1))
+                .getFirst();
+        String defaultSql =
+                canReadFiles ? "coalesce(%s, current_setting('log_timezone'))".formatted(FILE_ZONE_SQL) : "''";
+        String sql = """
+                WITH configured AS (
+                    SELECT setrole, substr(entry, strpos(entry, '=') + 1) AS zone
+                    FROM pg_db_role_setting, unnest(setconfig) entry WHERE entry ILIKE 'timezone=%%'
+                    AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database())))
+                SELECT zone FROM configured
+                UNION SELECT %s WHERE NOT EXISTS (SELECT FROM configured WHERE setrole = 0) ORDER BY 1 DESC""".formatted(defaultSql);
+        return Database.query(connection, sql, row -> row.getString(1)).stream()
+                .filter(zone -> !zone.matches("(?i)(Etc/)?(UTC|UCT|GMT|Greenwich|Universal|Zulu)([+-]?0)?"))
+                .findFirst()
+                .map(zone -> zone.isEmpty()
+                        ? "a TimeZone that the site's user cannot read (if it is UTC, run ALTER DATABASE ... SET TimeZone = 'UTC')"
+                        : "TimeZone=" + zone);
+    }
+}
