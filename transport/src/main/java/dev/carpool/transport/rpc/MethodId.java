@@ -54,6 +54,9 @@ public enum MethodId {
     FIND_SITE_CATALOG(95),
     STORE_LIST_MANIFESTS(96),
     STORE_READ_SEGMENTS(98),
+    READ_SIGNED_STATE(100),
+    SIGN_STATE(101),
+    ANNOUNCE_STOP(102),
     RUN_PARTITION(110);
 
     private final int value;

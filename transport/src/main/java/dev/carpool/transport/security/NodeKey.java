@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.security.GeneralSecurityException;
+import java.security.Key;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
 import java.security.Signature;
@@ -44,9 +45,13 @@ record NodeKey(PrivateKey privateKey, List<X509Certificate> certificates) {
         }
     }
 
-    private static void checkPair(PrivateKey key, X509Certificate certificate) throws GeneralSecurityException {
-        Signature signature = Signature.getInstance(Map.of("EC", "SHA256withECDSA", "RSA", "SHA256withRSA")
+    static Signature createSignature(Key key) throws GeneralSecurityException {
+        return Signature.getInstance(Map.of("EC", "SHA256withECDSA", "RSA", "SHA256withRSA")
                 .getOrDefault(key.getAlgorithm(), key.getAlgorithm()));
+    }
+
+    private static void checkPair(PrivateKey key, X509Certificate certificate) throws GeneralSecurityException {
+        Signature signature = createSignature(key);
         signature.initSign(key);
         byte[] signed = signature.sign();
         signature.initVerify(certificate.getPublicKey());

@@ -89,8 +89,7 @@ public final class TlsContexts {
         }
     }
 
-    private static String getCommonName(X509Certificate certificate)
-            throws SSLPeerUnverifiedException, InvalidNameException {
+    static String getCommonName(X509Certificate certificate) throws SSLPeerUnverifiedException, InvalidNameException {
         String subject = certificate.getSubjectX500Principal().getName();
         return new LdapName(subject)
                 .getRdns().stream()

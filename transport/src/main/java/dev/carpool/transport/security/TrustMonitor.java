@@ -90,7 +90,7 @@ public final class TrustMonitor {
         }
     }
 
-    private static Set<Certificate> readAuthorities(Path caFile) {
+    static Set<Certificate> readAuthorities(Path caFile) {
         try (InputStream input = Files.newInputStream(caFile)) {
             return Set.copyOf(CertificateFactory.getInstance("X.509").generateCertificates(input));
         } catch (IOException | GeneralSecurityException e) {
@@ -100,7 +100,7 @@ public final class TrustMonitor {
     }
 
     /** The handshake has checked the dates, so a wrong clock closes no connection. */
-    private static boolean isTrusted(List<X509Certificate> chain, Set<Certificate> authorities) {
+    static boolean isTrusted(List<X509Certificate> chain, Set<Certificate> authorities) {
         try {
             PKIXParameters parameters = new PKIXParameters(authorities.stream()
                     .map(authority -> new TrustAnchor((X509Certificate) authority, null))

@@ -1,0 +1,58 @@
+package dev.carpool.transport.security;
+
+import dev.carpool.core.config.TlsFiles;
+import java.io.ByteArrayInputStream;
+import java.security.GeneralSecurityException;
+import java.security.KeyException;
+import java.security.Signature;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.util.Base64;
+import java.util.List;
+import java.util.Optional;
+import javax.naming.InvalidNameException;
+import javax.net.ssl.SSLPeerUnverifiedException;
+
+/** A signature with a node's TLS key, and that node's certificate path, both in Base64. */
+record NodeSignature(String value, String certificatePath) {
+    static NodeSignature signContent(TlsFiles files, byte[] content) throws GeneralSecurityException {
+        NodeKey key =
+                NodeKey.read(files).orElseThrow(() -> new KeyException(files.keyFile() + " is not a PKCS #8 key"));
+        Signature signature = NodeKey.createSignature(key.privateKey());
+        signature.initSign(key.privateKey());
+        signature.update(content);
+        return new NodeSignature(
+                Base64.getEncoder().encodeToString(signature.sign()),
+                Base64.getEncoder()
+                        .encodeToString(CertificateFactory.getInstance("X.509")
+                                .generateCertPath(key.certificates())
+                                .getEncoded()));
+    }
+
+    /** Returns the signer's node name, if the signature covers content and a trusted authority issued its certificate. */
+    Optional<String> findSigner(TlsFiles files, byte[] content) {
+        try {
+            List<X509Certificate> chain = CertificateFactory.getInstance("X.509")
+                    .generateCertPath(
+                            new ByteArrayInputStream(Base64.getDecoder().decode(certificatePath)))
+                    .getCertificates()
+                    .stream()
+                    .map(X509Certificate.class::cast)
+                    .toList();
+            if (chain.isEmpty() || !TrustMonitor.isTrusted(chain, TrustMonitor.readAuthorities(files.caFile()))) {
+                return Optional.empty();
+            }
+            Signature signature = NodeKey.createSignature(chain.getFirst().getPublicKey());
+            signature.initVerify(chain.getFirst().getPublicKey());
+            signature.update(content);
+            return signature.verify(Base64.getDecoder().decode(value))
+                    ? Optional.of(TlsContexts.getCommonName(chain.getFirst()))
+                    : Optional.empty();
+        } catch (GeneralSecurityException
+                | IllegalArgumentException
+                | InvalidNameException
+                | SSLPeerUnverifiedException _) {
+            return Optional.empty();
+        }
+    }
+}
