@@ -40,6 +40,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SiteNodeTest {
@@ -225,6 +226,30 @@ class SiteNodeTest {
         assertThat(readStock()).containsExactly("1=5.00", "2=1.01");
     }
 
+    @ParameterizedTest
+    @CsvSource({"at timestamp(0), 200", "other int, 409"})
+    void namesTheVersionOfAnOldKeyWhoseChangesTheSchemaRefuses(String columnDdl, int expectedStatus) throws Exception {
+        String body =
+                "{'idempotency_key': 'k', 'changes': [{'table': 'events', 'operation': 'upsert', 'row': {'at': '2026-01-01 10:00:00.6'}}]}";
+        node.close();
+        startWithEventColumn("at timestamp");
+        String version = post("/v1/transactions", "till", body)
+                .body()
+                .get("commit_version")
+                .asText();
+        node.close();
+        try (Database database = Database.open(
+                        new Database.Options(config.dataDirectory().resolve("site.duckdb"), 1, 128, null));
+                VersionedStore _ = VersionedStore.open(database, StoreOptions.of(config), TableLoader.EMPTY)) {
+            database.execute("UPDATE store.idempotency_keys SET request_digest = NULL");
+        }
+        startWithEventColumn(columnDdl);
+
+        Reply reply = post("/v1/transactions", "till", body);
+        assertThat(reply.status()).isEqualTo(expectedStatus);
+        assertThat(reply.body().toString()).contains(version);
+    }
+
     @Test
     void refusesToRecoverFromAnEmptyImportDirectory() throws Exception {
         node.close();
@@ -247,6 +272,14 @@ class SiteNodeTest {
         String body = "{'changes': [{'table': 'waste', 'operation': 'upsert', 'row': {'product_id': 1}}]}";
         assertThat(post("/v1/transactions", "till", body).status()).isEqualTo(200);
         assertThat(readAbsentTables()).isEmpty();
+    }
+
+    private void startWithEventColumn(String columnDdl) throws IOException {
+        Catalog declared = SchemaParser.parse(
+                "CREATE TABLE events (site_id int, %s);".formatted(columnDdl), Set.of(), Settings.EMPTY);
+        config = config.withCatalog(SchemaChange.derive(config.catalog().getSnapshot(), declared.tables())
+                .catalog());
+        node = SiteNode.start(config);
     }
 
     /** Stops the node and opens its source. */

@@ -123,7 +123,7 @@ public final class HubExecutor implements AutoCloseable {
                 InstantSource.system());
         replicator = new ResultReplicator(config.name(), resultLog, peers, repairer);
         windowServices = new HubWindow.Services(
-                config.name(), sources.store, peers, resources, PartCache.createSharedCache(resources.memory));
+                config.name(), sources.store, gateway, peers, resources, PartCache.createSharedCache(resources.memory));
         ResidualRunner runner = new ResidualRunner(
                 config.catalog(),
                 resources.serial,

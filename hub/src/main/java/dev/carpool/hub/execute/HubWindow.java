@@ -2,6 +2,7 @@ package dev.carpool.hub.execute;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import dev.carpool.hub.compute.WorkerPool;
+import dev.carpool.hub.link.SiteGateway;
 import dev.carpool.hub.store.AggregateStore;
 import dev.carpool.protocol.HubCaller;
 import dev.carpool.protocol.ListRuns;
@@ -41,6 +42,7 @@ final class HubWindow {
     record Services(
             String hubName,
             AggregateStore store,
+            SiteGateway gateway,
             HubCaller peers,
             HubExecutor.Resources resources,
             Cache<PartCache.Key, List<PartCells>> parts) {}

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** A gateway that records the sites' confirmations, for the status page. */
 public final class ObservedSiteGateway implements SiteGateway {
@@ -99,6 +100,11 @@ public final class ObservedSiteGateway implements SiteGateway {
     @Override
     public Map<Integer, Long> getFutureCommitVersions() {
         return delegate.getFutureCommitVersions();
+    }
+
+    @Override
+    public @Nullable Long getCopiedAtNanos() {
+        return delegate.getCopiedAtNanos();
     }
 
     @Override

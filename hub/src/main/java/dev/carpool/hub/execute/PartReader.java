@@ -154,7 +154,7 @@ final class PartReader {
                     return PartCells.create(
                             part,
                             cells.chunks(),
-                            cells.freshness(),
+                            cells.freshness().withCopy(services.gateway().getCopiedAtNanos()),
                             new RunQuery.InputProfile(
                                     cells.cellCount(), 0, siteLinkBytes, lease.getChargedBytes(part.sites())));
                 });

@@ -157,6 +157,9 @@ final class QueryExecution {
         if (limit == null) {
             return false;
         }
+        if (freshness.mayOmitCommitBeforeCopy()) {
+            return true;
+        }
         long confirmationAgeNanos = receivedAtNanos - freshness.completeAtNanos();
         long waitNanos = limit.includesWait() ? nowNanos - receivedAtNanos : 0;
         return (freshness.unreachableSites().isEmpty()

@@ -54,14 +54,16 @@ final class Replies {
         return new Confirmation(
                 freshness.completeAtNanos() - receivedAtNanos,
                 freshness.latestCommitVersion(),
-                freshness.unreachableSites());
+                freshness.unreachableSites(),
+                freshness.copiedAtNanos() == null ? null : System.nanoTime() - freshness.copiedAtNanos());
     }
 
     static Freshness toFreshness(Confirmation confirmation, long sentAtNanos) {
         return new Freshness(
                 sentAtNanos + confirmation.completeAtOffsetNanos(),
                 confirmation.latestCommitVersion(),
-                confirmation.unreachableSites());
+                confirmation.unreachableSites(),
+                confirmation.copyAgeNanos() == null ? null : System.nanoTime() - confirmation.copyAgeNanos());
     }
 
     static <T> CompletableFuture<List<T>> concatenateAll(List<CompletableFuture<List<T>>> futures) {

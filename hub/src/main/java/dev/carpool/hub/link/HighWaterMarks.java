@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.carpool.core.ImportSummary;
 import dev.carpool.core.IntRanges;
+import dev.carpool.storage.version.VersionedStore;
 import dev.carpool.transport.protocol.LinkProtocol.HighWaterMark;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -12,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the hubs have seen of each site, which a site compares with its disk to detect lost commits. Each hub's marks
@@ -28,6 +30,7 @@ final class HighWaterMarks {
     private final HighWaterMarkFile<ImportContent> importFile;
     private final Map<String, Map<Integer, HighWaterMark>> marksByHub = new ConcurrentHashMap<>();
     private final Map<Integer, ImportSummary> imports = new ConcurrentHashMap<>();
+    private volatile @Nullable Long copiedAtNanos;
 
     /** {@code sites} has this hub's marks, and {@code copies} those of the others, by hub name. */
     record MarkContent(
@@ -64,7 +67,17 @@ final class HighWaterMarks {
         return selected;
     }
 
+    /** See {@link SiteGateway#getCopiedAtNanos}. */
+    @Nullable
+    Long getCopiedAtNanos() {
+        return copiedAtNanos;
+    }
+
     void observeMark(int siteId, HighWaterMark mark) {
+        if (mark.incarnation() > getMark(siteId).incarnation()
+                && mark.latestCommitVersion() > VersionedStore.IMPORT_VERSION) {
+            copiedAtNanos = System.nanoTime();
+        }
         mergeMark(hubName, siteId, mark);
     }
 

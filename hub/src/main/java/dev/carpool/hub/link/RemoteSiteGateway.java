@@ -26,6 +26,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Translates the gateway's calls into site requests, and their payloads into results. */
 final class RemoteSiteGateway implements SiteGateway {
@@ -77,6 +78,11 @@ final class RemoteSiteGateway implements SiteGateway {
         return sites.getLatestCommitVersion() <= maxVersion
                 ? Map.of()
                 : getCommitVersions(version -> version > maxVersion);
+    }
+
+    @Override
+    public @Nullable Long getCopiedAtNanos() {
+        return marks.getCopiedAtNanos();
     }
 
     @Override

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A hub's access to the sites that are connected to it. Requests issued together travel together. A future fails with
@@ -27,6 +28,11 @@ public interface SiteGateway {
     /** Returns the highest commit version that any site has reported, also one that no query reads; 0 if unknown. */
     default long getLatestCommitVersion() {
         return 0;
+    }
+
+    /** Returns when this hub last saw a new incarnation that is more than a first import; null if never. */
+    default @Nullable Long getCopiedAtNanos() {
+        return null;
     }
 
     /** Returns the statistics that connected sites have reported, by site id and table name. */

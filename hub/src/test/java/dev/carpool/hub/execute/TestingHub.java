@@ -58,6 +58,7 @@ final class TestingHub implements AggregateStore, ReferenceStore, SiteGateway, A
 
     final List<Map.Entry<IntRanges, Long>> advances = new CopyOnWriteArrayList<>();
     volatile long clockOffsetNanos;
+    volatile Long copiedAtNanos;
     volatile IntRanges unreachableSites = IntRanges.EMPTY;
 
     /** Reads complete once this does. */
@@ -136,6 +137,11 @@ final class TestingHub implements AggregateStore, ReferenceStore, SiteGateway, A
                 return new Freshness(getNanoTime(), version, IntRanges.EMPTY);
             }
         });
+    }
+
+    @Override
+    public Long getCopiedAtNanos() {
+        return copiedAtNanos;
     }
 
     @Override

@@ -10,6 +10,7 @@ import dev.carpool.storage.load.CsvOptions;
 import dev.carpool.storage.load.FileImporter;
 import dev.carpool.storage.version.StoreOptions;
 import dev.carpool.storage.version.TableLoader;
+import dev.carpool.storage.version.Transaction;
 import dev.carpool.storage.version.VersionedStore;
 import dev.carpool.transport.http.Access;
 import dev.carpool.transport.http.HttpRequest;
@@ -172,13 +173,26 @@ public final class EmbeddedSource implements SiteSource {
             long startNanos = System.nanoTime();
             TransactionRequest body = request.readJson(TransactionRequest.class);
             long version = store.prepareCommit(body.idempotencyKey(), body.getRequestDigest())
-                    .orElseGet(() -> store.commit(createParser().parse(body, request.getBody())));
+                    .orElseGet(() -> parseAndCommit(body, request.getBody()));
             Metrics.timer("carpool.site.commit").record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
             return new CommitResponse(version);
         } finally {
             catalogLock.readLock().unlock();
             parsedBytes.release(permitCount);
         }
+    }
+
+    private long parseAndCommit(TransactionRequest request, byte[] body) {
+        Transaction transaction;
+        try {
+            transaction = createParser().parse(request, body);
+        } catch (CarpoolException e) {
+            return Optional.ofNullable(request.idempotencyKey())
+                    .flatMap(key -> store.findEarlierReleaseCommit(
+                            key, () -> createParser().withoutTimePrecision().parse(request, body)))
+                    .orElseThrow(() -> e);
+        }
+        return store.commit(transaction);
     }
 
     private TransactionParser createParser() {

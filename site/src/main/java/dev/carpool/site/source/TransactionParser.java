@@ -38,6 +38,25 @@ final class TransactionParser {
         this.maxBytes = maxBytes;
     }
 
+    /** Returns a parser that accepts microseconds in every time, as the releases without declared precisions did. */
+    TransactionParser withoutTimePrecision() {
+        List<TableSchema> tables = catalog.tables().stream()
+                .map(table -> new TableSchema(
+                        table.name(),
+                        table.columns().stream()
+                                .map(column -> column.withTimePrecision(null))
+                                .toList(),
+                        table.primaryKey(),
+                        table.siteColumn(),
+                        table.declaredName(),
+                        table.droppedColumns(),
+                        table.namespace(),
+                        table.addedVersion(),
+                        table.dateKey()))
+                .toList();
+        return new TransactionParser(Catalog.of(tables), siteId, maxBytes);
+    }
+
     /** Estimates the heap that parsing a body takes, up to the limit. */
     long estimateBytes(int bodyLength) {
         long defaultBytes = catalog.tables().stream()

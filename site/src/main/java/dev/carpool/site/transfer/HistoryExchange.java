@@ -59,6 +59,7 @@ final class HistoryExchange implements ConnectionListener {
                     "The hub has protocol_version=%d, expected %d"
                             .formatted(handshake.protocolVersion(), LinkProtocol.VERSION));
         }
+        store.observeClusterTime(handshake.createdAtMicros());
         refusedConnections.remove(connection);
         store.getWriteTracker().findStall().ifPresent(reason -> refuseHub(connection, reason));
         HistoryVerifier verifier = store.getVerifier();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
 import java.io.IOException;
 import java.sql.Connection;
@@ -129,6 +130,23 @@ class SourceValuesTest extends TestingSourceBase {
                         .formatted(minVersion));
 
         assertThat(site.awaitVersion()).isEqualTo(minVersion + 1);
+    }
+
+    @Test
+    void ordersAnAddedColumnAfterTheMinVersionOfItsTransaction() throws SQLException {
+        createSite("CREATE TABLE t (id int PRIMARY KEY)");
+        site.execute("INSERT INTO t VALUES (1)");
+        site.startAndAwait();
+        site.changeSchema("CREATE TABLE t (id int PRIMARY KEY, product_id int)");
+        long minVersion = site.awaitVersion() + TimeUnit.MINUTES.toMicros(5);
+        site.execute(
+                "ALTER TABLE t ADD product_id int DEFAULT 2; SELECT pg_logical_emit_message(true, 'carpool.min_version', '%d')"
+                        .formatted(minVersion));
+        site.awaitBackfill();
+
+        site.source.getStore().checkReadable(Map.of("t", List.of("product_id")), minVersion + 1);
+        assertThatThrownBy(() -> site.source.getStore().checkReadable(Map.of("t", List.of("product_id")), minVersion))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.SNAPSHOT_TOO_OLD);
     }
 
     @Test

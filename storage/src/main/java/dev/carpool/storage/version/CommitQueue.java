@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,6 +27,9 @@ final class CommitQueue {
     private volatile long pendingBytes;
     private @Nullable String sourcePosition;
     private long lastCommitVersion;
+
+    /** The System.nanoTime of the Unix epoch, at the latest, according to a hub's clock. */
+    private OptionalLong clusterEpochNanos = OptionalLong.empty();
 
     /** Pending commits, and the external source's position after the last of them. */
     record Batch(List<Commit> commits, @Nullable String sourcePosition) {}
@@ -78,9 +82,10 @@ final class CommitQueue {
         return key;
     }
 
-    /** Enqueues a transaction of the external source. One without changes only advances the position. */
+    /** Enqueues a transaction of the external source. One without changes only advances the position, unless it
+     * has a minVersion: its DDL may give rows new values, which are readable from the latest commit on. */
     synchronized void addReplicated(ReplicatedCommit commit, List<Change> changes) {
-        if (!changes.isEmpty()) {
+        if (!changes.isEmpty() || commit.minVersion() > 0) {
             long previousVersion = lastCommitVersion;
             enqueue(new Commit(issueReplicatedVersion(commit), previousVersion, changes));
         }
@@ -119,6 +124,17 @@ final class CommitQueue {
         if (clock.isPlausible(version)) {
             clock.advanceTo(version);
         }
+    }
+
+    synchronized void observeClusterTime(long epochMicros) {
+        clusterEpochNanos = OptionalLong.of(System.nanoTime() - TimeUnit.MICROSECONDS.toNanos(epochMicros));
+    }
+
+    /** Returns the version above which commits followed a time of the cluster, by the site's clock or by the hub's. */
+    synchronized long findVersionAt(long epochMicros) {
+        return clusterEpochNanos.stream()
+                .map(epochNanos -> timeline.findVersionAt(epochNanos + TimeUnit.MICROSECONDS.toNanos(epochMicros)))
+                .reduce(epochMicros, Math::min);
     }
 
     synchronized long getCompleteAtNanos(long version) {

@@ -40,6 +40,7 @@ final class CommitTimeline {
     private final LongSupplier wallMicros;
     private final TreeMap<Long, Long> nanosByVersion = new TreeMap<>();
     private int nextRecordIndex;
+    private boolean hasDiscardedMarks;
 
     CommitTimeline(Path file, LongSupplier wallMicros) {
         this.file = file;
@@ -62,6 +63,7 @@ final class CommitTimeline {
         nanosByVersion.put(version, nanos);
         if (nanosByVersion.size() > MAX_MARK_COUNT) {
             nanosByVersion.tailMap(nanosByVersion.firstKey(), false).pollFirstEntry();
+            hasDiscardedMarks = true;
         }
         writeMark(version, nanos);
     }
@@ -70,6 +72,23 @@ final class CommitTimeline {
     long getCompleteAtNanos(long version) {
         Map.Entry<Long, Long> mark = nanosByVersion.floorEntry(version);
         return mark == null ? System.nanoTime() - UNKNOWN_AGE_NANOS : mark.getValue();
+    }
+
+    /**
+     * Returns a version above which every commit was made after {@code nanos}, or Long.MAX_VALUE. If the marks of that time
+     * were discarded, it extrapolates from the next one.
+     */
+    long findVersionAt(long nanos) {
+        return nanosByVersion.entrySet().stream()
+                .filter(mark -> mark.getValue() - nanos >= 0)
+                .findFirst()
+                .map(mark -> hasDiscardedMarks
+                                && nanosByVersion.headMap(mark.getKey()).size() <= 1
+                        ? Math.max(
+                                VersionedStore.IMPORT_VERSION,
+                                mark.getKey() - TimeUnit.NANOSECONDS.toMicros(mark.getValue() - nanos))
+                        : mark.getKey())
+                .orElse(Long.MAX_VALUE);
     }
 
     private void writeMark(long version, long nanos) {
@@ -94,6 +113,7 @@ final class CommitTimeline {
         long nowMicros = wallMicros.getAsLong();
         long nowNanos = System.nanoTime();
         long minWallAgeNanos = Long.MAX_VALUE;
+        hasDiscardedMarks = records.limit() / RECORD_BYTES >= MAX_MARK_COUNT;
         for (int index = 0; index < records.limit() / RECORD_BYTES; index++) {
             ByteBuffer record = records.slice(index * RECORD_BYTES, RECORD_BYTES);
             if (record.getInt() != FORMAT_VERSION

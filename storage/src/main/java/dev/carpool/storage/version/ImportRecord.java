@@ -28,12 +28,15 @@ final class ImportRecord {
     private static final int FORMAT_VERSION = 1;
 
     private final Path path;
+    private final CatalogSnapshot openedCatalog;
     private volatile @Nullable Content content;
 
     /** {@code catalog} is the one under which the tables were loaded, or null if that is unknown. */
     record Content(int formatVersion, @Nullable CatalogSnapshot catalog, ImportSummary summary) {}
 
-    ImportRecord(Path markerFile) {
+    /** {@code openedCatalog} stands in for the catalog of an import that an earlier release made. */
+    ImportRecord(Path markerFile, CatalogSnapshot openedCatalog) {
+        this.openedCatalog = openedCatalog;
         path = markerFile.resolveSibling(markerFile.getFileName() + ".import.json");
         try {
             if (Files.exists(path)) {
@@ -55,9 +58,13 @@ final class ImportRecord {
     }
 
     void save(Database database, ImportSummary summary) {
-        if (findSummary().filter(summary::equals).isEmpty()) {
+        if (findSummary().filter(summary::equals).isEmpty() || findCatalog().isEmpty()) {
             Content next = new Content(
-                    FORMAT_VERSION, StoredCatalog.findImportCatalog(database).orElse(null), summary);
+                    FORMAT_VERSION,
+                    StoredCatalog.findImportCatalog(database)
+                            .or(this::findCatalog)
+                            .orElse(openedCatalog),
+                    summary);
             try {
                 DurableFiles.replaceFile(path, ChecksummedJson.encode(next));
             } catch (IOException e) {

@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
@@ -42,9 +43,16 @@ final class LateCommits {
     private final DuckDBConnection connection;
     private final StoreOptions options;
     private final CatalogSnapshot catalog;
+    private final LongUnaryOperator findVersionAt;
     private final List<CommitBatch.Producer> restorers = new ArrayList<>();
 
-    LateCommits(DuckDBConnection connection, StoreOptions options, CatalogSnapshot catalog) {
+    /** {@code findVersionAt} is {@link CommitQueue#findVersionAt}. */
+    LateCommits(
+            DuckDBConnection connection,
+            StoreOptions options,
+            CatalogSnapshot catalog,
+            LongUnaryOperator findVersionAt) {
+        this.findVersionAt = findVersionAt;
         this.connection = connection;
         this.options = options;
         this.catalog = catalog;
@@ -80,7 +88,7 @@ final class LateCommits {
                         ADDED,
                         source.getLiveSql(),
                         source.getHistorySql(),
-                        getDropTimeMicros(table.addedVersion()),
+                        findDropVersion(table.addedVersion()),
                         REMOVED));
         restorers.add(batch -> restoreTable(savedSql, old, table, batch));
     }
@@ -136,7 +144,7 @@ final class LateCommits {
                                 selectTexts(old),
                                 ADDED,
                                 getTableSql.apply(source),
-                                getDropTimeMicros(column.addedVersion())));
+                                findDropVersion(column.addedVersion())));
                 restorers.add(_ -> restoreColumn(savedSql, table, getTableSql.apply(target), column));
             }
         }
@@ -168,10 +176,11 @@ final class LateCommits {
         releaseRows(savedSql, table, isComplete);
     }
 
-    /** Returns a time between the drop of a name and its addition in {@code addedVersion}, if the catalog has one. */
-    private long getDropTimeMicros(long addedVersion) {
+    /** Returns a version between the drop of a name and its addition in {@code addedVersion}, if the catalog has its time. */
+    private long findDropVersion(long addedVersion) {
         Map<Long, Long> times = catalog.changeTimesMicros();
-        return times.getOrDefault(addedVersion - 1, times.getOrDefault(addedVersion, Long.MAX_VALUE));
+        Long micros = times.getOrDefault(addedVersion - 1, times.get(addedVersion));
+        return micros == null ? Long.MAX_VALUE : findVersionAt.applyAsLong(micros);
     }
 
     private String saveRows(String selectSql) throws SQLException {

@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +59,20 @@ final class RetryCheck {
                         key, known, "precedes an upgrade, and whose stored rows do not show it to have these changes");
             }
         }
+    }
+
+    /** A transaction that the present schema refuses may be the retry of one that an earlier schema accepted. */
+    void checkRefusedRetry(String key, IdempotencyKey known, Supplier<Transaction> lenientParser) {
+        Transaction transaction;
+        try {
+            transaction = lenientParser.get();
+        } catch (CarpoolException e) {
+            throw createUndecidedError(
+                    key,
+                    known,
+                    "precedes an upgrade, and cannot be compared with these changes (%s)".formatted(e.getMessage()));
+        }
+        checkRetry(key, known, transaction);
     }
 
     /** Returns the changes to a table that no later change of the transaction replaces. */

@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -77,13 +78,13 @@ final class StoreTables {
     }
 
     /** Alters the tables. No commit may be pending, and no reader open. */
-    void changeCatalog(CatalogSnapshot next) {
+    void changeCatalog(CatalogSnapshot next, LongUnaryOperator findVersionAt) {
         Layout nextLayout = createLayout(options, next);
         if (state.isLoaded()) {
             write(next, connection -> {
                 List<TableSchema> oldTables = options.withCatalog(getCatalog()).getTables();
                 List<TableSchema> newTables = options.withCatalog(next).getTables();
-                LateCommits lateCommits = new LateCommits(connection, options, next);
+                LateCommits lateCommits = new LateCommits(connection, options, next, findVersionAt);
                 if (!state.identity().isReplica()) {
                     lateCommits.saveValues(oldTables, newTables);
                 }

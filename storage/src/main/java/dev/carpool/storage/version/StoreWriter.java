@@ -126,7 +126,7 @@ final class StoreWriter implements AutoCloseable {
     void changeCatalog(CatalogSnapshot catalog) {
         runLocked(() -> {
             flush();
-            tables.changeCatalog(catalog);
+            tables.changeCatalog(catalog, queue::findVersionAt);
         });
     }
 

@@ -79,7 +79,7 @@ public final class VersionedStore implements AutoCloseable {
         this.retryCheck = new RetryCheck(database, tables);
         this.largeRowLimit = new LargeRowLimit(database, writer::flush);
         this.addedTables = new AddedTables(tables, loader);
-        this.importRecord = new ImportRecord(options.markerFile());
+        this.importRecord = new ImportRecord(options.markerFile(), tables.getCatalog());
         this.verifier =
                 new HistoryVerifier(database, tables, queue, writer, importRecord, this::notifyIncarnationListeners);
         this.diskFaults = new DiskFaults(database, options);
@@ -147,6 +147,19 @@ public final class VersionedStore implements AutoCloseable {
             version.ifPresent(writer::makeDurable);
             return version;
         });
+    }
+
+    /**
+     * For a transaction that the schema refuses: returns its key's version if an earlier release stored that key, which so
+     * has no digest of its request. Throws unless the transaction from {@code lenientParser} is its retry.
+     */
+    public Optional<Long> findEarlierReleaseCommit(String key, Supplier<Transaction> lenientParser) {
+        return callAsWriter(() -> keys.findKey(IdempotencyKeys.computeDigest(key))
+                .filter(known -> known.requestDigest() == null)
+                .map(known -> {
+                    retryCheck.checkRefusedRetry(key, known, lenientParser);
+                    return known.version();
+                }));
     }
 
     /** Adds a transaction of the external source. It is durable once {@link #getSourcePosition} has passed it. */
@@ -321,6 +334,11 @@ public final class VersionedStore implements AutoCloseable {
         if (source == null) {
             queue.advanceClock(version);
         }
+    }
+
+    /** Records a hub's time, from just before this call. It places a missed schema change among the site's commits. */
+    public void observeClusterTime(long epochMicros) {
+        queue.observeClusterTime(epochMicros);
     }
 
     /** Stops all reads and writes, also across restarts, until a new incarnation starts. */

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Schema changes of a store with the embedded source. */
 class StoreSchemaChangeTest {
@@ -276,6 +278,34 @@ class StoreSchemaChangeTest {
     }
 
     @Test
+    void keepsTheLateRowsOfASiteWhoseClockIsBehind() throws InterruptedException {
+        assertThat(readRowsAfterMissedDrop(Duration.ofMinutes(5))).containsExactly("7|2");
+    }
+
+    @Test
+    @ExpectedToFail(value = "late_commits_follow_site_clock", withExceptions = AssertionError.class)
+    void dropsTheEarlyRowsOfASiteWhoseClockIsAhead() throws InterruptedException {
+        assertThat(readRowsAfterMissedDrop(Duration.ofMinutes(-5))).containsExactly("7|2");
+    }
+
+    @Test
+    void repeatsAnImportOfAnEarlierReleaseWithItsDefaults() throws IOException {
+        Files.writeString(importDirectory.resolve("t.csv"), "id\n1\n");
+        createStore("id int PRIMARY KEY, kind int DEFAULT 1");
+        database.execute("DROP TABLE store.import_catalog");
+        Path markerFile = StoreOptions.of(directory, 7, catalog).markerFile();
+        Files.delete(markerFile.resolveSibling(markerFile.getFileName() + ".import.json"));
+        restartStore(catalog);
+        changeTable("id int PRIMARY KEY, kind int DEFAULT 2");
+        closeStore();
+        Files.delete(directory.resolve("site.duckdb"));
+        openStore(catalog);
+
+        assertThat(store.findUnavailableReason()).isEmpty();
+        assertThat(readRows(1)).containsExactly("7|1|1");
+    }
+
+    @Test
     void replaysTheLowestIntervalOfAnEarlierRelease() {
         createStore("id int PRIMARY KEY, v interval");
         upsertRow("1", "0 months 0 days " + Long.MIN_VALUE + " microseconds");
@@ -365,6 +395,19 @@ class StoreSchemaChangeTest {
         }
         store.changeCatalog(catalog);
         restartStore(catalog);
+    }
+
+    /** Row 1 precedes the drop of its table, and row 2 follows its addition. */
+    private List<String> readRowsAfterMissedDrop(Duration clusterClockOffset) throws InterruptedException {
+        createStore("id int PRIMARY KEY");
+        upsertRow("1");
+        long dropMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now().plus(clusterClockOffset));
+        store.observeClusterTime(dropMicros);
+        // The store records the time of a commit at most every 250 ms.
+        Thread.sleep(260);
+        long version = upsertRow("2");
+        changeOffline(dropMicros, "CREATE TABLE other (site_id int);", createDdl("id int PRIMARY KEY"));
+        return readRows(version);
     }
 
     private CatalogSnapshot deriveCatalog(String ddl) {

@@ -8,11 +8,13 @@ import dev.carpool.transport.rpc.Empty;
 import dev.carpool.transport.rpc.MethodId;
 import dev.carpool.transport.rpc.Priority;
 import dev.carpool.transport.rpc.RpcMethod;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 
 /** The calls on the connection that a site dials to a hub. docs/internals/transfers.md describes the protocol. */
 public final class LinkProtocol {
-    public static final int VERSION = 5;
+    public static final int VERSION = 6;
 
     /** A hub refuses further requests to a site that has this many unanswered ones. */
     public static final int MAX_PENDING_REQUESTS = 20_000;
@@ -68,13 +70,30 @@ public final class LinkProtocol {
      * @param imports what those hubs know of its imported rows
      * @param isComplete whether the absence of a commit from marks shows that the site has made none
      * @param closedVersion the highest version that any site has confirmed to this hub, or 0
+     * @param createdAtMicros the hub's time, in microseconds since the Unix epoch
      */
     public record Handshake(
             int protocolVersion,
             List<HighWaterMark> marks,
             List<ImportSummary> imports,
             boolean isComplete,
-            long closedVersion) {}
+            long closedVersion,
+            long createdAtMicros) {
+        public Handshake(
+                int protocolVersion,
+                List<HighWaterMark> marks,
+                List<ImportSummary> imports,
+                boolean isComplete,
+                long closedVersion) {
+            this(
+                    protocolVersion,
+                    marks,
+                    imports,
+                    isComplete,
+                    closedVersion,
+                    ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
+        }
+    }
 
     /** The site's history. */
     public record HandshakeReply(CommitReport latestCommit, ImportSummary importSummary) {}
