@@ -112,12 +112,11 @@ def run_hub_faults(environment: Environment) -> Iterator[Case]:
         for (replay, byte_counts), (control, control_counts) in zip(bursts, controls, strict=True):
             extra_wait_s = get_max_wait_s(replay.get_queries()) - get_max_wait_s(control.get_queries())
             replay.case.require_at_most("extra_wait_s", extra_wait_s, 5)
-            # When the policy first copies a column differs between any two runs. Interrupted and repeated copies do count.
             extra_counts = {key: count - control_counts[key] for key, count in byte_counts.items()}
+            replay.case.figures["extra_bytes"] = extra_counts["link_bytes"]
+            replay.case.require_at_most("extra_bytes_percent", 100 * extra_counts["link_bytes"] / control_counts["link_bytes"], 10)
+            # Background copies of the control must not offset repeated transfers.
             extra_bytes = extra_counts["link_bytes"] - extra_counts["first_copy_bytes"]
-            replay.case.figures["extra_bytes"] = extra_bytes
             control_bytes = control_counts["link_bytes"] - control_counts["first_copy_bytes"]
-            replay.case.require_at_most("extra_bytes_percent", 100 * extra_bytes / control_bytes, 10)
-            unadjusted_percent = 100 * extra_counts["link_bytes"] / control_counts["link_bytes"]
-            replay.case.figures["extra_link_bytes_percent"] = round(unadjusted_percent, 2)
+            replay.case.require_at_most("extra_percent_without_first_copies", 100 * extra_bytes / control_bytes, 10)
             yield replay.case

@@ -141,12 +141,15 @@ def require_delta_only(replay: Replay, site_id: int, cut_at: float, returned_at:
         logs = [(cluster.directory / "logs" / f"{hub}.log").read_text() for hub in cluster.get_names("hub")]
         case.require(all(log.count("Copied the reference tables") == 1 for log in logs), "each hub copies only once")
     else:
-        # The ledger charges the change log to any query or to none, so all transfers count, except new background copies.
+        # The ledger charges the change log to any query or to none, so all transfers count.
         copies = list(read_column_transfers(cluster, site_id, cut_at))
         case.require(not any(each.is_repeated for each in copies), "no column is sent again")
         first_bytes = sum(each["bytes_sent"] for each in transfers) - catch_up_bytes
-        catch_up_bytes -= sum(each.byte_count for each in copies if each.is_background)
+        case.figures["background_copy_bytes"] = sum(each.byte_count for each in copies if each.is_background)
         case.require_at_most("catch_up_percent", 100 * catch_up_bytes / max(1, first_bytes), 25)
+        bytes_after_cut = {name: get_query_bytes(replay, site, name, cut_at) for name in ("large_cover", *PROBES)}
+        cover_bytes = get_query_bytes(replay, site, "large_cover", 0) - bytes_after_cut["large_cover"]
+        case.require_at_most("probe_catch_up_percent", 100 * sum(bytes_after_cut.values()) / max(1, cover_bytes), 25)
     case.figures |= {"first_copy_bytes": first_bytes, "catch_up_bytes": catch_up_bytes}
 
 

@@ -1,8 +1,8 @@
 """What hubs retain must survive restarts, whether it is columns or aggregates."""
 
-import contextlib
 import time
 from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 
 from cluster import Cluster, Environment, start_cluster, wait_until
 from link_faults import BULK_SQL, CUT_LINK, SITE_ID, create_probes, require_answers
@@ -13,11 +13,16 @@ DURATION_S = 15
 RARE_SQL = "SELECT channel, min(sold_at), max(sold_at) FROM sales GROUP BY 1 ORDER BY 1"
 
 
-def restart_nodes(cluster: Cluster, names: Sequence[str]) -> None:
+def restart_nodes(cluster: Cluster, names: Sequence[str], offline_site: str | None = None) -> None:
     """One hub returns before the others."""
     cluster.kill(*names)
     cluster.start("hub-1")
-    cluster.run_command("up")
+    try:
+        cluster.run_command("up")
+    except RuntimeError:
+        # cluster up may fail only because of offline_site.
+        if offline_site is None or not all(map(cluster.is_healthy, names)):
+            raise
 
 
 def replay_burst(cluster: Cluster, name: str, restarted_names: Sequence[str] = ()) -> tuple[Case, int]:
@@ -49,18 +54,23 @@ def measure_restart_bytes(cluster: Cluster) -> Iterator[Case]:
 def restart_without_site(cluster: Cluster, site_id: int) -> Case:
     """Every other node restarts while a site's link is cut."""
     name = f"{cluster.directory.name}-restarted-without-site-{site_id}"
-    with Replay(cluster, name, 125, [100], create_probes(125), ["--timeout", 60]) as replay:
+    site = f"site-{site_id}"
+    with Replay(cluster, name, 100, [80], create_probes(100), ["--timeout", 60]) as replay, ThreadPoolExecutor() as executor:
         replay.sleep_until(12)
         with cluster.shape_link(site_id, CUT_LINK):
             cut_at = time.time()
-            replay.sleep_until(20)
-            with contextlib.suppress(RuntimeError):  # cluster up reports the site that it cannot reach.
-                restart_nodes(cluster, [node for node in cluster.get_names() if node != f"site-{site_id}"])
-            replay.sleep_until(135)
-    require_answers(replay.case, "covered_stale", replay.get_queries("reference", cut_at + 62, cut_at + 86), site_id)
+            replay.sleep_until(30)
+            # cluster up waits for the offline site, which must not prolong the outage.
+            restart = executor.submit(restart_nodes, cluster, [node for node in cluster.get_names() if node != site], site)
+            replay.sleep_until(105)
+        restart.result()
+    require_answers(replay.case, "covered_stale", replay.get_queries("reference", cut_at + 62, cut_at + 80), site_id)
     burst = replay.get_queries(BURST_PREFIX)
-    answer_count = sum(bool(query.answer) and (query.finished_at or 0) < replay.started_at + 135 for query in burst)
-    replay.case.figures["burst_answered_during_outage"] = f"{answer_count}/{len(burst)}"
+    answered = [query for query in burst if query.answer and (query.finished_at or 0) < replay.started_at + 105]
+    replay.case.figures["burst_answered_during_outage"] = f"{len(answered)}/{len(burst)}"
+    stale = [query for query in answered if query.answer["stale"]]
+    require_answers(replay.case, "burst_stale_during_outage", stale, site_id)
+    replay.case.require(all(query.answer for query in burst), "the burst is answered, since the site returns before its timeout")
     return replay.case
 
 

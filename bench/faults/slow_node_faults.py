@@ -67,11 +67,6 @@ def run_slow_node_faults(environment: Environment) -> Iterator[Case]:
                 delay_fsync(cluster, name, replay)
             record_waits(replay)
             yield replay.case
-        # The difference between the two controls shows how much of the comparison is the JVMs' warm-up.
-        with Replay(cluster, "slow-hub-first-control", DURATION_S, [2]) as first_control:
-            pass
-        record_waits(first_control)
-        yield first_control.case
         memory_before_mib = get_peak_hub_memory_mib(cluster)
         with Replay(cluster, "slow-hub", DURATION_S, [2]) as throttled:
             throttle_node(cluster, "hub-1", throttled)

@@ -34,12 +34,18 @@ def fill_disk(directory: Path) -> None:
             file.write(bytes(1 << 20))
 
 
-def corrupt_files(directory: Path, pattern: str) -> None:
-    """Inverts one byte in every block, after the headers of a DuckDB file."""
+def corrupt_files(directory: Path, pattern: str) -> int:
+    """Changes one byte in every block, after the headers of a DuckDB file. Returns the number of changed bytes."""
+    byte_count = 0
     for path in directory.glob(pattern):
-        with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
-            for offset in range(3 * BLOCK_BYTES + 100, path.stat().st_size, BLOCK_BYTES):
-                os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 0xFF]), offset)
+        with contextlib.suppress(FileNotFoundError, IndexError), path.open("r+b") as file:
+            size = path.stat().st_size
+            start = 3 * BLOCK_BYTES + 100 if path.suffix == ".duckdb" else min(100, size // 2)
+            for offset in range(start, size, BLOCK_BYTES):
+                # A second pass would undo an inversion.
+                os.pwrite(file.fileno(), bytes([(os.pread(file.fileno(), 1, offset)[0] + 1) % 256]), offset)
+                byte_count += 1
+    return byte_count
 
 
 def run_probe_query(cluster: LocalCluster, generator: random.Random) -> str:
@@ -71,6 +77,7 @@ def report_recovery(cluster: LocalCluster, case: str, name: str, outcomes: Count
         60,
     )
     print_figures(case, outcomes=outcomes, health=health, recovery_s=recovery_s and round(recovery_s, 1))
+    cluster.require(recovery_s is not None, f"{case}: the node recovers within 60 s")
 
 
 def run_case(cluster: LocalCluster, name: str, corrupt_pattern: str | None) -> None:
@@ -84,7 +91,7 @@ def run_case(cluster: LocalCluster, name: str, corrupt_pattern: str | None) -> N
             if corrupt_pattern is None:
                 fill_disk(directory)
             else:
-                corrupt_files(directory, corrupt_pattern)
+                outcomes["corrupted_bytes"] += corrupt_files(directory, corrupt_pattern)
             outcomes[run_probe_query(cluster, generator)] += 1
             outcomes[f"transaction_{commit_empty_transaction(cluster)}"] += 1
 
@@ -97,6 +104,7 @@ def corrupt_site_database(cluster: LocalCluster) -> None:
     outcome = cluster.run_query("SELECT max(md5(s::text)) FROM (SELECT sold_at AS s FROM sales) t", 20_000)
     health = cluster.send_request("site-1", "/health")[1]
     print_figures("site-1 corrupt site.duckdb", error=outcome.get("error"), health=health)
+    cluster.require(describe_outcome(outcome) not in ("succeeded", ""), "a query over a corrupt site.duckdb gets an error")
 
 
 def main() -> int:
@@ -116,9 +124,9 @@ def main() -> int:
         run_case(cluster, "site-1", "spool/*")
         run_case(cluster, "hub-1", "retained/*/*")
         run_case(cluster, "hub-1", "results/*")
-        exit_code = replay.wait()
+        cluster.require(replay.wait() == 0, "the replay's history check passes")
         corrupt_site_database(cluster)
-        return exit_code
+        return cluster.get_exit_code()
 
 
 if __name__ == "__main__":

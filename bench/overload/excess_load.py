@@ -9,11 +9,12 @@ import json
 import random
 import resource
 import subprocess
+import sys
 import time
 from collections.abc import Awaitable, Iterator
 
 from load_generator import UserClient, summarize_outcomes
-from local_cluster import LocalCluster, add_cluster_arguments, print_figures
+from local_cluster import Json, LocalCluster, add_cluster_arguments, print_figures
 
 REPORT_INTERVAL_S = 15
 CONCURRENCY = 1024
@@ -52,32 +53,42 @@ class Scenario:
     async def run_cases(self) -> None:
         burst = asyncio.gather(*(self.heavy.run_query() for _ in range(self.arguments.burst_size)))
         await self.report_intervals("cold_burst", burst)
+        self.cluster.require(all(each.result != "refused" for each in self.heavy.outcomes), "the cold burst is admitted")
         if not self.arguments.cases:
             return
         await self.report_intervals("warm_up", self.heavy.run_closed_loop(CONCURRENCY, self.arguments.warm_up_seconds))
         peak_per_s = await self.measure_peak()
-        await self.report_intervals("normal", self.light.run_open_loop(LIGHT_QUERIES_PER_S, 30))
+        normal = await self.report_intervals("normal", self.light.run_open_loop(LIGHT_QUERIES_PER_S, 30))
+        normal_p99_s = normal["light"]["p99_s"]
         if "excess" in self.arguments.cases:
-            await self.run_overload("excess", self.heavy, self.arguments.multiple * peak_per_s)
+            goodput_per_s = await self.run_overload("excess", self.heavy, self.arguments.multiple * peak_per_s, normal_p99_s)
+            self.cluster.require(goodput_per_s >= 0.8 * peak_per_s, f"{goodput_per_s=} is at least 80% of {peak_per_s=}")
             await self.measure_peak()
         if "raw" in self.arguments.cases:
-            await self.run_overload("raw", self.raw, self.arguments.raw_rate)
+            await self.run_overload("raw", self.raw, self.arguments.raw_rate, normal_p99_s)
 
     async def measure_peak(self) -> float:
         start = time.monotonic()
         await self.report_intervals("peak", self.heavy.run_closed_loop(CONCURRENCY, 30))
         return float(summarize_outcomes(self.heavy.outcomes, start + 5, start + 30)["goodput_per_s"])
 
-    async def run_overload(self, name: str, client: UserClient, rate_per_s: float) -> None:
+    async def run_overload(self, name: str, client: UserClient, rate_per_s: float, normal_p99_s: float) -> float:
+        """Returns the goodput of all users."""
         print_figures(name, offered_per_s=round(rate_per_s))
         load = asyncio.gather(
             client.run_open_loop(rate_per_s, self.arguments.seconds),
             self.light.run_open_loop(LIGHT_QUERIES_PER_S, self.arguments.seconds),
         )
-        await self.report_intervals(name, load)
+        summaries = await self.report_intervals(name, load)
         await self.report_intervals(name + "_drain", asyncio.gather(client.await_outcomes(), self.light.await_outcomes()))
+        require = self.cluster.require
+        require(any(each.result == "refused" for each in client.outcomes), f"{name}: the overloading user is refused")
+        require(all(each.result == "succeeded" for each in self.light.outcomes), f"{name}: the other user gets fresh answers")
+        p99_s = summaries["light"]["p99_s"]
+        require(p99_s <= 2 * normal_p99_s, f"{name}: the other user's {p99_s=} is at most twice {normal_p99_s=}")
+        return float(sum(summary["goodput_per_s"] for summary in summaries.values()))
 
-    async def report_intervals(self, name: str, load: Awaitable[object]) -> None:
+    async def report_intervals(self, name: str, load: Awaitable[object]) -> Json:
         """Prints each interval and the total. Goodput per hub CPU second does not depend on the machine's other load."""
         task = asyncio.ensure_future(load)
         first = previous = self.sample_time()
@@ -89,13 +100,14 @@ class Scenario:
             self.print_interval(name, previous, latest, second=round(latest[0] - first[0]), backlog_ms=backlog_ms)
             previous = latest
         await task
-        self.print_interval(name + "_total", first, previous, peak_memory_mib=self.cluster.get_peak_memory_mib())
+        return self.print_interval(name + "_total", first, previous, peak_memory_mib=self.cluster.get_peak_memory_mib())
 
     def sample_time(self) -> tuple[float, float]:
         """Returns the monotonic time and the hubs' CPU time."""
         return time.monotonic(), sum(self.cluster.get_cpu_seconds(hub["name"]) for hub in self.cluster.get_nodes("hub"))
 
-    def print_interval(self, name: str, start: tuple[float, float], end: tuple[float, float], **figures: object) -> None:
+    def print_interval(self, name: str, start: tuple[float, float], end: tuple[float, float], **figures: object) -> Json:
+        """Returns each user's summary."""
         clients = {"heavy": self.heavy, "light": self.light, "raw": self.raw}
         summaries = {
             user: summarize_outcomes(client.outcomes, start[0], end[0])
@@ -105,9 +117,13 @@ class Scenario:
         answer_count = sum(summary.get("succeeded", 0) for summary in summaries.values())
         per_cpu_s = round(answer_count / max(end[1] - start[1], 0.01), 1)
         print_figures(name, **figures, goodput_per_hub_cpu_s=per_cpu_s, **summaries)
+        results = {each.result for client in clients.values() for each in client.outcomes if each.end >= start[0]}
+        errors = results - {"succeeded", "stale", "refused", "unsent"}
+        self.cluster.require(not errors, f"{name}: every query is answered, or refused with Retry-After: {errors=}")
+        return summaries
 
 
-def main() -> None:
+def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     add_cluster_arguments(parser)
     parser.add_argument("--cases", nargs="*", choices=["excess", "raw"], default=["excess", "raw"])
@@ -130,13 +146,14 @@ def main() -> None:
         case_count = len(arguments.cases)
         duration_s = 120 + (arguments.warm_up_seconds + case_count * arguments.seconds if case_count else 0)
         options = [f"--rate={arguments.mixed_rate}", f"--write-multiplier={arguments.write_multiplier}"]
-        replay = cluster.start_replay(f"--duration={duration_s}", "--without-bursts", "--sample=0.05", *options)
+        replay = cluster.start_replay(f"--duration={duration_s}", "--sample=0.05", *options)
         try:
             asyncio.run(scenario.run_cases())
-            print_figures("end", replay_exit_code=replay.wait())
+            cluster.require(replay.wait() == 0, "the replay's history check passes")
         finally:
             replay.kill()
+    return cluster.get_exit_code()
 
 
 if __name__ == "__main__":
-    main()
+    sys.exit(main())

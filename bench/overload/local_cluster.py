@@ -40,6 +40,15 @@ class LocalCluster(ClusterDriver):
     def __init__(self, arguments: argparse.Namespace) -> None:
         super().__init__(arguments.carpool, arguments.directory, arguments.data, arguments.cpus)
         self.settings = parse_settings(arguments.settings)
+        self.misses: list[str] = []
+
+    def require(self, condition: object, requirement: str) -> None:
+        if not condition:
+            self.misses.append(requirement)
+            print_figures("not met", requirement=requirement)
+
+    def get_exit_code(self) -> int:
+        return 1 if self.misses else 0
 
     def start_nodes(self, settings: Mapping[str, object], *options: object) -> None:
         super().start_nodes({**settings, **self.settings}, *options)

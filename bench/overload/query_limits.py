@@ -7,6 +7,7 @@ import json
 import socket
 import statistics
 import subprocess
+import sys
 import time
 from collections import Counter
 from collections.abc import Iterator
@@ -17,15 +18,17 @@ from local_cluster import Json, LocalCluster, add_cluster_arguments, describe_ou
 
 CONSUMER_COUNT = 300
 MILLION_ROWS_SQL = "SELECT * FROM sales WHERE site_id IN (1, 2) AND sale_date > '2026-12-14'"
-RAW_ROW_QUERIES = [
-    "SELECT * FROM sales",
-    "SELECT * FROM sales ORDER BY net_amount",
-    "SELECT * FROM sales JOIN products USING (product_id)",
-    "SELECT * FROM sales WHERE quantity <> 0.001",
-    "SELECT * FROM (SELECT *, rank() OVER (ORDER BY net_amount) AS r FROM sales) t WHERE r = 1",
-    "SELECT * FROM sales WHERE sold_at BETWEEN '2026-06-01 12:00' AND '2026-06-01 12:01'",
-    "SELECT * FROM sales LIMIT 10",
-]
+LIMIT_CODES = ("54000", "54001", "54011")
+# The permitted outcomes of each query.
+RAW_ROW_QUERIES = {
+    "SELECT * FROM sales": ("54000",),
+    "SELECT * FROM sales ORDER BY net_amount": ("54000",),
+    "SELECT * FROM sales JOIN products USING (product_id)": ("54000",),
+    "SELECT * FROM sales WHERE quantity <> 0.001": ("54000",),
+    "SELECT * FROM (SELECT *, rank() OVER (ORDER BY net_amount) AS r FROM sales) t WHERE r = 1": ("54000", "succeeded"),
+    "SELECT * FROM sales WHERE sold_at BETWEEN '2026-06-01 12:00' AND '2026-06-01 12:01'": ("succeeded",),
+    "SELECT * FROM sales LIMIT 10": ("succeeded",),
+}
 OVERSIZED_QUERIES = {
     "2 MB of SQL": "SELECT 1 -- " + "x" * 2_000_000,
     "5,000 parentheses": "SELECT " + "(" * 5000 + "1" + ")" * 5000,
@@ -57,11 +60,14 @@ def check_size_limits(cluster: LocalCluster) -> None:
         with measure_case(cluster, case) as figures:
             outcome = cluster.run_query(sql)
             figures.update(error=outcome.get("error"), row_count=outcome.get("row_count"))
+        expected = RAW_ROW_QUERIES.get(case, LIMIT_CODES)
+        cluster.require(describe_outcome(outcome) in expected, f"{case}: the outcome is one of {expected}")
     change = {"table": "sales", "operation": "delete", "row": {"site_id": 1, "receipt_id": -1, "line_number": 1}}
     for change_count in (100_001, 200_000):
         with measure_case(cluster, f"a transaction of {change_count} changes") as figures:
             status, body = cluster.send_request("site-1", "/v1/transactions", {"changes": [change] * change_count}, 90)
             figures.update(status=status, body=body)
+        cluster.require(status in (400, 413), f"a transaction with {change_count=} is refused")
 
 
 def check_million_rows(cluster: LocalCluster) -> str:
@@ -73,6 +79,7 @@ def check_million_rows(cluster: LocalCluster) -> str:
             page = cluster.get_json("coordinator-1", page["next_url"])
             read_count += len(page["rows"])
         figures.update(row_count=first_page["row_count"], read_count=read_count)
+    cluster.require(0 < read_count == first_page["row_count"], "the pages hold row_count rows")
     return str(first_page["query_id"])
 
 
@@ -84,6 +91,8 @@ def check_raw_row_quota(cluster: LocalCluster) -> None:
         start = time.monotonic()
         other = describe_outcome(cluster.run_query("SELECT count(*) + 1 FROM sales"))
         figures.update(statuses=Counter(status for status, _ in responses), other=other, other_s=round(time.monotonic() - start, 2))
+        cluster.require(set(figures["statuses"]) == {202, 429}, "queries past the raw-row quota get 429")
+        cluster.require(other == "succeeded", "an aggregate succeeds beside the queries for raw rows")
         for status, body in responses:
             if status == 202:
                 cluster.send_request("coordinator-1", f"/v1/queries/{body['query_id']}", method="DELETE")
@@ -95,6 +104,8 @@ def check_failing_expression(cluster: LocalCluster) -> None:
     with measure_case(cluster, "one failing expression") as figures:
         outcomes = run_consumers(cluster, statements)
         figures.update(outcomes=Counter(map(describe_outcome, outcomes)), failing=describe_outcome(outcomes[150]))
+    is_isolated = figures["failing"] == "22012" and figures["outcomes"]["succeeded"] == CONSUMER_COUNT - 1
+    cluster.require(is_isolated, "only the division by zero fails")
 
 
 def check_cancellation(cluster: LocalCluster) -> None:
@@ -113,6 +124,9 @@ def check_cancellation(cluster: LocalCluster) -> None:
             outcomes = [cluster.await_outcome(submission) for submission in submissions]
             release_s = measure_wait_seconds(lambda: cluster.read_metric("hub-1", "carpool_hub_open_windows") == 0, 30)
             figures.update(states=[outcome["state"] for outcome in outcomes], release_s=release_s)
+            expected = ["cancelled", "failed", *["succeeded"] * survivor_count]
+            cluster.require(figures["states"] == expected, f"the states are {expected}")
+            cluster.require(release_s is not None, "the hub releases the windows of ended queries")
             time.sleep(10)
 
 
@@ -152,9 +166,11 @@ def check_stalled_clients(cluster: LocalCluster, query_id: str) -> None:
                 outcomes.update(map(describe_outcome, answers))
     medians = {"normal_s": statistics.median(seconds[False]), "stalled_s": statistics.median(seconds[True])}
     print_figures("stalled clients", **medians, runs=json.dumps(seconds), outcomes=outcomes)
+    cluster.require(set(outcomes) == {"succeeded"}, "every query succeeds beside stalled clients")
+    cluster.require(medians["stalled_s"] <= 1.1 * medians["normal_s"], "stalled clients add at most 10% to the others' wait")
 
 
-def main() -> None:
+def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     add_cluster_arguments(parser)
     cluster = LocalCluster(parser.parse_args())
@@ -166,7 +182,8 @@ def main() -> None:
         check_stalled_clients(cluster, check_million_rows(cluster))
         check_raw_row_quota(cluster)
         print_figures("memory", peak_memory_mib=cluster.get_peak_memory_mib())
+    return cluster.get_exit_code()
 
 
 if __name__ == "__main__":
-    main()
+    sys.exit(main())

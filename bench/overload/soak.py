@@ -25,7 +25,6 @@ SHORT_RETENTION = {
     "reference.retention_s": 300,
     "retention.history_s": 180,
     "retention.budget_mib": 256,
-    "hub.pool_mib": 64,
 }
 METRICS = {
     "coordinator": ["carpool_heap_used_bytes", "carpool_queries_retained"],

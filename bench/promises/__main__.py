@@ -17,11 +17,14 @@ from cluster_driver import DEFAULT_LAUNCHER, ClusterDriver, parse_settings
 from defects import check_defects
 from faults import FaultInjector
 from load import Load, LoadOptions
+from overlapping_faults import LINK_PROFILE, OverlappingFaultInjector
+from power_faults import PowerFaultInjector, move_nodes_to_images
 from queries import QUERY_MIXES
 from record import Exchange, Recorder, read_record
 from retention_faults import RetentionFaultInjector
 
 NODE_COUNT_PER_ROLE = 3
+INJECTORS = {"nodes": FaultInjector, "overlapping": OverlappingFaultInjector, "power": PowerFaultInjector}
 
 
 def get_tuning(arguments: argparse.Namespace) -> dict[str, str]:
@@ -99,7 +102,10 @@ def run_locally(arguments: argparse.Namespace) -> bool:
         cluster.start_nodes(tuning)
 
     settings = model.SCHEMA_SETTINGS | ({} if arguments.upgrade_from else tuning)
-    with cluster.run_nodes(settings, f"--hubs={NODE_COUNT_PER_ROLE}", schema_file=directory / "schema.sql"):
+    options = [f"--hubs={NODE_COUNT_PER_ROLE}", *([f"--wan={LINK_PROFILE}"] if arguments.faults == "overlapping" else [])]
+    with cluster.run_nodes(settings, *options, schema_file=directory / "schema.sql"):
+        if arguments.faults == "power":
+            move_nodes_to_images(cluster)
         api = ClusterApi(cluster.cluster_file)
         recorder = Recorder(directory / "record.jsonl")
         load = create_load(api, recorder, arguments, has_shared_clock=True)
@@ -108,7 +114,7 @@ def run_locally(arguments: argparse.Namespace) -> bool:
         injector = (
             RetentionFaultInjector(cluster, api, recorder, arguments.seed, load)
             if arguments.faults == "retention"
-            else FaultInjector(cluster, api, recorder, arguments.seed)
+            else INJECTORS[arguments.faults](cluster, api, recorder, arguments.seed)
         )
         if arguments.upgrade_from:
             time.sleep(arguments.seconds / 3)
@@ -138,7 +144,7 @@ def create_parser() -> argparse.ArgumentParser:
     commands = parser.add_subparsers(required=True)
     run = commands.add_parser("run", parents=[data, setup, traffic], help="run everything on this machine")
     run.add_argument("--launcher", type=Path, default=DEFAULT_LAUNCHER, help="the bin/carpool to check")
-    run.add_argument("--faults", choices=("nodes", "retention"), default="nodes")
+    run.add_argument("--faults", choices=(*INJECTORS, "retention"), default="nodes")
     run.add_argument("--no-faults", action="store_true")
     run.add_argument("--upgrade-from", type=Path, help="start on this older bin/carpool; the only fault is the upgrade")
     run.add_argument("--crash", action="store_true", help="kill the older version instead of stopping it")

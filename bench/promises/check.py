@@ -24,8 +24,9 @@ DIVISION_BY_ZERO = "22012"
 # A query that times out while it waits for a site fails with the second code.
 TIMEOUT_CODES = ("57014", "08006")
 STALE_CODE = "72000"
-# Over the PostgreSQL protocol, these stand for a lost connection, 429 and 503.
-RETRYABLE_CODES = (None, "53000", "57P03")
+# Over the PostgreSQL protocol, these stand for 429 and 503.
+RETRYABLE_CODES = ("53000", "57P03")
+LOST_CONNECTION_PATTERN = re.compile("Connection refused|Connection reset|closed (the connection )?unexpectedly|EOF detected")
 OUTCOME_FIELDS = ("state", "snapshot_version", "completed_at_ms", "staleness_ms", "stale", "lagging_sites", "error")
 
 
@@ -122,13 +123,11 @@ def check_submissions(history: History) -> Iterator[Violation]:
 
 
 def check_rejections(history: History) -> Iterator[Violation]:
-    """Earlier releases accept a reused key, and store no digest by which a later one could tell a transaction's changes."""
+    """Only the responses of the older release, before an upgrade, are exempt from the 409."""
     upgrade_time = max((marker.start for marker in history.by_kind["upgrade"]), default=0)
-    first_commits = index_first(history.by_kind["commit"])
     for kind, expected_status in REJECTION_STATUSES.items():
         for request in history.by_kind[kind]:
-            first_use = first_commits[request.body["idempotency_key"]] if kind == "conflicting_commit" else request
-            if kind != "invalid_commit" and first_use.start < upgrade_time:
+            if kind != "invalid_commit" and request.start < upgrade_time:
                 continue
             if request.status not in (expected_status, 429, *UNKNOWN_OUTCOME_STATUSES):
                 yield Violation("invalid request not rejected", request, f"kind={kind}, reply={request.reply}")
@@ -207,9 +206,22 @@ def check_freshness(history: History) -> Iterator[Violation]:
         yield from omitted_commits.check_age(answer, completion_time, reply["staleness_ms"])
 
 
+def is_connection_lost_in_fault(history: History, read: Exchange) -> bool:
+    """A fault lasts until the next one starts. One without a node affects all, and `load` records none."""
+    faults = history.by_kind["fault"]
+    end_times = [*(fault.start for fault in faults[1:]), math.inf]
+    has_fault = not history.begin.body["has_shared_clock"] or any(
+        fault.start < read.end and read.start < end_time and (not fault.node or read.node in fault.node.split())
+        for fault, end_time in zip(faults, end_times)
+    )
+    return has_fault and bool(LOST_CONNECTION_PATTERN.search(read.reply["message"]))
+
+
 def check_postgres_replies(history: History) -> Iterator[Violation]:
     for read in history.by_kind["postgres"]:
         code = read.reply.get("error_code")
+        if "rows" in read.reply or (code is None and is_connection_lost_in_fault(history, read)):
+            continue
         if code not in RETRYABLE_CODES and (code != STALE_CODE or read.body["accepts_stale"]):
             yield Violation("unexpected outcome", read, read.reply["message"])
     omitted_commits = OmittedCommits(history.ordered_commits)
@@ -217,11 +229,12 @@ def check_postgres_replies(history: History) -> Iterator[Violation]:
         staleness_ms = answer.read.reply["staleness_ms"]
         if staleness_ms and not answer.read.body["accepts_stale"]:
             yield Violation("stale answer not refused", answer.read)
-        yield from omitted_commits.check_age(answer, answer.submit_time, staleness_ms or STALE_AGE_MS)
+        completed_at_ms = answer.read.reply.get("completed_at_ms", 0)
+        yield from omitted_commits.check_age(answer, max(answer.submit_time, completed_at_ms / 1000), staleness_ms or STALE_AGE_MS)
 
 
 def check_lagging_sites(history: History) -> Iterator[Violation]:
-    """Faults do not overlap, so during a site's long pause no other site can hold a snapshot back."""
+    """No fault overlaps a site's long pause, so no other site can hold a snapshot back."""
     pauses = [fault for fault in history.by_kind["fault"] if fault.key.startswith("pause_long")]
     for answer in history.answers:
         reply = answer.read.reply

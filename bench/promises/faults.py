@@ -1,6 +1,7 @@
 """Injects seeded faults into the processes of a cluster on this machine."""
 
 import random
+import threading
 import time
 from collections.abc import Callable
 from functools import partial
@@ -10,8 +11,6 @@ from api import ClusterApi
 from cluster_driver import ClusterDriver
 from record import Exchange, Recorder
 
-# A hub replaces a lost copy of a result within about 35 s. Losing both copies is outside the promise.
-RESULT_REPAIR_S = 60
 LONG_OUTAGE_S = 70
 
 # An action on the names of nodes, and the kinds of those nodes.
@@ -26,7 +25,7 @@ class FaultInjector:
         self._api = api
         self._recorder = recorder
         self._random = random.Random(seed)
-        self._repair_time = 0.0
+        self._command_lock = threading.Lock()
 
     def inject_faults(self, end_time: float) -> None:
         """Runs every fault once in a random order, again and again until end_time."""
@@ -75,21 +74,15 @@ class FaultInjector:
         for name in names:
             if deletes_data:
                 self._cluster.wipe_disk(name)
-            self._cluster.start(name)
+            with self._command_lock:
+                self._cluster.start(name)
 
     def _wipe(self, names: list[str]) -> None:
-        is_hub = self._api.roles[names[0]] == "hub"
-        if is_hub:
-            time.sleep(max(0, self._repair_time - time.time()))
         self._kill(names, deletes_data=True)
-        if is_hub:
-            self._repair_time = time.time() + RESULT_REPAIR_S
 
     def _kill_all(self, _: list[str]) -> None:
         self._cluster.kill(*self._api.roles)
         self._cluster.start_nodes({})
-        # The first hub to return may have stored results alone.
-        self._repair_time = time.time() + RESULT_REPAIR_S
 
     def _pause(self, names: list[str]) -> None:
         with self._cluster.pause(names[0]):

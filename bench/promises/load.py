@@ -184,8 +184,21 @@ class Load:
     def _start_postgres_query(self, generator: random.Random) -> None:
         body = {"sql": queries.create_query(generator, self._options.query_mix), "accepts_stale": generator.random() < 0.5}
         exchange = Exchange("postgres", self._api.choose_coordinator(), f"p{next(self._ids)}", body)
-        url = self._api.postgres_urls[exchange.node]
-        self._start_thread(lambda: self._recorder.write_exchange(run_psql(url, exchange)))
+        self._start_thread(partial(self._run_postgres_query, exchange))
+
+    def _run_postgres_query(self, exchange: Exchange) -> None:
+        """The PostgreSQL protocol reports no completion time, so it is read over HTTP."""
+        reply = run_psql(self._api.postgres_urls[exchange.node], exchange).reply
+        while self._options.has_shared_clock and "rows" in reply and not reply.get("completed_at_ms"):
+            read = Exchange("poll", self._api.choose_coordinator())
+            self._api.send_request(read, f"/v1/queries/{reply['query_id']}?wait_ms=4000")
+            if read.status == 200:
+                reply["completed_at_ms"] = read.reply.get("completed_at_ms")
+            elif read.status in UNKNOWN_OUTCOME_STATUSES:
+                time.sleep(RETRY_DELAY_S)
+            else:
+                raise RuntimeError(f"Cannot read query_id={reply['query_id']}: status={read.status}, reply={read.reply}")
+        self._recorder.write_exchange(exchange)
 
     def _start_burst(self, generator: random.Random) -> None:
         for _ in range(round(self._options.queries_per_second * 7.5)):

@@ -29,11 +29,12 @@ def run_psql(url: str, exchange: Exchange) -> Exchange:
         exchange.reply["error_code"] = next(iter(re.findall(r"ERROR: +(\w{5}):", result.stderr)), None)
         return exchange
     lines = result.stdout.removesuffix("\n").split(ROW_SEPARATOR) if result.stdout else []
-    (version,) = re.findall(r"snapshot version (\d+)", result.stderr)
+    ((version, query_id),) = re.findall(r"snapshot version (\d+), query id (\d+)", result.stderr)
     age = re.search(r"WARNING:.* age (\d+) ms", result.stderr)
     exchange.reply |= {
         "rows": [[None if text == NULL_MARKER else text for text in line.split(FIELD_SEPARATOR)] for line in lines],
         "row_count": len(lines),
+        "query_id": query_id,
         "snapshot_version": int(version),
         "staleness_ms": int(age[1]) if age else None,
     }

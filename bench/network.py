@@ -7,14 +7,14 @@ from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from urllib.parse import urlsplit
 
-from cluster import Cluster
+from cluster_driver import ClusterDriver
 
 # A node's RPC and Raft ports follow its HTTP port.
 RPC_PORT_OFFSET = 1
 RAFT_PORT_OFFSET = 2
 
 
-def run_in_namespace(cluster: Cluster, *command: str, script: str | None = None) -> str:
+def run_in_namespace(cluster: ClusterDriver, *command: str, script: str | None = None) -> str:
     shaper_pid, _ = json.loads((cluster.directory / "wan-processes.json").read_text())
     prefix = ["nsenter", "--user", "--net", "--preserve-credentials", "--target", str(shaper_pid)]
     result = subprocess.run([*prefix, *command], input=script, capture_output=True, text=True)
@@ -23,11 +23,11 @@ def run_in_namespace(cluster: Cluster, *command: str, script: str | None = None)
     return result.stdout
 
 
-def get_port(cluster: Cluster, name: str, offset: int) -> int:
+def get_port(cluster: ClusterDriver, name: str, offset: int) -> int:
     return int(urlsplit(cluster.get_node(name)["http_url"]).port or 0) + offset
 
 
-def get_connections(cluster: Cluster) -> dict[str, set[tuple[int, int]]]:
+def get_connections(cluster: ClusterDriver) -> dict[str, set[tuple[int, int]]]:
     """Returns, by node, the local and the remote port of each established connection."""
     names_by_pid = {node["pid"]: node["name"] for node in cluster.read_file()["nodes"]}
     connections: dict[str, set[tuple[int, int]]] = {name: set() for name in names_by_pid.values()}
@@ -39,7 +39,7 @@ def get_connections(cluster: Cluster) -> dict[str, set[tuple[int, int]]]:
 
 
 @contextmanager
-def partition(cluster: Cluster, sources: Sequence[str], targets: Sequence[str], is_one_way: bool = False) -> Iterator[None]:
+def partition(cluster: ClusterDriver, sources: Sequence[str], targets: Sequence[str], is_one_way: bool = False) -> Iterator[None]:
     """Drops the packets from sources to targets, and unless is_one_way those back. Clients still reach every node.
 
     All nodes share one address, so the rules name the ports of the open connections. A new connection cannot be
@@ -67,7 +67,7 @@ def partition(cluster: Cluster, sources: Sequence[str], targets: Sequence[str], 
 
 
 @contextmanager
-def congest_backbone(cluster: Cluster, hub: str, rate: str) -> Iterator[None]:
+def congest_backbone(cluster: ClusterDriver, hub: str, rate: str) -> Iterator[None]:
     """Limits each direction of the hub's connections with the other hubs and the coordinators to a rate of tc."""
     port = get_port(cluster, hub, RPC_PORT_OFFSET)
     peer_ports = {get_port(cluster, name, RPC_PORT_OFFSET) for name in cluster.get_names("hub")}

@@ -1,0 +1,61 @@
+"""Simulates power loss: each node has its own ext4 file system, which is shut down without a flush. Needs root."""
+
+import fcntl
+import os
+import shutil
+import struct
+import subprocess
+import time
+from pathlib import Path
+
+from cluster_driver import ClusterDriver
+from faults import Fault, FaultInjector
+
+EXT4_IOC_SHUTDOWN = 0x8004587D
+EXT4_GOING_FLAGS_NOLOGFLUSH = 2
+IMAGE_SIZE = "4G"
+
+
+def mount_image(node_directory: Path) -> None:
+    subprocess.run(["mount", "-o", "loop", node_directory.with_suffix(".img"), node_directory], check=True)
+
+
+def move_nodes_to_images(cluster: ClusterDriver) -> None:
+    """The mounts end with the mount namespace, so run the check under `unshare --mount`."""
+    cluster.run_command("down")
+    for name in cluster.get_names():
+        directory = cluster.directory / "nodes" / name
+        command = ["mkfs.ext4", "-q", "-d", directory, directory.with_suffix(".img"), IMAGE_SIZE]
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+        shutil.rmtree(directory)
+        directory.mkdir()
+        mount_image(directory)
+    cluster.start_nodes({})
+
+
+def discard_unsynchronized_writes(node_directory: Path) -> None:
+    # On any other directory, the ioctl would shut down the machine's own file system.
+    if not node_directory.is_mount() or not node_directory.with_suffix(".img").is_file():
+        raise RuntimeError(f"node_directory={node_directory} is not a mounted image")
+    descriptor = os.open(node_directory, os.O_RDONLY)
+    try:
+        fcntl.ioctl(descriptor, EXT4_IOC_SHUTDOWN, struct.pack("I", EXT4_GOING_FLAGS_NOLOGFLUSH))
+    finally:
+        os.close(descriptor)
+    subprocess.run(["umount", node_directory], check=True)
+    mount_image(node_directory)
+
+
+class PowerFaultInjector(FaultInjector):
+    def _list_faults(self) -> list[Fault]:
+        targets = [("leader",), ("hub",), ("store",), ("site-0",), ("leader", "hub", "store"), ()]
+        return [(self._cut_power, each) for each in targets]
+
+    def _cut_power(self, names: list[str]) -> None:
+        """Without names, every node loses power."""
+        names = names or list(self._api.roles)
+        self._cluster.kill(*names)
+        for name in names:
+            discard_unsynchronized_writes(self._cluster.directory / "nodes" / name)
+        time.sleep(self._random.uniform(0, 6))
+        self._cluster.start_nodes({})
