@@ -38,8 +38,7 @@ public final class ClusterUpdate {
 
         try (ClusterClient client = new ClusterClient(directory.readClusterFile())) {
             Topology current = client.getMembership().membership().topology();
-            Topology topology = TopologyBuilder.rebuild(spec, current);
-            return new Difference(subtract(topology, current), subtract(current, topology));
+            return computeDifference(current, TopologyBuilder.rebuild(spec, current));
         }
     }
 
@@ -55,15 +54,25 @@ public final class ClusterUpdate {
                 new ClusterSchema(directory, _ -> {}).commitChange(client, plan);
                 plan.steps().forEach(schemaSteps);
             }
+            if (isLocal()) {
+                DurableFiles.replaceFile(directory.getSchemaFile(), Files.readAllBytes(spec.schema()));
+            }
             return difference;
         }
+    }
+
+    Difference applyTopology(ClusterSpec spec) throws IOException, InterruptedException {
+        return applyTopology(spec, _ -> {});
     }
 
     /**
      * Commits the specification's topology, and rewrites the node directories for it. The new nodes may start
      * afterwards. It returns the names of the added and the removed nodes.
+     *
+     * @param checkDifference throws to refuse the change before it is committed
      */
-    Difference applyTopology(ClusterSpec spec) throws IOException, InterruptedException {
+    Difference applyTopology(ClusterSpec spec, Consumer<Difference> checkDifference)
+            throws IOException, InterruptedException {
         ClusterSpec.require(
                 !new WanNamespace(directory).isConfigured(), "The nodes of a cluster with --wan cannot be changed");
         spec.checkSettings();
@@ -72,8 +81,10 @@ public final class ClusterUpdate {
         try (ClusterClient client = new ClusterClient(directory.readClusterFile())) {
             CatalogSnapshot catalog = client.getCatalog();
             Membership current = client.getMembership().membership();
-            Topology topology = AddedCertificates.issueCertificates(
-                    directory, spec, current.topology(), TopologyBuilder.rebuild(spec, current.topology()));
+            Topology planned = TopologyBuilder.rebuild(spec, current.topology());
+            Difference difference = computeDifference(current.topology(), planned);
+            checkDifference.accept(difference);
+            Topology topology = AddedCertificates.issueCertificates(directory, spec, current.topology(), planned);
             MembershipStatus status = client.changeTopology(current.version(), topology);
             for (String name : Topology.getNames(topology.coordinators())) {
                 Path marker = directory.getNodeDirectory(name).resolve(ClusterDirectory.BOOTSTRAP_MARKER);
@@ -83,8 +94,38 @@ public final class ClusterUpdate {
                 }
             }
             directory.write(spec, catalog, topology, (_, hubHost) -> hubHost);
-            return new Difference(subtract(topology, current.topology()), subtract(current.topology(), topology));
+            if (isLocal()) {
+                JsonFiles.write(directory.getSpecFile(), spec.with(directory.getSchemaFile(), spec.settings()));
+            }
+            return difference;
         }
+    }
+
+    /** The other commands for a cluster on this machine start from its own copies of the topology and the schema. */
+    private boolean isLocal() {
+        return Files.exists(directory.getSpecFile());
+    }
+
+    private static Difference computeDifference(Topology current, Topology planned) {
+        return new Difference(subtract(planned, current), subtract(current, planned));
+    }
+
+    /** Returns the nodes of {@code cluster} that are not members. */
+    static List<ProgressWait.Pending> findNonmembers(ClusterFile cluster, MembershipStatus status) {
+        Set<String> members = streamNames(status.membership().topology()).collect(Collectors.toSet());
+        return cluster.nodes().stream()
+                .map(ClusterFile.Node::name)
+                .filter(name -> !members.contains(name))
+                .map(ClusterUpdate::describeNonmember)
+                .toList();
+    }
+
+    static ProgressWait.Pending describeNonmember(String name) {
+        return new ProgressWait.Pending(
+                name,
+                "topology.json lists it, but it is not a member. Complete its removal with cluster remove-node " + name
+                        + ", or add it with cluster apply",
+                false);
     }
 
     /** The names of nodes. */

@@ -112,7 +112,14 @@ public final class LocalCluster {
     /** Starts every stopped node, and returns when all are healthy and the leader reaches every hub and site. */
     public void start() throws IOException, InterruptedException {
         ClusterFile cluster = readClusterFile();
-        startNodes(cluster.nodes());
+        try {
+            startNodes(cluster.nodes());
+        } catch (CarpoolException e) {
+            if (e.getCode() == ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE) {
+                reportNonmembers(cluster, e);
+            }
+            throw e;
+        }
         DurableFiles.replaceFile(directory.resolve("started.marker"), new byte[0]);
         try (ClusterClient client = new ClusterClient(cluster)) {
             ProgressWait.waitUntilReady(
@@ -120,9 +127,22 @@ public final class LocalCluster {
                             .toList(),
                     progress,
                     STALL_ADVICE);
+            ProgressWait.waitUntilReady(
+                    () -> ClusterUpdate.findNonmembers(cluster, client.getMembership()), progress, STALL_ADVICE);
             client.getSourceWarnings().forEach(progress);
         }
         new ClusterUsers(directory).publishUsers();
+    }
+
+    /** A removed node never becomes healthy, and does not know the cause. */
+    private void reportNonmembers(ClusterFile cluster, CarpoolException stall)
+            throws IOException, InterruptedException {
+        try (ClusterClient client = new ClusterClient(cluster)) {
+            ClusterUpdate.findNonmembers(cluster, client.getMembership())
+                    .forEach(node -> progress.accept(node.toString()));
+        } catch (CarpoolException e) {
+            stall.addSuppressed(e);
+        }
     }
 
     /** Returns when the nodes are healthy. If one exits, it stops those that it started and throws CANNOT_CONNECT_NOW. */

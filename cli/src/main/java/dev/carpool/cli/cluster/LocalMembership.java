@@ -45,6 +45,7 @@ public final class LocalMembership {
                     spec.sites().stream().noneMatch(site -> site.siteId() == siteId),
                     name + " is already in the cluster");
             if (Files.exists(directory.getNodeDirectory(name).resolve(ClusterDirectory.BOOTSTRAP_MARKER))) {
+                checkImportOfReturningSite(name, importDirectory);
                 progress.accept(name + " was in this cluster before, so it resumes with the rows that it had");
             }
             Map<String, String> settings = new TreeMap<>(spec.settings());
@@ -66,6 +67,20 @@ public final class LocalMembership {
                     spec,
                     spec.withNodes(spec.coordinators(), spec.hubs(), append(spec.sites(), site))
                             .with(spec.schema(), settings));
+        }
+    }
+
+    /** A site imports only into a new data directory. */
+    private void checkImportOfReturningSite(String name, @Nullable Path importDirectory) throws IOException {
+        Path dataDirectory = directory.getNodeDirectory(name).resolve("data");
+        if (importDirectory != null && Files.exists(dataDirectory)) {
+            ClusterSpec.require(
+                    importDirectory
+                            .toAbsolutePath()
+                            .normalize()
+                            .equals(NodeFile.read(directory.getNodeFile(name)).importDirectory()),
+                    "%s was in this cluster before and still has its rows in %s, so it would not import --data=%s. Omit --data to keep those rows. To replace them, move that directory away, repeat this command, and follow the site's /health"
+                            .formatted(name, dataDirectory, importDirectory));
         }
     }
 
@@ -114,7 +129,7 @@ public final class LocalMembership {
     /** A node that exits, as after an invalid import, is removed again. */
     private String addNode(String name, ClusterSpec previous, ClusterSpec spec)
             throws IOException, InterruptedException {
-        applySpec(spec);
+        applySpec(name, spec);
         try {
             cluster.startNodes(List.of(directory.readClusterFile().getNode(name)));
         } catch (CarpoolException e) {
@@ -132,7 +147,7 @@ public final class LocalMembership {
         if (node.role().equalsIgnoreCase(Role.COORDINATOR.name())) {
             checkMajorityRuns(name);
         }
-        applySpec(remaining);
+        applySpec(name, remaining);
         try {
             waitForChange(name);
         } finally {
@@ -149,9 +164,21 @@ public final class LocalMembership {
                 "Removing " + removedName + " needs a running majority of the other coordinators");
     }
 
-    private void applySpec(ClusterSpec spec) throws IOException, InterruptedException {
-        new ClusterUpdate(directory).applyTopology(spec);
-        JsonFiles.write(directory.getSpecFile(), spec);
+    /** Refuses a specification that would add or remove another node than {@code changedName}. */
+    private void applySpec(String changedName, ClusterSpec spec) throws IOException, InterruptedException {
+        new ClusterUpdate(directory).applyTopology(spec, difference -> {
+            for (String name : difference.added()) {
+                ClusterSpec.require(
+                        name.equals(changedName),
+                        ClusterUpdate.describeNonmember(name).toString());
+            }
+            for (String name : difference.removed()) {
+                ClusterSpec.require(
+                        name.equals(changedName),
+                        name
+                                + " is a member, but topology.json lacks it. Run cluster apply with a topology file that lists every node to keep");
+            }
+        });
     }
 
     private void waitForChange(String name) throws IOException, InterruptedException {
