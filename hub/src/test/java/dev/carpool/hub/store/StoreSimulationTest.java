@@ -10,7 +10,6 @@ import dev.carpool.hub.link.SitesUnavailableException;
 import dev.carpool.hub.store.AggregateStore.CoverLease;
 import dev.carpool.hub.store.AggregateStore.FragmentCells;
 import dev.carpool.hub.store.StoreSettings.Materialization;
-import dev.carpool.storage.segment.Segment;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,12 +17,9 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,12 +35,7 @@ class StoreSimulationTest {
     private static final int ROUND_COUNT = Integer.getInteger("carpool.test.rounds", 60);
 
     private record Read(
-            Slice cover,
-            Slice fragment,
-            long version,
-            CoverLease lease,
-            Map<Integer, Set<Long>> initialSegmentIds,
-            CompletableFuture<FragmentCells> cells) {}
+            Slice cover, Slice fragment, long version, CoverLease lease, CompletableFuture<FragmentCells> cells) {}
 
     @TempDir
     private Path directory;
@@ -177,15 +168,7 @@ class StoreSimulationTest {
         long version = Math.max(minVersion, sources.getVersion() - Math.max(0, random.nextInt(-20, 12)));
         CoverLease lease =
                 hub.acquire(cover, random.nextBoolean() ? List.of(fragment) : List.of(fragment, cover), version);
-        return new Read(
-                cover,
-                fragment,
-                version,
-                lease,
-                TestingHub.SITES.stream()
-                        .boxed()
-                        .collect(Collectors.toMap(siteId -> siteId, siteId -> getSegmentIds(hub, siteId))),
-                lease.read(new WindowPlan.FragmentPlan(fragment, 0)));
+        return new Read(cover, fragment, version, lease, lease.read(new WindowPlan.FragmentPlan(fragment, 0)));
     }
 
     /** Returns whether the read was answered, at its version or at the older one that the store named. */
@@ -201,35 +184,10 @@ class StoreSimulationTest {
                 if (e.getReadableVersion() < minVersion) {
                     return false;
                 }
-                return verifyOlderRead(hub, read, e.getReadableVersion());
+                hub.verifyRead(read.cover(), read.fragment(), e.getReadableVersion());
+                return true;
             }
         }
-    }
-
-    /** The version that the store named must be readable, unless each site that fails has since lost a segment to damage or eviction. */
-    private static boolean verifyOlderRead(TestingHub hub, Read read, long version) {
-        try {
-            hub.verifyRead(read.cover(), read.fragment(), version);
-            return true;
-        } catch (SitesUnavailableException e) {
-            if (e.getSites().stream()
-                    .anyMatch(siteId -> getSegmentIds(hub, siteId)
-                            .containsAll(read.initialSegmentIds().get(siteId)))) {
-                throw e;
-            }
-            return false;
-        }
-    }
-
-    private static Set<Long> getSegmentIds(TestingHub hub, int siteId) {
-        return hub.store
-                .getSites()
-                .getSite(siteId)
-                .store()
-                .getState()
-                .streamSegments()
-                .map(Segment::getId)
-                .collect(Collectors.toSet());
     }
 
     private static IntRanges chooseSubset(Random random, int size, int first) {
