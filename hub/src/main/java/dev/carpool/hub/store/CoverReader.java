@@ -1,5 +1,6 @@
 package dev.carpool.hub.store;
 
+import java.util.function.LongSupplier;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
@@ -206,11 +207,20 @@ final class CoverReader implements AggregateStore.CoverLease {
         if (!unreachableSites.isEmpty()) {
             throw new SitesUnavailableException(
                     IntRanges.from(unreachableSites.stream().mapToInt(site -> site.siteId)),
-                    reader.findReadableVersion(
-                            unreachableSites.stream().map(SiteStore::getState).toList(), demand, slice.dates()));
-        }
-        return inputs;
-    }
+                    findReadableVersion(reader, unreachableSites, demand, slice.dates()));
+}
+return inputs;
+}
+
+/** An unreachable site cannot replace a damaged segment, so only verified segments make a version readable. */
+private long findReadableVersion(SiteReader reader, List<SiteStore> unreachableSites, ColumnDemand demand, IntRanges dates) {
+LongSupplier findVersion = () -> reader.findReadableVersion(unreachableSites.stream().map(SiteStore::getState).toList(), demand, dates);
+if (findVersion.getAsLong() == 0) {
+return 0;
+}
+unreachableSites.forEach(site -> sites.getSite(site.siteId).maintenance().verifyChecksums());
+return findVersion.getAsLong();
+}
 
     /** No site's part of a fragment is larger than the whole, which bounds the error of the planner's estimate. */
     private void recordSavings(FragmentPlan fragment, long resultBytes) {

@@ -51,7 +51,11 @@ final class SiteAggregates {
             this.readNanos = readNanos;
         }
 
-        boolean isEmpty() {
+        boolean needsSite(Router router) {
+return router.findRoute(dates, revisions).isRemote();
+}
+
+boolean isEmpty() {
             return revisions.isEmpty() && updates.isEmpty();
         }
     }
@@ -78,10 +82,10 @@ final class SiteAggregates {
      */
     synchronized List<AggregateUpdate> openUpdates(
             CellRequest request, Supplier<CellRequest> sharedRequest, long version, Router router, long nowNanos) {
-        List<Partition> selected = new ArrayList<>(findPartitions(request));
+        List<Partition> selected = new ArrayList<>(findPartitions(request, router));
         if (!subtractDates(request.missingDates(), selected).isEmpty()) {
             CellRequest shared = sharedRequest.get();
-            IntRanges dates = subtractDates(shared.missingDates(), findPartitions(shared));
+            IntRanges dates = subtractDates(shared.missingDates(), findPartitions(shared, router));
             selected.add(new Partition(dates, shared.readDates(), nowNanos));
             getPartitions(request.definition()).add(selected.getLast());
         }
@@ -134,11 +138,10 @@ final class SiteAggregates {
 
     /** Returns whether a request needs nothing from the site. */
     synchronized boolean isReadableOffline(CellRequest request, Router router) {
-        List<Partition> partitions = findPartitions(request);
+        List<Partition> partitions = findPartitions(request, router);
         return subtractDates(request.missingDates(), partitions).isEmpty()
                 && partitions.stream()
-                        .noneMatch(partition -> router.findRoute(partition.dates, partition.revisions)
-                                .isRemote());
+                        .noneMatch(partition -> partition.needsSite(router));
     }
 
     synchronized List<Long> getVersions(AggregateDefinition definition) {
@@ -163,7 +166,11 @@ final class SiteAggregates {
         return slices;
     }
 
-    List<AggregateRevision> getNewestRevisions() {
+    synchronized List<AggregateRevision> getAllRevisions() {
+return partitionsByDefinition.values().stream().flatMap(List::stream).flatMap(partition -> partition.revisions.values().stream()).toList();
+}
+
+List<AggregateRevision> getNewestRevisions() {
         return getUsages().stream().map(LastRead::revision).toList();
     }
 
@@ -195,8 +202,8 @@ final class SiteAggregates {
                 AggregateRevision.internDefinition(definition), _ -> new ArrayList<>());
     }
 
-    @GuardedBy("this")
-    private List<Partition> findPartitions(CellRequest request) {
+    /** Of overlapping partitions, one that needs nothing from the site is preferred, since the site may be unreachable. */
+    @GuardedBy("this") private List<Partition> findPartitions(CellRequest request, Router router) {
         Stream<Partition> partitions = partitionsByDefinition.getOrDefault(request.definition(), List.of()).stream();
         return request.hasDateKey()
                 ? partitions
@@ -205,7 +212,7 @@ final class SiteAggregates {
                 : partitions
                         .filter(partition -> partition.dates.containsAll(request.missingDates())
                                 && request.readDates().containsAll(partition.dates))
-                        .min(Comparator.comparingLong(partition -> partition.dates.getSize()))
+                        .min(Comparator.comparing((Partition partition) -> partition.needsSite(router)).thenComparingLong(partition -> partition.dates.getSize()))
                         .stream()
                         .toList();
     }

@@ -45,7 +45,10 @@ final class SiteMaintenance {
     @GuardedBy("this")
     private Set<Long> verifiedIds = Set.of();
 
-    SiteMaintenance(StoreServices services, SiteStore site) {
+    @GuardedBy("this")
+private Set<Long> checksummedIds = Set.of();
+
+SiteMaintenance(StoreServices services, SiteStore site) {
         this.services = services;
         this.site = site;
         this.trimmedNanos = services.getNanos();
@@ -90,7 +93,16 @@ final class SiteMaintenance {
         verifiedIds = Set.copyOf(segments.keySet());
     }
 
-    static boolean isIntact(Segment segment) {
+    /** Drops the segments that fail a checksum, and reads each segment for that only once. */
+synchronized void verifyChecksums() {
+Map<Long, Segment> segments = site.getState().getSegmentsById();
+segments.values().stream().filter(segment -> !checksummedIds.contains(segment.getId())).forEach(SiteMaintenance::isIntact);
+site.dropCorruptSegments();
+segments.values().removeIf(Segment::isCorrupt);
+checksummedIds = Set.copyOf(segments.keySet());
+}
+
+static boolean isIntact(Segment segment) {
         try {
             segment.verify();
             return true;

@@ -77,7 +77,7 @@ record SiteState(
     Stream<Segment> streamSegments() {
         return Stream.concat(
                 streamTableSegments(),
-                aggregates.getNewestRevisions().stream().flatMap(AggregateRevision::streamSegments));
+                aggregates.getAllRevisions().stream().flatMap(AggregateRevision::streamSegments));
     }
 
     Map<Long, Segment> getSegmentsById() {

@@ -73,7 +73,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Two hubs over TLS. hub-1 reads sites 1 and 2 and merges; hub-2 reads site 3. */
-@Timeout(300)
+@Timeout(60)
 class HubExecutorTest {
     private static final long TERM = 5;
     private static final long VERSION = 7;
@@ -341,7 +341,7 @@ class HubExecutorTest {
         HubCaller site = connect("site-1");
 
         assertThatThrownBy(() -> site.call(
-                                "hub-1", HubMethods.READ_PAGE, new ResultPage.Key("a", 0), Duration.ofMinutes(5))
+                                "hub-1", HubMethods.READ_PAGE, new ResultPage.Key("a", 0), Duration.ofMinutes(1))
                         .join())
                 .extracting(error -> CarpoolException.from(error).getCode())
                 .isEqualTo(ErrorCode.INSUFFICIENT_PRIVILEGE);
@@ -415,7 +415,7 @@ class HubExecutorTest {
                 limit,
                 partitioning,
                 new RunQuery.Handover(1, List.of(42L), TimeUnit.MINUTES.toNanos(10), IntRanges.EMPTY));
-        return coordinator.call("hub-1", HubMethods.RUN_QUERY, request, Duration.ofMinutes(5));
+        return coordinator.call("hub-1", HubMethods.RUN_QUERY, request, Duration.ofMinutes(1));
     }
 
     private Failure runForFailure(long windowId, String sql) {
@@ -438,7 +438,7 @@ class HubExecutorTest {
     }
 
     private <Q, R> R call(String hub, RpcMethod<Q, R> method, Q request) {
-        return coordinator.call(hub, method, request, Duration.ofMinutes(5)).join();
+        return coordinator.call(hub, method, request, Duration.ofMinutes(1)).join();
     }
 
     private static HubCaller createCaller(Supplier<HubCaller> delegate) {
@@ -471,7 +471,7 @@ class HubExecutorTest {
         Path nodeDirectory = directory.resolve(name);
         TlsFiles tls = CertificateAuthority.loadOrCreate(directory.resolve("authority"))
                 .issue(name, List.of("127.0.0.1"), nodeDirectory.resolve("tls"));
-        Settings settings = new Settings(Map.of("result.max_mib", "1", "rpc.backbone.read_timeout_ms", "600000"));
+        Settings settings = new Settings(Map.of("result.max_mib", "1"));
         return new NodeConfig(
                 name,
                 Role.HUB,

@@ -35,6 +35,7 @@ final class CommitLogReader implements AutoCloseable {
     private final Arena arena = Arena.ofConfined();
     private final Map<Path, Long> lastVersions = new LinkedHashMap<>();
     private final List<LoggedCommit> commits = new ArrayList<>();
+private final List<String> damagedRecords = new ArrayList<>();
 
     /** {@code header} is the commit without its changes. It alone stays valid after the reader is closed. */
     record LoggedCommit(Commit header, ByteBuffer payload) {
@@ -80,8 +81,12 @@ final class CommitLogReader implements AutoCloseable {
         return commits;
     }
 
-    @Override
-    public void close() {
+    /** Returns a sentence with the file and offset of each durable record that is damaged. */
+List<String> describeDamagedRecords() {
+return damagedRecords;
+}
+
+@Override public void close() {
         arena.close();
     }
 
@@ -95,13 +100,17 @@ final class CommitLogReader implements AutoCloseable {
                     .asByteBuffer();
         }
         long lastVersion = 0;
-        for (int offset = findNextRecord(bytes, 0); offset >= 0; ) {
+int endOffset = 0;
+for (int offset = findNextRecord(bytes, 0); offset >= 0; offset = findNextRecord(bytes, endOffset)) {
+if (offset != endOffset) {
+damagedRecords.add("%s is damaged at offset %d.".formatted(path.getFileName(), endOffset));
+}
             ByteBuffer payload = bytes.slice(offset + HEADER_BYTES, bytes.getInt(offset + CHECKED_OFFSET));
             try (JsonParser parser = createParser(payload)) {
                 commits.add(new LoggedCommit(readHeader(parser), payload));
             }
             lastVersion = commits.getLast().header().version();
-            offset = findNextRecord(bytes, offset + HEADER_BYTES + payload.limit());
+            endOffset = offset + HEADER_BYTES + payload.limit();
         }
         return lastVersion;
     }
