@@ -30,7 +30,8 @@ final class ChunkScanFunction
 
     /** One thread's position. */
     static final class Cursor {
-        private List<Long> labels = List.of();
+        private final TextBuffer texts = new TextBuffer();
+private List<Long> labels = List.of();
         private ColumnBatch batch = new ColumnBatch(0, List.of());
         private int row;
     }
@@ -64,11 +65,12 @@ final class ChunkScanFunction
         ChunkScan scan = info.getBindData();
         Queue<ChunkScan.LazyBatch> pendingBatches = info.getInitData();
         Cursor cursor = info.getLocalInitData();
-        int written = 0;
+        cursor.texts.resetPosition();
+int written = 0;
         long textLength = 0;
         while (written < output.capacity()) {
             if (cursor.row == cursor.batch.rowCount()) {
-                // The driver aborts the process if the output's text passes DuckDB's memory limit.
+                // DuckDB's memory limit does not count the output's text.
                 ChunkScan.LazyBatch next = textLength < BatchCollector.BATCH_TEXT_LENGTH ? pendingBatches.poll() : null;
                 if (next == null) {
                     break;
@@ -137,7 +139,7 @@ final class ChunkScanFunction
                     String text = texts.get(cursor.row + row - offset);
                     Integer firstRow = text == null || !layout.isText() ? null : firstRows.putIfAbsent(text, row);
                     if (firstRow == null) {
-                        writeText(vector, layout, row, text);
+                        writeText(cursor, vector, layout, row, text);
                     } else {
                         VectorLayout.copyText(data, firstRow, row);
                     }
@@ -146,11 +148,11 @@ final class ChunkScanFunction
         }
     }
 
-    private static void writeText(DuckDBWritableVector vector, VectorLayout layout, int row, @Nullable String text) {
+    private static void writeText(Cursor cursor, DuckDBWritableVector vector, VectorLayout layout, int row, @Nullable String text) {
         if (text == null) {
             vector.setNull(row);
         } else if (layout.isText()) {
-            vector.setString(row, text);
+            cursor.texts.writeText(VectorLayout.getData(vector), row, text);
         } else {
             BigDecimal value =
                     new BigDecimal(new BigInteger(text), layout.type().scale());

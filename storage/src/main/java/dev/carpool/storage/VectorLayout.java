@@ -60,7 +60,7 @@ record VectorLayout(SqlType type, DuckDBColumnType vectorType, int width) {
         return ((ByteBuffer) WRITABLE_DATA.get(vector)).order(ByteOrder.nativeOrder());
     }
 
-    /** Copies a duckdb_string_t, whose 16 bytes hold a short text, or point to memory that the same vector owns. */
+    /** Copies a duckdb_string_t, whose 16 bytes hold a short text, or point to a longer one. */
     static void copyText(ByteBuffer data, int sourceRow, int targetRow) {
         data.putLong(targetRow * WIDE, data.getLong(sourceRow * WIDE))
                 .putLong(targetRow * WIDE + Long.BYTES, data.getLong(sourceRow * WIDE + Long.BYTES));

@@ -12,7 +12,7 @@ import java.util.Map;
  * that a heartbeat queues inside a busy hub: moving that hub's work would only make its standbys busier.
  */
 final class SlowHubDetector {
-    static final Duration SLOW_ROUND_TRIP = Duration.ofMillis(300);
+    private static final Duration SLOW_ROUND_TRIP = Duration.ofMillis(300);
 
     private static final int SAMPLE_COUNT = 3;
     private static final int MIN_RATIO_TO_PEERS = 8;
@@ -41,7 +41,7 @@ final class SlowHubDetector {
     }
 
     void addRoundTrip(String hub, long roundTripNanos, long handlingNanos, long nowNanos) {
-        observePending(hub, roundTripNanos - handlingNanos, nowNanos);
+        updateExclusion(hub, roundTripNanos - handlingNanos, nowNanos);
         Deque<Sample> samples = getHistory(hub).samples;
         samples.addLast(new Sample(roundTripNanos, roundTripNanos - handlingNanos));
         if (samples.size() > SAMPLE_COUNT) {
@@ -49,8 +49,8 @@ final class SlowHubDetector {
         }
     }
 
-    /** Judges a hub by a heartbeat that has taken elapsedNanos so far, without waiting for its end. */
-    void observePending(String hub, long elapsedNanos, long nowNanos) {
+    /** Only a reply tells how much of a round trip was handling time, so elapsedNanos is from a finished heartbeat. */
+private void updateExclusion(String hub, long elapsedNanos, long nowNanos) {
         History history = getHistory(hub);
         if (elapsedNanos >= SLOW_ROUND_TRIP.toNanos() && isOutlier(hub, history, elapsedNanos)) {
             if (!history.isExcluded(nowNanos)) {

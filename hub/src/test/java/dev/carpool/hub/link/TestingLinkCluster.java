@@ -1,5 +1,7 @@
 package dev.carpool.hub.link;
 
+import dev.carpool.transport.protocol.LinkProtocol;
+import dev.carpool.transport.rpc.ValueReporter;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeAddress;
@@ -68,7 +70,7 @@ final class TestingLinkCluster implements AutoCloseable {
     private final AtomicLong version = new AtomicLong();
     private final Database decoder = Database.openInMemory();
 
-    record Hub(Database database, SiteLinks links, RpcServer server) {}
+    record Hub(Database database, SiteLinks links, RpcServer server, ValueReporter<Boolean> useReporter) {}
 
     record Site(Database database, VersionedStore store, HubLinks links) {}
 
@@ -126,8 +128,10 @@ final class TestingLinkCluster implements AutoCloseable {
                 new MemoryPool(1 << 30),
                 handlers,
                 peer -> getPeerClient(config, peer));
-        RpcServer server = RpcServer.start("127.0.0.1", 0, RpcOptions.of(config), handlers);
-        hubs.put(hubIndex, new Hub(database, links, server));
+        ValueReporter<Boolean> useReporter = new ValueReporter<>(LinkProtocol.REPORT_HUB_USE, true, name -> !HUB_NAMES.contains(name));
+handlers.addListener(useReporter);
+RpcServer server = RpcServer.start("127.0.0.1", 0, RpcOptions.of(config), handlers);
+        hubs.put(hubIndex, new Hub(database, links, server, useReporter));
         proxies.forEach(siteProxies -> siteProxies.get(hubIndex).setHubPort(server.getPort()));
     }
 

@@ -1,5 +1,6 @@
 package dev.carpool.site.transfer;
 
+import java.util.Set;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.transport.rpc.RpcClient;
 import java.time.Duration;
@@ -11,7 +12,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
-/** Keeps a site connected to the first two reachable hubs of its preference list. It is not thread-safe. */
+/** Keeps a site connected to the first two reachable hubs of its preference list, and to one that a leader uses. It is not thread-safe. */
 final class HubDialer implements AutoCloseable {
     private static final int CONNECTION_COUNT = 2;
 
@@ -33,8 +34,8 @@ final class HubDialer implements AutoCloseable {
         this.isHubIdle = isHubIdle;
     }
 
-    /** Dials further hubs while preferred ones are unreachable, and disconnects from surplus hubs that are idle. */
-    void updateConnections() {
+    /** Dials further hubs while preferred ones are unreachable or all in unusedHubs, and disconnects from surplus hubs that are idle. */
+    void updateConnections(Set<String> unusedHubs) {
         List<NodeAddress> hubs = getHubs.get();
         lastReachableNanos.keySet().retainAll(hubs);
         for (NodeAddress hub : List.copyOf(clients.keySet())) {
@@ -44,9 +45,10 @@ final class HubDialer implements AutoCloseable {
         }
         long now = System.nanoTime();
         int reachableCount = 0;
+boolean hasUsedHub = false;
         for (NodeAddress hub : hubs) {
             RpcClient client = clients.get(hub);
-            if (reachableCount >= CONNECTION_COUNT) {
+            if (reachableCount >= CONNECTION_COUNT && hasUsedHub) {
                 if (client != null && isHubIdle.test(hub.name())) {
                     clients.remove(hub);
                     client.close();
@@ -59,6 +61,7 @@ final class HubDialer implements AutoCloseable {
             }
             if (now - lastReachableNanos.getOrDefault(hub, now) < FAILOVER_DELAY.toNanos()) {
                 reachableCount++;
+hasUsedHub |= !unusedHubs.contains(hub.name());
             }
         }
     }

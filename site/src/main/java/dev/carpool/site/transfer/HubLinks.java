@@ -1,5 +1,8 @@
 package dev.carpool.site.transfer;
 
+import dev.carpool.transport.rpc.ValueReporter;
+import java.util.stream.Collectors;
+import java.util.Set;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
@@ -66,7 +69,8 @@ public final class HubLinks implements AutoCloseable {
     private final PreaggregateMaintenance maintenance;
     private final PayloadProducer producer;
     private final HubDialer dialer;
-    private final SourceHealthReporter healthReporter = new SourceHealthReporter();
+    private final ValueReporter<SourceHealth> healthReporter = new ValueReporter<>(LinkProtocol.REPORT_SOURCE_HEALTH, SourceHealth.NORMAL, _ -> true);
+private final Set<RpcConnection> unusedHubConnections = ConcurrentHashMap.newKeySet();
     private final LiveTopology topology;
     private final LiveCatalog catalog;
     private final LiveUsers users;
@@ -78,7 +82,9 @@ public final class HubLinks implements AutoCloseable {
     private final ScheduledExecutorService diskTimer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("site-ledger").daemon().factory());
 
-    private HubLinks(NodeConfig config, Database database, VersionedStore store) {
+    private volatile Supplier<SourceHealth> sourceHealth = () -> SourceHealth.NORMAL;
+
+private HubLinks(NodeConfig config, Database database, VersionedStore store) {
         Settings settings = config.settings();
         this.store = store;
         history = new HistoryExchange(store);
@@ -145,7 +151,7 @@ public final class HubLinks implements AutoCloseable {
 
     /** Polls healthSupplier from now on, and sends its changes to the hubs. */
     public void reportSourceHealth(Supplier<SourceHealth> healthSupplier) {
-        healthReporter.setHealthSupplier(() -> producer.getVersionCloser().addClockStall(healthSupplier.get()));
+        sourceHealth = () -> producer.getVersionCloser().addClockStall(healthSupplier.get());
     }
 
     public LiveUsers getUsers() {
@@ -215,7 +221,15 @@ public final class HubLinks implements AutoCloseable {
                     topology.update(update);
                     return Empty.INSTANCE;
                 })
-                .register(LinkProtocol.PROBE, (_, _) -> Empty.INSTANCE);
+                .register(LinkProtocol.REPORT_HUB_USE, (isUsed, call) -> {
+if (isUsed) {
+unusedHubConnections.remove(call.getConnection());
+} else {
+unusedHubConnections.add(call.getConnection());
+}
+return Empty.INSTANCE;
+})
+.register(LinkProtocol.PROBE, (_, _) -> Empty.INSTANCE);
         handlers.addListener(new ConnectionListener() {
             @Override
             public void onConnected(RpcConnection connection) {}
@@ -270,13 +284,14 @@ public final class HubLinks implements AutoCloseable {
 
     private void runMaintenance() {
         try {
-            dialer.updateConnections();
+            unusedHubConnections.removeIf(connection -> !connection.isOpen());
+dialer.updateConnections(unusedHubConnections.stream().map(RpcConnection::getPeerName).collect(Collectors.toSet()));
             if (store.getWriteTracker().findStall().isPresent()) {
                 // The hubs then treat the site as offline, and it refuses their handshakes until the disk responds.
                 sessions.keySet().forEach(RpcConnection::close);
             }
             history.reportCommits();
-            healthReporter.reportChanges();
+            healthReporter.reportValue(sourceHealth.get());
             producer.interruptAbandonedScans();
         } catch (RuntimeException e) {
             LOG.warn("Link maintenance failed", e);

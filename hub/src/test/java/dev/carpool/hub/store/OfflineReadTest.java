@@ -1,0 +1,118 @@
+package dev.carpool.hub.store;
+
+import static dev.carpool.hub.store.TestingDefinitions.FINE;
+import static dev.carpool.hub.store.TestingDefinitions.TOTAL;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.Slice;
+import dev.carpool.hub.link.SitesUnavailableException;
+import dev.carpool.hub.store.SiteAggregates.CellRequest;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The version that the store names for an unreachable site, and what a site sends after a failure. */
+class OfflineReadTest {
+    private static final IntRanges SITE = IntRanges.of(1);
+    private static final Slice FINE_SLICE = new Slice(FINE, SITE, IntRanges.ALL);
+    private static final Slice TOTAL_SLICE = new Slice(TOTAL, SITE, IntRanges.ALL);
+
+    private final TestingSources sources = new TestingSources(1, TestingHub.SITES, 400);
+
+    @TempDir
+    private Path directory;
+
+    @Test
+    void namesNoVersionWhoseSegmentsAreDamaged() throws IOException {
+        try (TestingHub hub = new TestingHub(sources, TestingHub.COLUMNS, directory)) {
+            hub.verifyRead(FINE_SLICE, 1);
+            hub.runMaintenance();
+        }
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory.resolve("retained/site-1"), "*.segments")) {
+            for (Path file : files) {
+                byte[] bytes = Files.readAllBytes(file);
+                bytes[bytes.length - 100] ^= 1;
+                Files.write(file, bytes);
+            }
+        }
+        try (TestingHub hub = new TestingHub(sources, TestingHub.COLUMNS, directory)) {
+            assertThat(findOfflineVersion(hub, FINE_SLICE)).isZero();
+        }
+    }
+
+    @Test
+    void pendingTransferOfFewerDatesDoesNotHideHeldCells() {
+        try (TestingHub hub = new TestingHub(sources, TestingHub.AGGREGATES, directory)) {
+            hub.verifyRead(TOTAL_SLICE, 1);
+            SiteAggregates aggregates = hub.store.getSites().getSite(1).store().getState().aggregates();
+            SiteAggregates.Router router = (_, revisions) -> revisions.isEmpty() ? new Route.Fetch() : new Route.Held(revisions.lastEntry().getValue());
+            IntRanges missingDates = IntRanges.of(3);
+            CellRequest narrow = new CellRequest(TOTAL, false, missingDates, missingDates);
+            aggregates.openUpdates(narrow, () -> narrow, 1, router, 0);
+
+            assertThat(aggregates.isReadableOffline(new CellRequest(TOTAL, false, missingDates, IntRanges.ALL), router)).isTrue();
+        }
+    }
+
+    @ExpectedToFail(value = "rare_aggregate_is_older_than_outage", withExceptions = AssertionError.class)
+    @Test
+    void namesTheLastConfirmedVersionForAnAggregateThatWasReadOnce() {
+        try (TestingHub hub = new TestingHub(sources, TestingHub.AGGREGATES, directory)) {
+            hub.verifyRead(FINE_SLICE, 1);
+            long confirmedVersion = sources.insert(1, 3);
+            hub.store.advanceSites(SITE, confirmedVersion).join();
+
+            assertThat(findOfflineVersion(hub, FINE_SLICE)).isEqualTo(confirmedVersion);
+        }
+    }
+
+    @Test
+    void catchUpOfRetainedCellsCostsUnderAQuarterOfTheirFirstCopy() {
+        assertThat(measureCatchUpShare(FINE_SLICE)).isLessThan(0.25);
+    }
+
+    @ExpectedToFail(value = "catch_up_includes_first_transfers", withExceptions = AssertionError.class)
+    @Test
+    void catchUpWithAWaitingQueryCostsUnderAQuarterOfTheFirstCopy() {
+        assertThat(measureCatchUpShare(TOTAL_SLICE)).isLessThan(0.25);
+    }
+
+    @ExpectedToFail(value = "failover_repeats_transfers", withExceptions = AssertionError.class)
+    @Test
+    void standbyRepeatsNoTransferThatItsPrimaryHadReceived() {
+        try (TestingHub standby = new TestingHub(sources, TestingHub.AGGREGATES, directory.resolve("standby"))) {
+            try (TestingHub primary = new TestingHub(sources, TestingHub.AGGREGATES, directory.resolve("primary"))) {
+                standby.copyFrom(primary);
+                primary.verifyRead(FINE_SLICE, 1);
+            }
+            standby.verifyRead(FINE_SLICE, 1);
+
+            assertThat(standby.gateway.fetches).isEmpty();
+        }
+    }
+
+    /** Returns the bytes that FINE_SLICE needs after a change, as a share of the first transfer of retainedSlice. */
+    private double measureCatchUpShare(Slice retainedSlice) {
+        try (TestingHub hub = new TestingHub(sources, TestingHub.AGGREGATES, directory)) {
+            hub.verifyRead(retainedSlice, 1);
+            long firstBytes = hub.gateway.byteCount.getAndSet(0);
+            findOfflineVersion(hub, FINE_SLICE);
+            hub.gateway.connectedSites = SITE;
+            hub.verifyRead(FINE_SLICE, sources.getVersion());
+            return (double) hub.gateway.byteCount.get() / firstBytes;
+        }
+    }
+
+    /** Disconnects the site, commits there, and returns the version that a read of slice names instead of the new one. */
+    private long findOfflineVersion(TestingHub hub, Slice slice) {
+        hub.gateway.connectedSites = IntRanges.EMPTY;
+        long version = sources.insert(1, 3);
+        return catchThrowableOfType(SitesUnavailableException.class, () -> hub.verifyRead(slice, version)).getReadableVersion();
+    }
+}
