@@ -31,7 +31,7 @@ final class ChunkScanFunction
     /** One thread's position. */
     static final class Cursor {
         private final TextBuffer texts = new TextBuffer();
-private List<Long> labels = List.of();
+        private List<Long> labels = List.of();
         private ColumnBatch batch = new ColumnBatch(0, List.of());
         private int row;
     }
@@ -66,7 +66,7 @@ private List<Long> labels = List.of();
         Queue<ChunkScan.LazyBatch> pendingBatches = info.getInitData();
         Cursor cursor = info.getLocalInitData();
         cursor.texts.resetPosition();
-int written = 0;
+        int written = 0;
         long textLength = 0;
         while (written < output.capacity()) {
             if (cursor.row == cursor.batch.rowCount()) {
@@ -148,7 +148,8 @@ int written = 0;
         }
     }
 
-    private static void writeText(Cursor cursor, DuckDBWritableVector vector, VectorLayout layout, int row, @Nullable String text) {
+    private static void writeText(
+            Cursor cursor, DuckDBWritableVector vector, VectorLayout layout, int row, @Nullable String text) {
         if (text == null) {
             vector.setNull(row);
         } else if (layout.isText()) {

@@ -1,9 +1,9 @@
 package dev.carpool.storage;
 
-import java.nio.ByteBuffer;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,12 +46,15 @@ final class TextBuffer {
 
     /** Returns the address of the copy. */
     private long storeBytes(byte[] bytes) {
-        while (blockIndex < blocks.size() && blockOffset + bytes.length > blocks.get(blockIndex).byteSize()) {
+        while (blockIndex < blocks.size()
+                && blockOffset + bytes.length > blocks.get(blockIndex).byteSize()) {
             blockIndex++;
             blockOffset = 0;
         }
         if (blockIndex == blocks.size()) {
-            long blockBytes = blocks.isEmpty() ? MIN_BLOCK_BYTES : Math.min(MAX_BLOCK_BYTES, 2 * blocks.getLast().byteSize());
+            long blockBytes = blocks.isEmpty()
+                    ? MIN_BLOCK_BYTES
+                    : Math.min(MAX_BLOCK_BYTES, 2 * blocks.getLast().byteSize());
             // The margin bounds the number of blocks when each text is a little longer than the last.
             blocks.add(Arena.ofAuto().allocate(Math.max(blockBytes, bytes.length * 3L / 2)));
         }

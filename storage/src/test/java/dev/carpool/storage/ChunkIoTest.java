@@ -1,6 +1,5 @@
 package dev.carpool.storage;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -31,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ChunkIoTest {
     private final Database database = Database.openInMemory();
@@ -43,37 +43,49 @@ class ChunkIoTest {
     }
 
     @Test
-void scanOfTextNeedsNoMemoryOfTheDatabase() {
-ColumnBatch batch = new ColumnBatch(1, List.of(new ColumnVector.Texts(List.of("x".repeat(20_000_000)))));
-database.execute("SET memory_limit = '16MiB'");
+    void scanOfTextNeedsNoMemoryOfTheDatabase() {
+        ColumnBatch batch = new ColumnBatch(1, List.of(new ColumnVector.Texts(List.of("x".repeat(20_000_000)))));
+        database.execute("SET memory_limit = '16MiB'");
 
-try (ChunkScan scan = ChunkScan.openDecoded(List.of(new Column("note", SqlType.TEXT)), List.of(batch))) {
-assertThat(database.queryLong("SELECT sum(length(note)) FROM " + scan.getRelationSql())).isEqualTo(20_000_000);
-}
-}
+        try (ChunkScan scan = ChunkScan.openDecoded(List.of(new Column("note", SqlType.TEXT)), List.of(batch))) {
+            assertThat(database.queryLong("SELECT sum(length(note)) FROM " + scan.getRelationSql()))
+                    .isEqualTo(20_000_000);
+        }
+    }
 
-@ParameterizedTest
-@ValueSource(strings = {
-"FROM %s",
-"FROM %s WHERE hash(note) & 1023 = 0",
-"FROM %s ORDER BY note DESC LIMIT 3000 OFFSET 5",
-"SELECT DISTINCT note FROM %s",
-"SELECT min(note), max(note), arg_min(note, hash(note)), max(note, 3), median(note), min([note]) FROM %s",
-"SELECT hash(note) & 255, list_sort(list(note)), count(DISTINCT note), first(note ORDER BY note) FROM %s GROUP BY 1",
-"SELECT md5(note), mode(note), any_value(note) FROM %s GROUP BY 1",
-"SELECT note, lag(note, 2500) OVER (ORDER BY note) FROM %s",
-"SELECT count(DISTINCT a), count(DISTINCT b) FROM (SELECT lag(note) OVER () a, first_value(note) OVER () b FROM %s)",
-"SELECT a.note, b.note FROM %1$s a FULL JOIN %1$s b ON a.note = b.note || '1'"})
-void operatorsKeepTheTextsOfEarlierOutputs(String template) {
-List<ColumnBatch> batches = IntStream.range(0, 10).mapToObj(batch -> new ColumnBatch(2000, List.of(new ColumnVector.Texts(IntStream.range(2000 * batch, 2000 * batch + 2000).mapToObj(index -> "é".repeat((index + 9) % 19) + index).toList())))).toList();
-String checksumSql = "SELECT CAST(sum(hash(t) >> 24) AS BIGINT) FROM (" + template + ") t";
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "FROM %s",
+                "FROM %s WHERE hash(note) & 1023 = 0",
+                "FROM %s ORDER BY note DESC LIMIT 3000 OFFSET 5",
+                "SELECT DISTINCT note FROM %s",
+                "SELECT min(note), max(note), arg_min(note, hash(note)), max(note, 3), median(note), min([note]) FROM %s",
+                "SELECT hash(note) & 255, list_sort(list(note)), count(DISTINCT note), first(note ORDER BY note) FROM %s GROUP BY 1",
+                "SELECT md5(note), mode(note), any_value(note) FROM %s GROUP BY 1",
+                "SELECT note, lag(note, 2500) OVER (ORDER BY note) FROM %s",
+                "SELECT count(DISTINCT a), count(DISTINCT b) FROM (SELECT lag(note) OVER () a, first_value(note) OVER () b FROM %s)",
+                "SELECT a.note, b.note FROM %1$s a FULL JOIN %1$s b ON a.note = b.note || '1'"
+            })
+    void operatorsKeepTheTextsOfEarlierOutputs(String template) {
+        List<ColumnBatch> batches = IntStream.range(0, 10)
+                .mapToObj(batch -> new ColumnBatch(
+                        2000,
+                        List.of(new ColumnVector.Texts(IntStream.range(2000 * batch, 2000 * batch + 2000)
+                                .mapToObj(index -> "é".repeat((index + 9) % 19) + index)
+                                .toList()))))
+                .toList();
+        String checksumSql = "SELECT CAST(sum(hash(t) >> 24) AS BIGINT) FROM (" + template + ") t";
 
-try (ChunkScan scan = ChunkScan.openDecoded(List.of(new Column("note", SqlType.TEXT)), batches)) {
-assertThat(database.queryLong(checksumSql.formatted(scan.getRelationSql()))).isEqualTo(database.queryLong(checksumSql.formatted("(SELECT repeat('é', (i + 9) % 19) || i AS note FROM range(20000) r(i))")));
-}
-}
+        try (ChunkScan scan = ChunkScan.openDecoded(List.of(new Column("note", SqlType.TEXT)), batches)) {
+            assertThat(database.queryLong(checksumSql.formatted(scan.getRelationSql())))
+                    .isEqualTo(database.queryLong(checksumSql.formatted(
+                            "(SELECT repeat('é', (i + 9) % 19) || i AS note FROM range(20000) r(i))")));
+        }
+    }
 
-@Test void scanOfLargeTextsStaysWithinTheMemoryLimit() {
+    @Test
+    void scanOfLargeTextsStaysWithinTheMemoryLimit() {
         List<ChunkScan.LazyBatch> batches = IntStream.range(0, 200)
                 .mapToObj(index -> new ChunkScan.LazyBatch(
                         List.of(),

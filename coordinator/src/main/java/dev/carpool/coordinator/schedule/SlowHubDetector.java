@@ -50,7 +50,7 @@ final class SlowHubDetector {
     }
 
     /** Only a reply tells how much of a round trip was handling time, so elapsedNanos is from a finished heartbeat. */
-private void updateExclusion(String hub, long elapsedNanos, long nowNanos) {
+    private void updateExclusion(String hub, long elapsedNanos, long nowNanos) {
         History history = getHistory(hub);
         if (elapsedNanos >= SLOW_ROUND_TRIP.toNanos() && isOutlier(hub, history, elapsedNanos)) {
             if (!history.isExcluded(nowNanos)) {

@@ -192,22 +192,23 @@ class WindowSchedulerTest {
     }
 
     @Test
-void keepsAHubThatIsBusyAfterOnePause() {
-TestingHubs.Hub hub = simulation.hubs.hubs.get("hub-1");
-simulation.runFor(SECOND);
-simulation.hubs.pauseHub("hub-1");
-simulation.runFor(Duration.ofMillis(600));
-simulation.hubs.recoverHub("hub-1");
-simulation.runFor(Duration.ofMillis(100));
+    void keepsAHubThatIsBusyAfterOnePause() {
+        TestingHubs.Hub hub = simulation.hubs.hubs.get("hub-1");
+        simulation.runFor(SECOND);
+        simulation.hubs.pauseHub("hub-1");
+        simulation.runFor(Duration.ofMillis(600));
+        simulation.hubs.recoverHub("hub-1");
+        simulation.runFor(Duration.ofMillis(100));
 
-hub.isBusy = true;
-hub.linkDelay = Duration.ofMillis(200);
-simulation.runFor(Duration.ofSeconds(3));
+        hub.isBusy = true;
+        hub.linkDelay = Duration.ofMillis(200);
+        simulation.runFor(Duration.ofSeconds(3));
 
-assertThat(getLiveHubs()).hasSize(3);
-}
+        assertThat(getLiveHubs()).hasSize(3);
+    }
 
-@Test void keepsEveryHubWhenMostAreSlowOrOnePausesOnce() {
+    @Test
+    void keepsEveryHubWhenMostAreSlowOrOnePausesOnce() {
         simulation.runFor(SECOND);
         simulation.hubs.pauseHub("hub-1");
         simulation.runFor(Duration.ofMillis(1500));

@@ -1,6 +1,5 @@
 package dev.carpool.hub.store;
 
-import java.util.function.LongSupplier;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
@@ -29,6 +28,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -208,19 +208,22 @@ final class CoverReader implements AggregateStore.CoverLease {
             throw new SitesUnavailableException(
                     IntRanges.from(unreachableSites.stream().mapToInt(site -> site.siteId)),
                     findReadableVersion(reader, unreachableSites, demand, slice.dates()));
-}
-return inputs;
-}
+        }
+        return inputs;
+    }
 
-/** An unreachable site cannot replace a damaged segment, so only verified segments make a version readable. */
-private long findReadableVersion(SiteReader reader, List<SiteStore> unreachableSites, ColumnDemand demand, IntRanges dates) {
-LongSupplier findVersion = () -> reader.findReadableVersion(unreachableSites.stream().map(SiteStore::getState).toList(), demand, dates);
-if (findVersion.getAsLong() == 0) {
-return 0;
-}
-unreachableSites.forEach(site -> sites.getSite(site.siteId).maintenance().verifyChecksums());
-return findVersion.getAsLong();
-}
+    /** An unreachable site cannot replace a damaged segment, so only verified segments make a version readable. */
+    private long findReadableVersion(
+            SiteReader reader, List<SiteStore> unreachableSites, ColumnDemand demand, IntRanges dates) {
+        LongSupplier findVersion = () -> reader.findReadableVersion(
+                unreachableSites.stream().map(SiteStore::getState).toList(), demand, dates);
+        if (findVersion.getAsLong() == 0) {
+            return 0;
+        }
+        unreachableSites.forEach(
+                site -> sites.getSite(site.siteId).maintenance().verifyChecksums());
+        return findVersion.getAsLong();
+    }
 
     /** No site's part of a fragment is larger than the whole, which bounds the error of the planner's estimate. */
     private void recordSavings(FragmentPlan fragment, long resultBytes) {

@@ -17,8 +17,10 @@ import dev.carpool.hub.store.AggregateStore.CoverDemand;
 import dev.carpool.hub.store.AggregateStore.CoverLease;
 import dev.carpool.hub.store.disk.SegmentDirectory;
 import dev.carpool.storage.Database;
+import dev.carpool.transport.protocol.ReportHubUse;
 import dev.carpool.transport.rpc.RpcCaller;
 import dev.carpool.transport.rpc.RpcHandlers;
+import dev.carpool.transport.rpc.ValueReporter;
 import io.micrometer.core.instrument.Metrics;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -46,6 +48,7 @@ public final class HubStore implements AggregateStore, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(HubStore.class);
     private static final String DIRECTORY_NAME = "retained";
     private static final Duration MATERIALIZATION_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration USE_REPORT_INTERVAL = Duration.ofSeconds(1);
     private static final Duration SAVE_INTERVAL = Duration.ofSeconds(1);
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(5);
     private static final Duration STANDBY_INTERVAL = Duration.ofMillis(200);
@@ -59,11 +62,13 @@ public final class HubStore implements AggregateStore, AutoCloseable {
     private final DiskBudget diskBudget;
     private final SiteRegistry sites;
     private final Evictor evictor;
+    private final HubUseTracker useTracker;
     private final long startNanos;
     private final boolean isRestarted;
     private final Map<String, StandbyCopier> copiers = new ConcurrentHashMap<>();
     private volatile SiteRoles roles = new SiteRoles(IntRanges.ALL, IntRanges.ALL, Set.of());
     private volatile OptionalLong burstStartNanos = OptionalLong.empty();
+    private volatile IntRanges clusterSites = IntRanges.ALL;
     private volatile boolean isClosed;
 
     /**
@@ -88,6 +93,7 @@ public final class HubStore implements AggregateStore, AutoCloseable {
         this.diskBudget = new DiskBudget(services, getUsableBytes);
         this.sites = new SiteRegistry(services, dataDirectory.resolve(DIRECTORY_NAME), diskBudget);
         this.evictor = new Evictor(services, sites, diskBudget);
+        this.useTracker = new HubUseTracker(services::getNanos);
         if (services.settings().isRetaining()) {
             sites.loadSites();
         }
@@ -118,6 +124,10 @@ public final class HubStore implements AggregateStore, AutoCloseable {
                 services, config.dataDirectory(), config.dataDirectory().toFile()::getUsableSpace);
         Metrics.gauge("carpool.store.held.bytes", store.diskBudget, DiskBudget::getHeldBytes);
         Metrics.gauge("carpool.store.limit.bytes", store.diskBudget, DiskBudget::getLimitBytes);
+        topology.subscribe(current -> store.clusterSites = current.getSiteIds());
+        ValueReporter<Boolean> useReporter = ReportHubUse.createReporter(handlers);
+        store.scheduleTask(
+                () -> useReporter.reportValue(store.useTracker.isUsed()), () -> USE_REPORT_INTERVAL, () -> true);
         if (services.settings().isRetaining()) {
             store.createStandbyService(STANDBY_PAGE_BYTES).registerMethods(handlers.restrictTo(topology::isHub));
             topology.subscribe(current -> store.applyTopology(config.name(), current, peerHubs));
@@ -151,6 +161,7 @@ public final class HubStore implements AggregateStore, AutoCloseable {
 
     @Override
     public void setSitesOfOtherHubs(IntRanges siteIds) {
+        useTracker.recordAssignment(siteIds, clusterSites);
         sites.getSites().forEach(site -> site.materializer().setReadByOtherHub(siteIds.contains(site.store().siteId)));
     }
 

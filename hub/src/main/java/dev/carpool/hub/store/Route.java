@@ -49,6 +49,7 @@ sealed interface Route {
         public Route findRoute(IntRanges dates, NavigableMap<Long, AggregateRevision> revisions) {
             return Stream.of(revisions.floorEntry(version), revisions.ceilingEntry(version))
                     .filter(Objects::nonNull)
+                    .sorted(Comparator.comparingLong(entry -> Math.abs(entry.getKey() - version)))
                     .map(entry -> findRouteFrom(entry.getValue(), dates))
                     .min(Comparator.comparing(Route::isRemote).thenComparing(route -> route instanceof Fetch))
                     .orElse(new Fetch());

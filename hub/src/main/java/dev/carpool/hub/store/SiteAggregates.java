@@ -52,10 +52,10 @@ final class SiteAggregates {
         }
 
         boolean needsSite(Router router) {
-return router.findRoute(dates, revisions).isRemote();
-}
+            return router.findRoute(dates, revisions).isRemote();
+        }
 
-boolean isEmpty() {
+        boolean isEmpty() {
             return revisions.isEmpty() && updates.isEmpty();
         }
     }
@@ -140,8 +140,7 @@ boolean isEmpty() {
     synchronized boolean isReadableOffline(CellRequest request, Router router) {
         List<Partition> partitions = findPartitions(request, router);
         return subtractDates(request.missingDates(), partitions).isEmpty()
-                && partitions.stream()
-                        .noneMatch(partition -> partition.needsSite(router));
+                && partitions.stream().noneMatch(partition -> partition.needsSite(router));
     }
 
     synchronized List<Long> getVersions(AggregateDefinition definition) {
@@ -167,10 +166,13 @@ boolean isEmpty() {
     }
 
     synchronized List<AggregateRevision> getAllRevisions() {
-return partitionsByDefinition.values().stream().flatMap(List::stream).flatMap(partition -> partition.revisions.values().stream()).toList();
-}
+        return partitionsByDefinition.values().stream()
+                .flatMap(List::stream)
+                .flatMap(partition -> partition.revisions.values().stream())
+                .toList();
+    }
 
-List<AggregateRevision> getNewestRevisions() {
+    List<AggregateRevision> getNewestRevisions() {
         return getUsages().stream().map(LastRead::revision).toList();
     }
 
@@ -203,7 +205,8 @@ List<AggregateRevision> getNewestRevisions() {
     }
 
     /** Of overlapping partitions, one that needs nothing from the site is preferred, since the site may be unreachable. */
-    @GuardedBy("this") private List<Partition> findPartitions(CellRequest request, Router router) {
+    @GuardedBy("this")
+    private List<Partition> findPartitions(CellRequest request, Router router) {
         Stream<Partition> partitions = partitionsByDefinition.getOrDefault(request.definition(), List.of()).stream();
         return request.hasDateKey()
                 ? partitions
@@ -212,14 +215,20 @@ List<AggregateRevision> getNewestRevisions() {
                 : partitions
                         .filter(partition -> partition.dates.containsAll(request.missingDates())
                                 && request.readDates().containsAll(partition.dates))
-                        .min(Comparator.comparing((Partition partition) -> partition.needsSite(router)).thenComparingLong(partition -> partition.dates.getSize()))
+                        .min(Comparator.comparing((Partition partition) -> partition.needsSite(router))
+                                .thenComparingLong(partition -> partition.dates.getSize()))
                         .stream()
                         .toList();
     }
 
     private void putRevision(Partition partition, AggregateRevision revision) {
         if (partition.revisions.size() >= MAX_REVISIONS) {
-            partition.revisions.pollFirstEntry();
+            // A change log starts at the second revision, so the first is the only additive one that it cannot restore.
+            long firstVersion = partition.revisions.firstKey();
+            partition
+                    .revisions
+                    .tailMap(firstVersion, !revision.description.definition().isAdditive())
+                    .pollFirstEntry();
         }
         partition.revisions.put(revision.getVersion(), revision);
         updateCount.incrementAndGet();

@@ -46,9 +46,9 @@ final class SiteMaintenance {
     private Set<Long> verifiedIds = Set.of();
 
     @GuardedBy("this")
-private Set<Long> checksummedIds = Set.of();
+    private Set<Long> checksummedIds = Set.of();
 
-SiteMaintenance(StoreServices services, SiteStore site) {
+    SiteMaintenance(StoreServices services, SiteStore site) {
         this.services = services;
         this.site = site;
         this.trimmedNanos = services.getNanos();
@@ -94,15 +94,17 @@ SiteMaintenance(StoreServices services, SiteStore site) {
     }
 
     /** Drops the segments that fail a checksum, and reads each segment for that only once. */
-synchronized void verifyChecksums() {
-Map<Long, Segment> segments = site.getState().getSegmentsById();
-segments.values().stream().filter(segment -> !checksummedIds.contains(segment.getId())).forEach(SiteMaintenance::isIntact);
-site.dropCorruptSegments();
-segments.values().removeIf(Segment::isCorrupt);
-checksummedIds = Set.copyOf(segments.keySet());
-}
+    synchronized void verifyChecksums() {
+        Map<Long, Segment> segments = site.getState().getSegmentsById();
+        segments.values().stream()
+                .filter(segment -> !checksummedIds.contains(segment.getId()))
+                .forEach(SiteMaintenance::isIntact);
+        site.dropCorruptSegments();
+        segments.values().removeIf(Segment::isCorrupt);
+        checksummedIds = Set.copyOf(segments.keySet());
+    }
 
-static boolean isIntact(Segment segment) {
+    static boolean isIntact(Segment segment) {
         try {
             segment.verify();
             return true;

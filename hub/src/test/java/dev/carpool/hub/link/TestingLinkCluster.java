@@ -1,7 +1,5 @@
 package dev.carpool.hub.link;
 
-import dev.carpool.transport.protocol.LinkProtocol;
-import dev.carpool.transport.rpc.ValueReporter;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeAddress;
@@ -21,11 +19,13 @@ import dev.carpool.storage.version.StoreOptions;
 import dev.carpool.storage.version.TableLoader;
 import dev.carpool.storage.version.Transaction;
 import dev.carpool.storage.version.VersionedStore;
+import dev.carpool.transport.protocol.ReportHubUse;
 import dev.carpool.transport.rpc.RpcCaller;
 import dev.carpool.transport.rpc.RpcClient;
 import dev.carpool.transport.rpc.RpcHandlers;
 import dev.carpool.transport.rpc.RpcOptions;
 import dev.carpool.transport.rpc.RpcServer;
+import dev.carpool.transport.rpc.ValueReporter;
 import dev.carpool.transport.security.CertificateAuthority;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -128,9 +128,8 @@ final class TestingLinkCluster implements AutoCloseable {
                 new MemoryPool(1 << 30),
                 handlers,
                 peer -> getPeerClient(config, peer));
-        ValueReporter<Boolean> useReporter = new ValueReporter<>(LinkProtocol.REPORT_HUB_USE, true, name -> !HUB_NAMES.contains(name));
-handlers.addListener(useReporter);
-RpcServer server = RpcServer.start("127.0.0.1", 0, RpcOptions.of(config), handlers);
+        ValueReporter<Boolean> useReporter = ReportHubUse.createReporter(handlers);
+        RpcServer server = RpcServer.start("127.0.0.1", 0, RpcOptions.of(config), handlers);
         hubs.put(hubIndex, new Hub(database, links, server, useReporter));
         proxies.forEach(siteProxies -> siteProxies.get(hubIndex).setHubPort(server.getPort()));
     }

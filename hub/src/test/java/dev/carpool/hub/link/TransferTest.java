@@ -224,16 +224,17 @@ class TransferTest {
     }
 
     @Test
-void aSiteDialsAThirdHubWhenNoLeaderUsesItsTwoHubs() {
-cluster.getHub(0).useReporter().reportValue(false);
-cluster.getHub(1).useReporter().reportValue(false);
+    void aSiteDialsAThirdHubWhenNoLeaderUsesItsTwoHubs() {
+        cluster.getHub(0).useReporter().reportValue(false);
+        cluster.getHub(1).useReporter().reportValue(false);
 
-waitUntil(() -> cluster.getGateway(2).getConnectedSites().contains(1));
+        waitUntil(() -> cluster.getGateway(2).getConnectedSites().contains(1));
 
-assertThat(cluster.getGateway(0).getConnectedSites().contains(1)).isTrue();
-}
+        assertThat(cluster.getGateway(0).getConnectedSites().contains(1)).isTrue();
+    }
 
-@Test void aStalledHubDoesNotDelayAnotherConsumer() {
+    @Test
+    void aStalledHubDoesNotDelayAnotherConsumer() {
         long version = commitRandomSales(ROW_COUNT);
         cluster.getProxy(1, 0).stallAfter(100_000);
         CompletableFuture<Transfer> stalled = fetch(0, LARGE, version);

@@ -34,7 +34,8 @@ class OfflineReadTest {
             hub.verifyRead(FINE_SLICE, 1);
             hub.runMaintenance();
         }
-        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory.resolve("retained/site-1"), "*.segments")) {
+        try (DirectoryStream<Path> files =
+                Files.newDirectoryStream(directory.resolve("retained/site-1"), "*.segments")) {
             for (Path file : files) {
                 byte[] bytes = Files.readAllBytes(file);
                 bytes[bytes.length - 100] ^= 1;
@@ -50,14 +51,31 @@ class OfflineReadTest {
     void pendingTransferOfFewerDatesDoesNotHideHeldCells() {
         try (TestingHub hub = new TestingHub(sources, TestingHub.AGGREGATES, directory)) {
             hub.verifyRead(TOTAL_SLICE, 1);
-            SiteAggregates aggregates = hub.store.getSites().getSite(1).store().getState().aggregates();
-            SiteAggregates.Router router = (_, revisions) -> revisions.isEmpty() ? new Route.Fetch() : new Route.Held(revisions.lastEntry().getValue());
+            SiteAggregates aggregates =
+                    hub.store.getSites().getSite(1).store().getState().aggregates();
+            SiteAggregates.Router router = (_, revisions) -> revisions.isEmpty()
+                    ? new Route.Fetch()
+                    : new Route.Held(revisions.lastEntry().getValue());
             IntRanges missingDates = IntRanges.of(3);
             CellRequest narrow = new CellRequest(TOTAL, false, missingDates, missingDates);
             aggregates.openUpdates(narrow, () -> narrow, 1, router, 0);
 
-            assertThat(aggregates.isReadableOffline(new CellRequest(TOTAL, false, missingDates, IntRanges.ALL), router)).isTrue();
+            assertThat(aggregates.isReadableOffline(new CellRequest(TOTAL, false, missingDates, IntRanges.ALL), router))
+                    .isTrue();
         }
+    }
+
+    @Test
+    void sumStaysReadableAtTheVersionOfAnotherAggregate() {
+        verifyReadAtVersionOfOtherAggregate(TOTAL_SLICE);
+    }
+
+    @ExpectedToFail(
+            value = "offline_site_fails_query_with_two_fragments",
+            withExceptions = SitesUnavailableException.class)
+    @Test
+    void maximumStaysReadableAtTheVersionOfAnotherAggregate() {
+        verifyReadAtVersionOfOtherAggregate(new Slice(TestingDefinitions.DAILY_MAX, SITE, IntRanges.ALL));
     }
 
     @ExpectedToFail(value = "rare_aggregate_is_older_than_outage", withExceptions = AssertionError.class)
@@ -97,6 +115,17 @@ class OfflineReadTest {
         }
     }
 
+    private void verifyReadAtVersionOfOtherAggregate(Slice frequentSlice) {
+        try (TestingHub hub = new TestingHub(sources, TestingHub.AGGREGATES, directory)) {
+            hub.verifyRead(FINE_SLICE, 1);
+            hub.verifyRead(frequentSlice, 1);
+            for (int index = 0; index < 6; index++) {
+                hub.verifyRead(frequentSlice, sources.insert(1, 3));
+            }
+            hub.verifyRead(frequentSlice, findOfflineVersion(hub, FINE_SLICE));
+        }
+    }
+
     /** Returns the bytes that FINE_SLICE needs after a change, as a share of the first transfer of retainedSlice. */
     private double measureCatchUpShare(Slice retainedSlice) {
         try (TestingHub hub = new TestingHub(sources, TestingHub.AGGREGATES, directory)) {
@@ -113,6 +142,7 @@ class OfflineReadTest {
     private long findOfflineVersion(TestingHub hub, Slice slice) {
         hub.gateway.connectedSites = IntRanges.EMPTY;
         long version = sources.insert(1, 3);
-        return catchThrowableOfType(SitesUnavailableException.class, () -> hub.verifyRead(slice, version)).getReadableVersion();
+        return catchThrowableOfType(SitesUnavailableException.class, () -> hub.verifyRead(slice, version))
+                .getReadableVersion();
     }
 }

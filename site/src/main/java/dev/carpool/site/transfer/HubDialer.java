@@ -1,6 +1,5 @@
 package dev.carpool.site.transfer;
 
-import java.util.Set;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.transport.rpc.RpcClient;
 import java.time.Duration;
@@ -8,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -45,7 +45,7 @@ final class HubDialer implements AutoCloseable {
         }
         long now = System.nanoTime();
         int reachableCount = 0;
-boolean hasUsedHub = false;
+        boolean hasUsedHub = false;
         for (NodeAddress hub : hubs) {
             RpcClient client = clients.get(hub);
             if (reachableCount >= CONNECTION_COUNT && hasUsedHub) {
@@ -61,7 +61,7 @@ boolean hasUsedHub = false;
             }
             if (now - lastReachableNanos.getOrDefault(hub, now) < FAILOVER_DELAY.toNanos()) {
                 reachableCount++;
-hasUsedHub |= !unusedHubs.contains(hub.name());
+                hasUsedHub |= !unusedHubs.contains(hub.name());
             }
         }
     }

@@ -1,8 +1,5 @@
 package dev.carpool.site.transfer;
 
-import dev.carpool.transport.rpc.ValueReporter;
-import java.util.stream.Collectors;
-import java.util.Set;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
@@ -25,6 +22,7 @@ import dev.carpool.transport.http.Routes;
 import dev.carpool.transport.protocol.LinkProtocol;
 import dev.carpool.transport.protocol.LinkProtocol.Handshake;
 import dev.carpool.transport.protocol.PublishCatalog;
+import dev.carpool.transport.protocol.ReportHubUse;
 import dev.carpool.transport.rpc.ByteListener;
 import dev.carpool.transport.rpc.ConnectionListener;
 import dev.carpool.transport.rpc.Empty;
@@ -35,6 +33,7 @@ import dev.carpool.transport.rpc.RpcClient;
 import dev.carpool.transport.rpc.RpcConnection;
 import dev.carpool.transport.rpc.RpcHandlers;
 import dev.carpool.transport.rpc.RpcOptions;
+import dev.carpool.transport.rpc.ValueReporter;
 import dev.carpool.transport.security.LiveUsers;
 import dev.carpool.transport.security.PublishUsers;
 import io.micrometer.core.instrument.Metrics;
@@ -44,6 +43,7 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -52,6 +52,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -69,8 +70,9 @@ public final class HubLinks implements AutoCloseable {
     private final PreaggregateMaintenance maintenance;
     private final PayloadProducer producer;
     private final HubDialer dialer;
-    private final ValueReporter<SourceHealth> healthReporter = new ValueReporter<>(LinkProtocol.REPORT_SOURCE_HEALTH, SourceHealth.NORMAL, _ -> true);
-private final Set<RpcConnection> unusedHubConnections = ConcurrentHashMap.newKeySet();
+    private final ValueReporter<SourceHealth> healthReporter =
+            new ValueReporter<>(LinkProtocol.REPORT_SOURCE_HEALTH, SourceHealth.NORMAL, _ -> true);
+    private final Set<RpcConnection> unusedHubConnections = ConcurrentHashMap.newKeySet();
     private final LiveTopology topology;
     private final LiveCatalog catalog;
     private final LiveUsers users;
@@ -84,7 +86,7 @@ private final Set<RpcConnection> unusedHubConnections = ConcurrentHashMap.newKey
 
     private volatile Supplier<SourceHealth> sourceHealth = () -> SourceHealth.NORMAL;
 
-private HubLinks(NodeConfig config, Database database, VersionedStore store) {
+    private HubLinks(NodeConfig config, Database database, VersionedStore store) {
         Settings settings = config.settings();
         this.store = store;
         history = new HistoryExchange(store);
@@ -221,15 +223,15 @@ private HubLinks(NodeConfig config, Database database, VersionedStore store) {
                     topology.update(update);
                     return Empty.INSTANCE;
                 })
-                .register(LinkProtocol.REPORT_HUB_USE, (isUsed, call) -> {
-if (isUsed) {
-unusedHubConnections.remove(call.getConnection());
-} else {
-unusedHubConnections.add(call.getConnection());
-}
-return Empty.INSTANCE;
-})
-.register(LinkProtocol.PROBE, (_, _) -> Empty.INSTANCE);
+                .register(ReportHubUse.METHOD, (isUsed, call) -> {
+                    if (isUsed) {
+                        unusedHubConnections.remove(call.getConnection());
+                    } else {
+                        unusedHubConnections.add(call.getConnection());
+                    }
+                    return Empty.INSTANCE;
+                })
+                .register(LinkProtocol.PROBE, (_, _) -> Empty.INSTANCE);
         handlers.addListener(new ConnectionListener() {
             @Override
             public void onConnected(RpcConnection connection) {}
@@ -285,7 +287,9 @@ return Empty.INSTANCE;
     private void runMaintenance() {
         try {
             unusedHubConnections.removeIf(connection -> !connection.isOpen());
-dialer.updateConnections(unusedHubConnections.stream().map(RpcConnection::getPeerName).collect(Collectors.toSet()));
+            dialer.updateConnections(unusedHubConnections.stream()
+                    .map(RpcConnection::getPeerName)
+                    .collect(Collectors.toSet()));
             if (store.getWriteTracker().findStall().isPresent()) {
                 // The hubs then treat the site as offline, and it refuses their handshakes until the disk responds.
                 sessions.keySet().forEach(RpcConnection::close);

@@ -35,7 +35,7 @@ final class CommitLogReader implements AutoCloseable {
     private final Arena arena = Arena.ofConfined();
     private final Map<Path, Long> lastVersions = new LinkedHashMap<>();
     private final List<LoggedCommit> commits = new ArrayList<>();
-private final List<String> damagedRecords = new ArrayList<>();
+    private final List<String> damagedRecords = new ArrayList<>();
 
     /** {@code header} is the commit without its changes. It alone stays valid after the reader is closed. */
     record LoggedCommit(Commit header, ByteBuffer payload) {
@@ -82,11 +82,12 @@ private final List<String> damagedRecords = new ArrayList<>();
     }
 
     /** Returns a sentence with the file and offset of each durable record that is damaged. */
-List<String> describeDamagedRecords() {
-return damagedRecords;
-}
+    List<String> describeDamagedRecords() {
+        return damagedRecords;
+    }
 
-@Override public void close() {
+    @Override
+    public void close() {
         arena.close();
     }
 
@@ -100,11 +101,11 @@ return damagedRecords;
                     .asByteBuffer();
         }
         long lastVersion = 0;
-int endOffset = 0;
-for (int offset = findNextRecord(bytes, 0); offset >= 0; offset = findNextRecord(bytes, endOffset)) {
-if (offset != endOffset) {
-damagedRecords.add("%s is damaged at offset %d.".formatted(path.getFileName(), endOffset));
-}
+        int endOffset = 0;
+        for (int offset = findNextRecord(bytes, 0); offset >= 0; offset = findNextRecord(bytes, endOffset)) {
+            if (offset != endOffset) {
+                damagedRecords.add("%s is damaged at offset %d.".formatted(path.getFileName(), endOffset));
+            }
             ByteBuffer payload = bytes.slice(offset + HEADER_BYTES, bytes.getInt(offset + CHECKED_OFFSET));
             try (JsonParser parser = createParser(payload)) {
                 commits.add(new LoggedCommit(readHeader(parser), payload));

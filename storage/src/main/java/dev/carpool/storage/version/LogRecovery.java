@@ -31,10 +31,10 @@ record LogRecovery(CommitLog log, @Nullable String failure, List<Commit> unappli
             CommitLog log = new CommitLog(directory, reader.getLastVersions(), writes);
             if (failure == null) {
                 log.discardThrough(tables.getState().progress().commitVersion());
-} else {
-failure = (failure + " " + String.join(" ", reader.describeDamagedRecords())).strip();
-}
-return new LogRecovery(
+            } else {
+                failure = (failure + " " + String.join(" ", reader.describeDamagedRecords())).strip();
+            }
+            return new LogRecovery(
                     log,
                     failure,
                     findUnapplied(reader, tables).stream()

@@ -166,7 +166,7 @@ class StoreRecoveryTest {
         Files.delete(site.markerFile);
         site.open();
         assertUnavailable("The commit log lacks the commits after version=1");
-assertUnavailable(".v1.log is damaged at offset 0.");
+        assertUnavailable(".v1.log is damaged at offset 0.");
     }
 
     @Test

@@ -1,11 +1,8 @@
-package dev.carpool.hub.execute;
+package dev.carpool.hub.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.carpool.core.IntRanges;
-import dev.carpool.protocol.Heartbeat;
-import java.util.List;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -22,13 +19,9 @@ class HubUseTrackerTest {
 
         nanos.set(TimeUnit.SECONDS.toNanos(9));
         assertThat(tracker.isUsed()).isFalse();
-        tracker.applyHeartbeat(createHeartbeat(SITES), SITES);
+        tracker.recordAssignment(SITES, SITES);
         assertThat(tracker.isUsed()).isFalse();
-        tracker.applyHeartbeat(createHeartbeat(IntRanges.of(0, 2)), SITES);
+        tracker.recordAssignment(IntRanges.of(0, 2), SITES);
         assertThat(tracker.isUsed()).isTrue();
-    }
-
-    private static Heartbeat createHeartbeat(IntRanges sitesOfOtherHubs) {
-        return new Heartbeat(1, List.of(), 0, 0, IntRanges.EMPTY, sitesOfOtherHubs, Map.of());
     }
 }

@@ -1,7 +1,6 @@
-package dev.carpool.hub.execute;
+package dev.carpool.hub.store;
 
 import dev.carpool.core.IntRanges;
-import dev.carpool.protocol.Heartbeat;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 
@@ -18,8 +17,8 @@ final class HubUseTracker {
         usedAtNanos = nanoClock.getAsLong();
     }
 
-    void applyHeartbeat(Heartbeat heartbeat, IntRanges allSites) {
-        if (!heartbeat.sitesOfOtherHubs().containsAll(allSites)) {
+    void recordAssignment(IntRanges sitesOfOtherHubs, IntRanges allSites) {
+        if (!sitesOfOtherHubs.containsAll(allSites)) {
             usedAtNanos = nanoClock.getAsLong();
         }
     }
