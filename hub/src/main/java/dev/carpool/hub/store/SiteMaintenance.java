@@ -96,8 +96,9 @@ final class SiteMaintenance {
     /** Drops the segments that fail a checksum, and reads each segment for that only once. */
     synchronized void verifyChecksums() {
         Map<Long, Segment> segments = site.getState().getSegmentsById();
+        Set<Long> skippedIds = checksummedIds;
         segments.values().stream()
-                .filter(segment -> !checksummedIds.contains(segment.getId()))
+                .filter(segment -> !skippedIds.contains(segment.getId()))
                 .forEach(SiteMaintenance::isIntact);
         site.dropCorruptSegments();
         segments.values().removeIf(Segment::isCorrupt);

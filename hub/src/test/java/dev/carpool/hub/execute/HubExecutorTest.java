@@ -129,6 +129,18 @@ class HubExecutorTest {
     }
 
     @Test
+    void anAnswerThatMayOmitACommitFromBeforeACopyIsOutdated() {
+        RunQuery.AgeLimit limit = new RunQuery.AgeLimit(0, TimeUnit.HOURS.toNanos(1), true);
+        hubs.get("hub-2").copiedAtNanos = System.nanoTime() - TimeUnit.MINUTES.toNanos(30);
+        openWindow(2, IntRanges.of(4));
+        assertThat(startQuery(2, SUM_SQL, limit).join()).isInstanceOf(RunQuery.Completed.class);
+
+        hubs.get("hub-2").copiedAtNanos = System.nanoTime();
+        openWindow(3, IntRanges.of(5));
+        assertThat(startQuery(3, SUM_SQL, limit).join()).isEqualTo(new RunQuery.Outdated(77));
+    }
+
+    @Test
     void reportsTheOldestConfirmationOfAllHubs() {
         RunQuery.Completed completed =
                 (RunQuery.Completed) startQuery(1, SUM_SQL, null).join();

@@ -1,0 +1,15 @@
+# A standby repeats its primary's last transfers
+
+**Found by:** the `hub` fault scenario.
+
+**Symptom:** A hub's failure in a warm burst added 9 to 32 kB to 48 kB on the site links. The limit is 10%.
+
+**Cause:** A standby copies from its primary every 200 ms. What the primary was receiving or had not passed on is lost with it. The standby also sends its own definitions, and the restarted hub repeats its handshakes.
+
+**Fix:** None, so the bug is open. Bytes that only the failed hub received exist nowhere but at the site. Sending each transfer to both hubs would add 100% without any failure. Copying before a query may read would not save the bytes either, since the hub can fail between the arrival and the copy.
+
+**What failed on the way:** Both alternatives were rejected by that argument, and not built. The scenario was not measured again.
+
+**Cost:** None.
+
+**Test:** `OfflineReadTest.standbyRepeatsNoTransferThatItsPrimaryHadReceived` is expected to fail.

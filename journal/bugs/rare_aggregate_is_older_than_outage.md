@@ -1,0 +1,15 @@
+# An outage of 22 s gives an answer that is 223 s old
+
+**Found by:** the `aggregates` fault scenario.
+
+**Symptom:** While a store restarted, a rare query was answered exactly, from an old version, and marked stale. The scenario allows 60 s.
+
+**Cause:** A query waits 20 s for a site, and then reads the newest version that the hubs hold. An aggregate that was read once has no change log, so that is the version of its read, however long ago. With retained columns the answer is as old as the outage.
+
+**Fix:** None, so the bug is open. The hub lacks the site's changes, and only two things could replace them. A longer wait delays every such query in each real outage, and `waitsOutABriefOutageInsteadOfAnsweringFromAStaleVersion` requires an answer within 25 s. A change log for every aggregate that was read once sends bytes that mostly no query reads, and cannot update the scenario's `min` and `max`.
+
+**What failed on the way:** Both alternatives were rejected by that argument, and not built.
+
+**Cost:** None.
+
+**Test:** `OfflineReadTest.namesTheLastConfirmedVersionForAnAggregateThatWasReadOnce` is expected to fail.
