@@ -6,10 +6,10 @@
 
 **Cause:** The site evaluated the root's current expression in its own session.
 
-**Fix:** It takes the stream's value on PostgreSQL 18, and otherwise reads the stored value by key. For a table without a key, it reads the table again if the expression depends on settings, a function was replaced or a partition overrides it.
+**Fix:** It takes the stream's value on PostgreSQL 18, and otherwise reads the stored value by key. For a table without a key, it reads the table again if the expression depends on settings, a function was replaced or a partition overrides it. If a keyed row was overwritten before the site looked, and its expression is of such a kind, no version ends until the stream has replaced that row.
 
-**What failed on the way:** One case remains before version 18: if a row's inputs change again before the site looks, the earlier value no longer exists. The version in between then has the evaluated one, and the next change corrects it.
+**What failed on the way:** Waiting for a heartbeat after the lookup would never end under steady updates, so the rows are tracked by key. One race is not closed: a row is rewritten with equal inputs under other settings, with a heartbeat between the two commits, and before the site looks. That cannot be told from a subtransaction's row, so the earlier version has the later value.
 
-**Cost:** A row waits until its commit is visible. A table without a key needs a second query for each row.
+**Cost:** A row waits until its commit is visible. A row without a key, an overwritten one and that of a subtransaction need a second query. Merged transactions appear together, at the last one's version. Over 10,000 such rows make the site read the table again.
 
-**Test:** `SourceValuesTest.keepsGeneratedValuesThatDependOnTheWriter` and `keepsGeneratedValuesOfAReplacedFunction` fail on the earlier code. The reproduction script passes. `SourceLimitsTest.overwrittenGeneratedValueIsExact` is expected to fail.
+**Test:** `SourceValuesTest.keepsGeneratedValuesThatDependOnTheWriter`, `keepsGeneratedValuesOfAReplacedFunction` and `SourceVersionsTest.noVersionHasARecomputedValue` fail on the earlier code.

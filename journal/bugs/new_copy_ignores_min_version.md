@@ -6,10 +6,10 @@
 
 **Cause:** The message is only in WAL that the site never decodes, so the copy starts at the store's clock.
 
-**Fix:** Open, and no fix was tried. The WAL is gone with the slot, and the rows do not record the message. The only safe version is the limit of the clock skew, an hour ahead, and every snapshot would follow it there. The error needs another site's clock to be ahead, and ends once snapshots pass the named commit.
+**Fix:** Partly fixed. A lost message can only name a commit from before the copy. Each hub notes when it saw a new incarnation, and sends that instant with its parts. The merge hub reports an attempt as outdated if some site's confirmation is older, so the query runs again at that site's latest commit. It stays open for a query that cannot move: the named site is unreachable or more than `query.max_clock_skew_s` ahead, the snapshot is fixed by a transaction, or both reruns are used up.
 
-**What failed on the way:** nothing.
+**What failed on the way:** The site alone has no fix: two databases with the same rows and different lost messages look the same to it, and the only version that is safe for both is an hour ahead. Failing the queries that cannot move was rejected, since one offline store would then fail the chain's stale answers after any other store's copy.
 
-**Cost:** none.
+**Cost:** A query that runs while a site gets a new incarnation runs up to three times.
 
-**Test:** `SourceLimitsTest.newCopyFollowsMinVersion` is expected to fail. The reproduction script failed at first, and passed once sites reported their commits to the hubs within a second, which lets snapshots pass the named commit sooner.
+**Test:** `HubExecutorTest.anAnswerThatMayOmitACommitFromBeforeACopyIsOutdated`, which fails without the fix. `SourceLimitsTest.newCopyFollowsMinVersion` is expected to fail.

@@ -6,10 +6,10 @@
 
 **Cause:** DDL sends no transaction through the stream, so the repair kept the time of the last write.
 
-**Fix:** Partly fixed. A repair's version is at least the time at which the site first saw the DDL, minus 1 s. So it precedes the DDL by 1 s at most.
+**Fix:** A repair's version is the time of the last commit before its snapshot. The plugin `test_decoding` reports the commits that pgoutput omits, so the site reads it from a temporary copy of its slot. If it cannot, it takes the time of the snapshot, which is later than the DDL too.
 
-**What failed on the way:** The stream has no commit time of DDL, so every choice errs in one direction. The time of the closing heartbeat was ruled out by reading: a query with `min_version` set to the present would then miss DDL that preceded it, which `SourceDdlTest` forbids.
+**What failed on the way:** Subtracting 1 s from the time at which the site saw the DDL still erred by that much. The time of the snapshot alone makes a query at the present time miss DDL that preceded it, so it is only the fallback.
 
-**Cost:** A query whose version is over 1 s old when it reaches the site sees the state before the repair.
+**Cost:** Each repair takes a second slot for a moment, and decodes up to 64 MiB of WAL again, for at most 5 s.
 
-**Test:** `SourcePartitionsTest.givesRepairNoVersionFromBeforeAnOutage` fails on the earlier code. The reproduction script passes. `SourceLimitsTest.repairVersionFollowsItsDdl` is expected to fail.
+**Test:** `SourcePartitionsTest.givesRepairNoVersionFromBeforeAnOutage`, `SourceVersionsTest.repairVersionFollowsItsDdl` and `repairVersionFollowsItsDdlWithoutAFreeSlot` fail on the earlier code.

@@ -6,10 +6,10 @@
 
 **Cause:** The site printed the values in UTC, and dropped the offset.
 
-**Fix:** The site stalls with the cause unless the database's zone is UTC.
+**Fix:** The site stalls with the cause unless it can read that the database's zone is UTC. It also stalls if a column gains or loses its zone against its declaration, and the table was rewritten. PostgreSQL keeps the file only for a conversion in UTC, which reveals the zone of that session.
 
-**What failed on the way:** Converting in the store's zone was ruled out: the driver overrides the server's default, so the site can only infer it. A zone that is set only in a configuration file that the site's user cannot read, with `log_timezone` in UTC, or only by the store's sessions, is not noticed.
+**What failed on the way:** Converting in the store's zone was ruled out: the driver overrides the server's default. Inferring that default from `log_timezone` missed the servers that log in UTC.
 
-**Cost:** Such a store stalls until the types agree.
+**Cost:** Such a store stalls until the types agree. A store in UTC whose user cannot read `pg_file_settings` needs `ALTER DATABASE ... SET TimeZone = 'UTC'`. A conversion with `USING` stalls even in UTC.
 
-**Test:** `SourceValuesTest.stallsAtTimestamptzDeclaredWithoutZoneOutsideUtc`, which fails on the earlier code. The reproduction script passes. `SourceLimitsTest.keepsTimesThatASessionInAnotherZoneRetypes` is expected to fail.
+**Test:** `SourceValuesTest.stallsAtTimestamptzDeclaredWithoutZoneOutsideUtc`, `SourceVersionsTest.stallsAtColumnThatASessionInAnotherZoneRetypes` and `refusesTimestamptzWithoutZoneUntilTheUserCanReadTheDatabasesZone` fail on the earlier code.

@@ -3,6 +3,7 @@ package dev.carpool.site.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.SQLException;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -21,6 +22,23 @@ class SourceLimitsTest extends TestingSourceBase {
         site.start();
 
         assertThat(site.awaitVersion()).isGreaterThan(minVersion);
+    }
+
+    @Test
+    @ExpectedToFail(value = "transient_partition_is_missed", withExceptions = AssertionError.class)
+    void versionHasAPartitionThatWasAttachedAndDetachedUnseen() throws SQLException {
+        createSite(
+                "",
+                SCHEMA + " PARTITION BY RANGE (id); CREATE TABLE part (LIKE t); INSERT INTO part VALUES (1)",
+                SCHEMA);
+        site.startAndAwait();
+        site.close();
+        site.execute("ALTER TABLE t ATTACH PARTITION part FOR VALUES FROM (0) TO (9)");
+        long versionBetween = getCurrentVersion();
+        site.execute("DROP TABLE part");
+        site.startAndAwait();
+
+        assertThat(site.querySite("SELECT id FROM %s", "t", versionBetween)).containsExactly(List.of("1"));
     }
 
     @Test

@@ -3,6 +3,8 @@ package dev.carpool.site.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.carpool.storage.Database;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
@@ -100,6 +102,27 @@ class SourceStallTest extends TestingSourceBase {
         }
 
         site.execute(correctionSql);
+        site.assertEqualToSource(ROWS, "t");
+    }
+
+    @Test
+    void siteThatCannotLockATableGivesUpItsSlotAtTheWalLimit() throws SQLException {
+        createSite("", SOURCE, SCHEMA);
+        site.urlOptions = "max_wal_mib=1";
+        site.startAndAwait();
+        site.close();
+        site.execute("ALTER SYSTEM SET max_slot_wal_keep_size = -1");
+        try (Connection holder = server.connect(site.name)) {
+            site.execute(
+                    "SELECT pg_reload_conf(); TRUNCATE t; CREATE TABLE filler AS SELECT generate_series(1, 50000)");
+            Database.execute(holder, "BEGIN; LOCK t");
+            site.start();
+
+            waitUntilSlotIsDropped();
+        } finally {
+            site.execute("ALTER SYSTEM RESET max_slot_wal_keep_size");
+            site.execute("SELECT pg_reload_conf()");
+        }
         site.assertEqualToSource(ROWS, "t");
     }
 

@@ -22,7 +22,7 @@ class SourceVersionsTest extends TestingSourceBase {
         createSite("CREATE TABLE t (id int PRIMARY KEY, amount int)");
         site.execute("INSERT INTO t VALUES (1, 1)");
         site.startAndAwait();
-        for (int attempt = 0; attempt < 3; attempt++) {
+        for (int attempt = 0; attempt < 10; attempt++) {
             long versionBeforeDdl = getCurrentVersion();
             site.execute("ALTER TABLE t ALTER amount TYPE int USING amount + 1");
 
