@@ -36,6 +36,7 @@ final class HighWaterMarkExchange {
     private final String hubName;
     private final LiveTopology topology;
     private final HighWaterMarks marks;
+private final TimeoutClock clock;
     private final Function<String, ? extends RpcCaller> hubByName;
 
     record MarkRequest(IntRanges sites, boolean includesImports) {}
@@ -49,7 +50,8 @@ final class HighWaterMarkExchange {
             String hubName,
             LiveTopology topology,
             HighWaterMarks marks,
-            Function<String, ? extends RpcCaller> hubByName) {
+            Function<String, ? extends RpcCaller> hubByName, TimeoutClock clock) {
+this.clock = clock;
         this.hubName = hubName;
         this.topology = topology;
         this.marks = marks;
@@ -125,7 +127,7 @@ final class HighWaterMarkExchange {
 
     private CompletableFuture<MarkList> requestMarks(String hub, MarkRequest request) {
         try {
-            return hubByName.apply(hub).call(GET_MARKS, request, TIMEOUT);
+            return clock.callWithTimeout(timeout -> hubByName.apply(hub).call(GET_MARKS, request, timeout), TIMEOUT);
         } catch (CarpoolException e) {
             return CompletableFuture.failedFuture(e);
         }

@@ -60,6 +60,7 @@ final class ReplicatedReferenceStore implements ReferenceStore {
     private final Executor databaseExecutor;
     private final SiteConnections sites;
     private final HighWaterMarks marks;
+private final TimeoutClock clock;
     private final Function<String, ? extends RpcCaller> hubByName;
     private final LiveTopology topology;
     private final Map<Long, CompletableFuture<Snapshot>> pendingOpens = new ConcurrentHashMap<>();
@@ -77,7 +78,8 @@ final class ReplicatedReferenceStore implements ReferenceStore {
             Executor databaseExecutor,
             SiteConnections sites,
             HighWaterMarks marks,
-            Function<String, ? extends RpcCaller> hubByName) {
+            Function<String, ? extends RpcCaller> hubByName, TimeoutClock clock) {
+this.clock = clock;
         this.hubName = config.name();
         this.catalog = config.catalog();
         this.databaseExecutor = databaseExecutor;
@@ -162,8 +164,7 @@ final class ReplicatedReferenceStore implements ReferenceStore {
         if (local.findCopy() == null) {
             return opened.copy();
         }
-        return opened.copy()
-                .orTimeout(UPDATE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+        return clock.addTimeout(opened.copy(), UPDATE_TIMEOUT)
                 .exceptionallyComposeAsync(
                         error -> {
                             if (!(error instanceof TimeoutException)) {

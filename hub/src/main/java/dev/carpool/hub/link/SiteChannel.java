@@ -26,14 +26,17 @@ final class SiteChannel {
 
     private final int siteId;
     private final MemoryPool memory;
+private final TimeoutClock clock;
     private final Set<PendingRequest> unsentRequests = new LinkedHashSet<>();
     private @Nullable SiteSession session;
-    private long disconnectedAtNanos = System.nanoTime();
+    private long disconnectedAtNanos;
     private boolean isFlushScheduled;
 
-    SiteChannel(int siteId, MemoryPool memory) {
+    SiteChannel(int siteId, MemoryPool memory, TimeoutClock clock) {
         this.memory = memory;
+this.clock = clock;
         this.siteId = siteId;
+disconnectedAtNanos = clock.getNanos();
     }
 
     /** Returns whether the site has a connection, and responds on it. */
@@ -70,7 +73,7 @@ final class SiteChannel {
             detachConnection(replaced);
             replaced.close();
         }
-        session = new SiteSession(this, connection, incarnation, memory, this::enqueueRequest);
+        session = new SiteSession(this, connection, incarnation, memory, clock, this::enqueueRequest);
         flushRequests();
     }
 
@@ -79,7 +82,7 @@ final class SiteChannel {
             unsentRequests.removeIf(pending -> pending.getRequest() instanceof SiteRequest.Cancel);
             unsentRequests.addAll(session.drainRequests());
             // A site that was unresponsive has had its time to reconnect.
-            disconnectedAtNanos = System.nanoTime() - (session.isUnresponsive() ? RECONNECT_TIMEOUT.toNanos() : 0);
+            disconnectedAtNanos = clock.getNanos() - (session.isUnresponsive() ? RECONNECT_TIMEOUT.toNanos() : 0);
             session = null;
         }
     }
@@ -140,7 +143,7 @@ final class SiteChannel {
     }
 
     private boolean hasTimedOut() {
-        return session == null && System.nanoTime() - disconnectedAtNanos >= RECONNECT_TIMEOUT.toNanos();
+        return session == null && clock.getNanos() - disconnectedAtNanos >= RECONNECT_TIMEOUT.toNanos();
     }
 
     private CarpoolException createUnreachableError() {

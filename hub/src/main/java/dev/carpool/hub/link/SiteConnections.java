@@ -1,5 +1,6 @@
 package dev.carpool.hub.link;
 
+import java.util.function.IntFunction;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
@@ -66,7 +67,7 @@ final class SiteConnections implements ConnectionListener {
 
     private final LiveTopology topology;
     private final SourceHealthReports sourceHealth = new SourceHealthReports();
-    private final MemoryPool memory;
+    private final IntFunction<SiteChannel> createChannel;
     private final Map<Integer, StatisticsRequest> statisticsRequests = new ConcurrentHashMap<>();
     private volatile Map<Integer, Map<String, TableStatistics>> statistics = Map.of();
 
@@ -80,8 +81,8 @@ final class SiteConnections implements ConnectionListener {
             LiveTopology topology,
             HighWaterMarks highWaterMarks,
             HighWaterMarkExchange markExchange,
-            MemoryPool memory) {
-        this.memory = memory;
+            IntFunction<SiteChannel> createChannel) {
+this.createChannel = createChannel;
         this.catalog = config.catalog();
         this.highWaterMarks = highWaterMarks;
         this.markExchange = markExchange;
@@ -103,7 +104,7 @@ final class SiteConnections implements ConnectionListener {
             siteIds.stream().filter(siteId -> !channels.containsKey(siteId)).forEach(addedSiteIds::add);
         }
         siteIds.stream().forEach(siteId -> {
-            channels.computeIfAbsent(siteId, _ -> new SiteChannel(siteId, memory));
+            channels.computeIfAbsent(siteId, createChannel::apply);
             siteIdsByName.put(SiteLink.getNodeName(siteId), siteId);
         });
         for (int siteId : List.copyOf(channels.keySet())) {

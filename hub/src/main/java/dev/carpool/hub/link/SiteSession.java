@@ -42,6 +42,7 @@ final class SiteSession {
     private final RpcConnection connection;
     private final long incarnation;
     private final MemoryPool memory;
+private final TimeoutClock clock;
     private final Consumer<PendingRequest> resubmitter;
     private final RequestCodec codec = new RequestCodec();
     private final Map<Long, PendingRequest> sentRequests = new LinkedHashMap<>();
@@ -59,12 +60,12 @@ final class SiteSession {
             Object lock,
             RpcConnection connection,
             long incarnation,
-            MemoryPool memory,
-            Consumer<PendingRequest> resubmitter) {
+            MemoryPool memory, TimeoutClock clock, Consumer<PendingRequest> resubmitter) {
         this.lock = lock;
         this.connection = connection;
         this.incarnation = incarnation;
         this.memory = memory;
+this.clock = clock;
         this.meter = new LinkMeter(connection.getPeerName());
         this.resubmitter = resubmitter;
     }
@@ -79,7 +80,7 @@ final class SiteSession {
 
     void sendRequests(List<PendingRequest> requests) {
         if (sentRequests.isEmpty()) {
-            silentSinceNanos = System.nanoTime();
+            silentSinceNanos = clock.getNanos();
         }
         for (PendingRequest pending : requests) {
             pending.markSent(nextRequestId++);
@@ -113,7 +114,7 @@ final class SiteSession {
     }
 
     void handleReplies(List<SiteReply> replies) {
-        silentSinceNanos = System.nanoTime();
+        silentSinceNanos = clock.getNanos();
         for (SiteReply reply : replies) {
             PendingRequest pending = sentRequests.get(reply.requestId());
             if (pending == null) {
@@ -147,11 +148,11 @@ final class SiteSession {
     void probeIfSilent() {
         if (isProbing
                 || sentRequests.isEmpty()
-                || System.nanoTime() - silentSinceNanos < SILENCE_BEFORE_PROBE.toNanos()) {
+                || clock.getNanos() - silentSinceNanos < SILENCE_BEFORE_PROBE.toNanos()) {
             return;
         }
         isProbing = true;
-        silentSinceNanos = System.nanoTime();
+        silentSinceNanos = clock.getNanos();
         var _ = connection
                 .call(LinkProtocol.PROBE, Empty.INSTANCE, CALL_TIMEOUT)
                 .whenCompleteAsync(
@@ -159,7 +160,7 @@ final class SiteSession {
                             closeOnError(error);
                             synchronized (lock) {
                                 isProbing = false;
-                                silentSinceNanos = System.nanoTime();
+                                silentSinceNanos = clock.getNanos();
                             }
                         },
                         Thread::startVirtualThread);
@@ -170,7 +171,7 @@ final class SiteSession {
      * the connection, since a congested link may recover.
      */
     boolean isUnresponsive() {
-        return isProbing && System.nanoTime() - silentSinceNanos >= PROBE_REPLY_TIMEOUT.toNanos();
+        return isProbing && clock.getNanos() - silentSinceNanos >= PROBE_REPLY_TIMEOUT.toNanos();
     }
 
     /** Removes and returns the outstanding deltas, which cost little to repeat. Downloads keep their progress. */
@@ -290,7 +291,7 @@ final class SiteSession {
                     .whenCompleteAsync(
                             (segment, error) -> {
                                 synchronized (lock) {
-                                    silentSinceNanos = System.nanoTime();
+                                    silentSinceNanos = clock.getNanos();
                                     requestedBytes -= download.getSegmentLength(index);
                                     if (downloads.get(pending) == download) {
                                         handleSegment(pending, download, index, segment, error);

@@ -64,11 +64,12 @@ final class TestingLinkCluster implements AutoCloseable {
     private final Settings settings;
     private final CertificateAuthority authority;
     private final Map<Integer, Hub> hubs = new ConcurrentHashMap<>();
-    private final Map<Integer, Site> sites = new HashMap<>();
+    private final Map<Integer, Site> sites = new ConcurrentHashMap<>();
     private final List<List<TestingProxy>> proxies = new ArrayList<>();
     private final Map<List<String>, RpcClient> peerClients = new ConcurrentHashMap<>();
     private final AtomicLong version = new AtomicLong();
     private final Database decoder = Database.openInMemory();
+private final TestingTimeoutClock clock;
 
     record Hub(Database database, SiteLinks links, RpcServer server, ValueReporter<Boolean> useReporter) {}
 
@@ -85,7 +86,8 @@ final class TestingLinkCluster implements AutoCloseable {
         for (int siteId = 0; siteId < 2; siteId++) {
             proxies.add(List.of(new TestingProxy(), new TestingProxy(), new TestingProxy()));
         }
-        IntStream.range(0, HUB_NAMES.size()).forEach(this::startHub);
+        clock = new TestingTimeoutClock(this::hasFault);
+IntStream.range(0, HUB_NAMES.size()).forEach(this::startHub);
         for (int siteId = 0; siteId < 2; siteId++) {
             startSite(siteId);
         }
@@ -127,7 +129,7 @@ final class TestingLinkCluster implements AutoCloseable {
                 database,
                 new MemoryPool(1 << 30),
                 handlers,
-                peer -> getPeerClient(config, peer));
+                peer -> getPeerClient(config, peer), clock);
         ValueReporter<Boolean> useReporter = ReportHubUse.createReporter(handlers);
         RpcServer server = RpcServer.start("127.0.0.1", 0, RpcOptions.of(config), handlers);
         hubs.put(hubIndex, new Hub(database, links, server, useReporter));
@@ -216,7 +218,14 @@ final class TestingLinkCluster implements AutoCloseable {
             proxy.close();
         }
         decoder.close();
-    }
+clock.close();
+}
+
+private boolean hasFault() {
+return hubs.size() < HUB_NAMES.size() || sites.size() < proxies.size()
+|| sites.values().stream().anyMatch(site -> site.store().findUnavailableReason().isPresent())
+|| proxies.stream().flatMap(List::stream).anyMatch(TestingProxy::isStalled);
+}
 
     /** A restarted hub has a new port, and so gets a new client. */
     private RpcCaller getPeerClient(NodeConfig config, String peer) {

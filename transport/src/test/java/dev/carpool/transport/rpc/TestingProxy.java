@@ -14,6 +14,9 @@ final class TestingProxy implements AutoCloseable {
     final AtomicLong clientBytes = new AtomicLong();
     final AtomicLong serverBytes = new AtomicLong();
     volatile boolean dropping;
+/** The proxy reads nothing from clients while clientBytes has reached this. */
+volatile long maxClientBytes = Long.MAX_VALUE;
+
     volatile int clientBytesPerMs = Integer.MAX_VALUE;
     private final ServerSocket listener = new ServerSocket();
     private final List<Socket> sockets = new CopyOnWriteArrayList<>();
@@ -50,7 +53,10 @@ final class TestingProxy implements AutoCloseable {
                 if (!dropping) {
                     target.getOutputStream().write(buffer, 0, count);
                 }
-                if (fromClient && count >= clientBytesPerMs) {
+                while (fromClient && clientBytes.get() >= maxClientBytes && !source.isClosed()) {
+Thread.sleep(1);
+}
+if (fromClient && count >= clientBytesPerMs) {
                     Thread.sleep(count / clientBytesPerMs);
                 }
             }
