@@ -16,4 +16,4 @@
 
 **Cost:** The first fallback for an offline site reads all of that site's retained bytes once.
 
-**Test:** `OfflineReadTest.namesNoVersionWhoseSegmentsAreDamaged` and `pendingTransferOfFewerDatesDoesNotHideHeldCells` fail without the fix. The third mechanism was found by reading, and has no test of its own.
+**Test:** `OfflineReadTest.namesNoVersionWhoseSegmentsAreDamaged` and `pendingTransferOfFewerDatesDoesNotHideHeldCells` fail without the fix. The third mechanism was found by reading, and has no test of its own. Seeds 0 to 209 of the simulation then passed once, with a random delay of up to 3 ms patched into each task of the store.

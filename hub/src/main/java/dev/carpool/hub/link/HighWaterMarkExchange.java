@@ -36,7 +36,7 @@ final class HighWaterMarkExchange {
     private final String hubName;
     private final LiveTopology topology;
     private final HighWaterMarks marks;
-private final TimeoutClock clock;
+    private final TimeoutClock clock;
     private final Function<String, ? extends RpcCaller> hubByName;
 
     record MarkRequest(IntRanges sites, boolean includesImports) {}
@@ -50,8 +50,9 @@ private final TimeoutClock clock;
             String hubName,
             LiveTopology topology,
             HighWaterMarks marks,
-            Function<String, ? extends RpcCaller> hubByName, TimeoutClock clock) {
-this.clock = clock;
+            Function<String, ? extends RpcCaller> hubByName,
+            TimeoutClock clock) {
+        this.clock = clock;
         this.hubName = hubName;
         this.topology = topology;
         this.marks = marks;

@@ -60,7 +60,7 @@ final class ReplicatedReferenceStore implements ReferenceStore {
     private final Executor databaseExecutor;
     private final SiteConnections sites;
     private final HighWaterMarks marks;
-private final TimeoutClock clock;
+    private final TimeoutClock clock;
     private final Function<String, ? extends RpcCaller> hubByName;
     private final LiveTopology topology;
     private final Map<Long, CompletableFuture<Snapshot>> pendingOpens = new ConcurrentHashMap<>();
@@ -78,8 +78,9 @@ private final TimeoutClock clock;
             Executor databaseExecutor,
             SiteConnections sites,
             HighWaterMarks marks,
-            Function<String, ? extends RpcCaller> hubByName, TimeoutClock clock) {
-this.clock = clock;
+            Function<String, ? extends RpcCaller> hubByName,
+            TimeoutClock clock) {
+        this.clock = clock;
         this.hubName = config.name();
         this.catalog = config.catalog();
         this.databaseExecutor = databaseExecutor;

@@ -26,7 +26,7 @@ final class SiteChannel {
 
     private final int siteId;
     private final MemoryPool memory;
-private final TimeoutClock clock;
+    private final TimeoutClock clock;
     private final Set<PendingRequest> unsentRequests = new LinkedHashSet<>();
     private @Nullable SiteSession session;
     private long disconnectedAtNanos;
@@ -34,9 +34,9 @@ private final TimeoutClock clock;
 
     SiteChannel(int siteId, MemoryPool memory, TimeoutClock clock) {
         this.memory = memory;
-this.clock = clock;
+        this.clock = clock;
         this.siteId = siteId;
-disconnectedAtNanos = clock.getNanos();
+        disconnectedAtNanos = clock.getNanos();
     }
 
     /** Returns whether the site has a connection, and responds on it. */

@@ -1,6 +1,5 @@
 package dev.carpool.hub.link;
 
-import java.util.function.IntFunction;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
@@ -12,7 +11,6 @@ import dev.carpool.core.config.SiteLink;
 import dev.carpool.core.config.Topology;
 import dev.carpool.core.statistics.TableStatistics;
 import dev.carpool.hub.link.PendingRequest.Response;
-import dev.carpool.hub.memory.MemoryPool;
 import dev.carpool.transport.protocol.ChangeReport;
 import dev.carpool.transport.protocol.LinkProtocol;
 import dev.carpool.transport.protocol.LinkProtocol.CommitReport;
@@ -40,6 +38,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -82,7 +81,7 @@ final class SiteConnections implements ConnectionListener {
             HighWaterMarks highWaterMarks,
             HighWaterMarkExchange markExchange,
             IntFunction<SiteChannel> createChannel) {
-this.createChannel = createChannel;
+        this.createChannel = createChannel;
         this.catalog = config.catalog();
         this.highWaterMarks = highWaterMarks;
         this.markExchange = markExchange;

@@ -42,14 +42,22 @@ public final class SiteLinks implements AutoCloseable {
             MemoryPool memory,
             RpcHandlers handlers,
             Function<String, ? extends RpcCaller> hubByName) {
-this(config, topology, database, memory, handlers, hubByName, new TimeoutClock());
-}
+        this(config, topology, database, memory, handlers, hubByName, new TimeoutClock());
+    }
 
-SiteLinks(NodeConfig config, LiveTopology topology, Database database, MemoryPool memory, RpcHandlers handlers, Function<String, ? extends RpcCaller> hubByName, TimeoutClock clock) {
-highWaterMarks = new HighWaterMarks(config.name(), config.dataDirectory());
+    SiteLinks(
+            NodeConfig config,
+            LiveTopology topology,
+            Database database,
+            MemoryPool memory,
+            RpcHandlers handlers,
+            Function<String, ? extends RpcCaller> hubByName,
+            TimeoutClock clock) {
+        highWaterMarks = new HighWaterMarks(config.name(), config.dataDirectory());
         HighWaterMarkExchange markExchange =
                 new HighWaterMarkExchange(config.name(), topology, highWaterMarks, hubByName, clock);
-        sites = new SiteConnections(config, topology, highWaterMarks, markExchange, siteId -> new SiteChannel(siteId, memory, clock));
+        sites = new SiteConnections(
+                config, topology, highWaterMarks, markExchange, siteId -> new SiteChannel(siteId, memory, clock));
         localReferences = new LocalReferences(config, database);
         references = new ReplicatedReferenceStore(
                 config, topology, localReferences, databaseExecutor, sites, highWaterMarks, hubByName, clock);

@@ -42,7 +42,7 @@ final class SiteSession {
     private final RpcConnection connection;
     private final long incarnation;
     private final MemoryPool memory;
-private final TimeoutClock clock;
+    private final TimeoutClock clock;
     private final Consumer<PendingRequest> resubmitter;
     private final RequestCodec codec = new RequestCodec();
     private final Map<Long, PendingRequest> sentRequests = new LinkedHashMap<>();
@@ -60,12 +60,14 @@ private final TimeoutClock clock;
             Object lock,
             RpcConnection connection,
             long incarnation,
-            MemoryPool memory, TimeoutClock clock, Consumer<PendingRequest> resubmitter) {
+            MemoryPool memory,
+            TimeoutClock clock,
+            Consumer<PendingRequest> resubmitter) {
         this.lock = lock;
         this.connection = connection;
         this.incarnation = incarnation;
         this.memory = memory;
-this.clock = clock;
+        this.clock = clock;
         this.meter = new LinkMeter(connection.getPeerName());
         this.resubmitter = resubmitter;
     }

@@ -32,7 +32,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -69,7 +68,7 @@ final class TestingLinkCluster implements AutoCloseable {
     private final Map<List<String>, RpcClient> peerClients = new ConcurrentHashMap<>();
     private final AtomicLong version = new AtomicLong();
     private final Database decoder = Database.openInMemory();
-private final TestingTimeoutClock clock;
+    private final TestingTimeoutClock clock;
 
     record Hub(Database database, SiteLinks links, RpcServer server, ValueReporter<Boolean> useReporter) {}
 
@@ -87,7 +86,7 @@ private final TestingTimeoutClock clock;
             proxies.add(List.of(new TestingProxy(), new TestingProxy(), new TestingProxy()));
         }
         clock = new TestingTimeoutClock(this::hasFault);
-IntStream.range(0, HUB_NAMES.size()).forEach(this::startHub);
+        IntStream.range(0, HUB_NAMES.size()).forEach(this::startHub);
         for (int siteId = 0; siteId < 2; siteId++) {
             startSite(siteId);
         }
@@ -129,7 +128,8 @@ IntStream.range(0, HUB_NAMES.size()).forEach(this::startHub);
                 database,
                 new MemoryPool(1 << 30),
                 handlers,
-                peer -> getPeerClient(config, peer), clock);
+                peer -> getPeerClient(config, peer),
+                clock);
         ValueReporter<Boolean> useReporter = ReportHubUse.createReporter(handlers);
         RpcServer server = RpcServer.start("127.0.0.1", 0, RpcOptions.of(config), handlers);
         hubs.put(hubIndex, new Hub(database, links, server, useReporter));
@@ -196,10 +196,7 @@ IntStream.range(0, HUB_NAMES.size()).forEach(this::startHub);
     }
 
     static void waitUntil(BooleanSupplier condition) {
-        waitUntil(condition, Duration.ofSeconds(60));
-    }
-
-    static void waitUntil(BooleanSupplier condition, Duration timeout) {
+        Duration timeout = Duration.ofSeconds(60);
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         while (!condition.getAsBoolean()) {
             if (System.nanoTime() - deadlineNanos > 0) {
@@ -218,14 +215,16 @@ IntStream.range(0, HUB_NAMES.size()).forEach(this::startHub);
             proxy.close();
         }
         decoder.close();
-clock.close();
-}
+        clock.close();
+    }
 
-private boolean hasFault() {
-return hubs.size() < HUB_NAMES.size() || sites.size() < proxies.size()
-|| sites.values().stream().anyMatch(site -> site.store().findUnavailableReason().isPresent())
-|| proxies.stream().flatMap(List::stream).anyMatch(TestingProxy::isStalled);
-}
+    private boolean hasFault() {
+        return hubs.size() < HUB_NAMES.size()
+                || sites.size() < proxies.size()
+                || sites.values().stream()
+                        .anyMatch(site -> site.store().findUnavailableReason().isPresent())
+                || proxies.stream().flatMap(List::stream).anyMatch(TestingProxy::isStalled);
+    }
 
     /** A restarted hub has a new port, and so gets a new client. */
     private RpcCaller getPeerClient(NodeConfig config, String peer) {

@@ -21,7 +21,8 @@ final class TestingTimeoutClock extends TimeoutClock implements AutoCloseable {
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
 
     TestingTimeoutClock(BooleanSupplier hasFault) {
-        var _ = timer.scheduleAtFixedRate(() -> advanceTime(hasFault.getAsBoolean() ? TICK_NANOS : 0), 0, TICK_NANOS, TimeUnit.NANOSECONDS);
+        var _ = timer.scheduleAtFixedRate(
+                () -> advanceTime(hasFault.getAsBoolean() ? TICK_NANOS : 0), 0, TICK_NANOS, TimeUnit.NANOSECONDS);
     }
 
     @Override

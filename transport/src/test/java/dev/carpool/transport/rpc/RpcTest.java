@@ -181,17 +181,17 @@ final class RpcTest {
         serverHandlers.register(UPLOAD, (_, _) -> Empty.INSTANCE);
         RpcClient client = startClient("hub-1", createOptions("site-7"));
         proxy.clientBytesPerMs = 125;
-// The link stops at each byte limit, so a delay of this thread adds no bytes.
-proxy.maxClientBytes = 100_001;
-CompletableFuture<Empty> bulk = client.call(UPLOAD, generateBytes(20_000_000), TIMEOUT);
+        // The link stops at each byte limit, so a delay of this thread adds no bytes.
+        proxy.maxClientBytes = 100_001;
+        CompletableFuture<Empty> bulk = client.call(UPLOAD, generateBytes(20_000_000), TIMEOUT);
         waitUntil(() -> proxy.clientBytes.get() > 100_000);
         long startBytes = proxy.clientBytes.get();
         CompletableFuture<Payload> delta = client.call(ECHO, new Payload("delta", List.of()), TIMEOUT);
-proxy.maxClientBytes = startBytes + 390_000;
-delta.join();
-assertThat(proxy.clientBytes.get() - startBytes).isLessThan(400_000);
+        proxy.maxClientBytes = startBytes + 390_000;
+        delta.join();
+        assertThat(proxy.clientBytes.get() - startBytes).isLessThan(400_000);
         assertThat(bulk.cancel(false)).isTrue();
-proxy.maxClientBytes = Long.MAX_VALUE;
+        proxy.maxClientBytes = Long.MAX_VALUE;
         client.call(ECHO, new Payload("delta", List.of()), TIMEOUT).join();
         proxy.clientBytesPerMs = Integer.MAX_VALUE;
         client.call(UPLOAD, generateBytes(100_000), TIMEOUT).join();

@@ -14,8 +14,8 @@ final class TestingProxy implements AutoCloseable {
     final AtomicLong clientBytes = new AtomicLong();
     final AtomicLong serverBytes = new AtomicLong();
     volatile boolean dropping;
-/** The proxy reads nothing from clients while clientBytes has reached this. */
-volatile long maxClientBytes = Long.MAX_VALUE;
+    /** The proxy reads nothing from clients while clientBytes has reached this. */
+    volatile long maxClientBytes = Long.MAX_VALUE;
 
     volatile int clientBytesPerMs = Integer.MAX_VALUE;
     private final ServerSocket listener = new ServerSocket();
@@ -54,9 +54,9 @@ volatile long maxClientBytes = Long.MAX_VALUE;
                     target.getOutputStream().write(buffer, 0, count);
                 }
                 while (fromClient && clientBytes.get() >= maxClientBytes && !source.isClosed()) {
-Thread.sleep(1);
-}
-if (fromClient && count >= clientBytesPerMs) {
+                    Thread.sleep(1);
+                }
+                if (fromClient && count >= clientBytesPerMs) {
                     Thread.sleep(count / clientBytesPerMs);
                 }
             }
