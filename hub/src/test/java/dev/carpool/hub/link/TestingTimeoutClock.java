@@ -1,9 +1,9 @@
 package dev.carpool.hub.link;
 
 import java.time.Duration;
-import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -17,8 +17,10 @@ final class TestingTimeoutClock extends TimeoutClock implements AutoCloseable {
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     private final AtomicLong nanos = new AtomicLong();
-    private final Map<CompletableFuture<?>, Long> deadlineNanosByFuture = new ConcurrentHashMap<>();
+    private final Queue<Deadline> deadlines = new ConcurrentLinkedQueue<>();
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+
+    private record Deadline(CompletableFuture<?> future, long nanos) {}
 
     TestingTimeoutClock(BooleanSupplier hasFault) {
         var _ = timer.scheduleAtFixedRate(
@@ -37,7 +39,7 @@ final class TestingTimeoutClock extends TimeoutClock implements AutoCloseable {
 
     @Override
     <T> CompletableFuture<T> addTimeout(CompletableFuture<T> future, Duration timeout) {
-        deadlineNanosByFuture.put(future, getNanos() + timeout.toNanos());
+        deadlines.add(new Deadline(future, getNanos() + timeout.toNanos()));
         return future;
     }
 
@@ -48,10 +50,10 @@ final class TestingTimeoutClock extends TimeoutClock implements AutoCloseable {
 
     private void advanceTime(long elapsedNanos) {
         long nowNanos = nanos.addAndGet(elapsedNanos);
-        deadlineNanosByFuture.keySet().removeIf(CompletableFuture::isDone);
-        deadlineNanosByFuture.forEach((future, deadlineNanos) -> {
-            if (nowNanos >= deadlineNanos) {
-                future.completeExceptionally(new TimeoutException());
+        deadlines.removeIf(deadline -> deadline.future.isDone());
+        deadlines.forEach(deadline -> {
+            if (nowNanos >= deadline.nanos) {
+                deadline.future.completeExceptionally(new TimeoutException());
             }
         });
     }
