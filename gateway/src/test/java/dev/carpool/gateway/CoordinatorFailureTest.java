@@ -1,5 +1,6 @@
 package dev.carpool.gateway;
 
+import dev.carpool.protocol.HubWitness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -118,7 +119,7 @@ class CoordinatorFailureTest {
                 Files.move(backup, dataDirectory);
             }
             if (keepsMarker) {
-                cluster.hubMark.set(CommitMark.NONE);
+                cluster.replaceHubs(HubWitness.Marks.NONE);
             } else {
                 Files.write(marker, oldMarker);
             }
@@ -185,7 +186,7 @@ class CoordinatorFailureTest {
                 }
                 cluster.startNode(index);
             }
-            CommitMark lostMark = cluster.hubMark.get();
+            CommitMark lostMark = cluster.getHubMarks().lastEntry();
 
             TestingCoordinators.waitUntil(
                     "/health names the remedy",
@@ -200,7 +201,7 @@ class CoordinatorFailureTest {
             IntStream.range(0, nodeCount).forEach(cluster::awaitHealthy);
             assertThat(runQueries(cluster, nodeCount - 1, 3)).doesNotContainAnyElementsOf(lostIds);
             TestingCoordinators.waitUntil(
-                    "the hubs follow the new log", () -> cluster.hubMark.get().term() > lostMark.term());
+                    "the hubs follow the new log", () -> cluster.getHubMarks().lastEntry().term() > lostMark.term());
         }
     }
 
@@ -306,10 +307,10 @@ class CoordinatorFailureTest {
         }
     }
 
-    private static void awaitCurrentMark(TestingCoordinators cluster) {
-        cluster.hubMark.set(CommitMark.NONE);
+    private static void awaitCurrentMark(TestingCoordinators cluster) throws IOException {
+        cluster.replaceHubs(HubWitness.Marks.NONE);
         TestingCoordinators.waitUntil(
-                "the leader reports its mark", () -> !cluster.hubMark.get().equals(CommitMark.NONE));
+                "the leader reports its mark", () -> !cluster.getHubMarks().lastEntry().equals(CommitMark.NONE));
     }
 
     /** The log is purged in whole segments, and these queries fill one. */
@@ -331,10 +332,10 @@ class CoordinatorFailureTest {
     @Test
     void runningLogOvertakesTheMarkOfAHubThatReturns() throws IOException {
         try (TestingCoordinators cluster = new TestingCoordinators(directory, 1, Map.of())) {
-            cluster.hubMark.set(new CommitMark(7, 1000));
+            cluster.replaceHubs(new HubWitness.Marks(new CommitMark(7, 1000), new CommitMark(7, 1000)));
 
             TestingCoordinators.waitUntil(
-                    "the hubs follow the log", () -> cluster.hubMark.get().term() > 7);
+                    "the hubs follow the log", () -> cluster.getHubMarks().lastEntry().term() > 7);
             runQueries(cluster, 0, 1);
         }
     }
@@ -345,7 +346,7 @@ class CoordinatorFailureTest {
         try (TestingCoordinators cluster = new TestingCoordinators(
                 directory, 3, Map.of("raft.snapshot_entries", snapshotEntries, "raft.election_timeout_ms", "600"))) {
             awaitCurrentMark(cluster);
-            CommitMark backedUpMark = cluster.hubMark.get();
+            HubWitness.Marks backedUpMark = cluster.getHubMarks();
             for (int index = 0; index < 3; index++) {
                 runQueries(cluster, index, 10);
                 cluster.stopNode(index);
@@ -358,7 +359,7 @@ class CoordinatorFailureTest {
                 FileUtils.deleteFully(directory.resolve("coordinator-" + index));
                 Files.move(directory.resolve("backup-" + index), directory.resolve("coordinator-" + index));
             }
-            cluster.hubMark.set(backedUpMark);
+            cluster.replaceHubs(backedUpMark);
             IntStream.range(0, 2).forEach(cluster::startNode);
             cluster.awaitHealthy(0);
             List<String> queryIds = runQueries(cluster, 0, 2);

@@ -1,5 +1,8 @@
 package dev.carpool.gateway;
 
+import dev.carpool.core.config.LiveTopology;
+import java.nio.file.Files;
+import dev.carpool.transport.rpc.RpcHandlers;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.carpool.coordinator.CoordinatorNode;
 import dev.carpool.core.CarpoolException;
@@ -51,16 +54,16 @@ import java.util.stream.IntStream;
 final class TestingCoordinators implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
     private static final List<String> HUB_NAMES = List.of("hub-1", "hub-2");
-    /** A pause of a loaded machine must neither depose the leader nor time out an append, whose timeout follows this one. */
-    private static final Map<String, String> DEFAULT_SETTINGS = Map.of("raft.election_timeout_ms", "2400");
+    
 
     final TestingScheduler scheduler = new TestingScheduler();
     /** The node that is cut off from cutHubNames, or -1. */
     volatile int indexWithoutHubs = -1;
 
     volatile List<String> cutHubNames = HUB_NAMES;
-    /** The mark that the hubs hold. */
-    final AtomicReference<CommitMark> hubMark = new AtomicReference<>(CommitMark.NONE);
+    
+private final Path hubDirectory;
+private final Map<String, HubWitness> witnessesByHub = new HashMap<>();
 
     private final HttpClient httpClient =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
@@ -94,8 +97,7 @@ final class TestingCoordinators implements AutoCloseable {
                 .stream()
                 .map(user -> Credentials.createUser(user.getKey(), user.getValue(), 1, user.getKey(), user.getKey()))
                 .toList();
-        Map<String, String> allSettings = new HashMap<>(DEFAULT_SETTINGS);
-        allSettings.putAll(settings);
+        
         for (NodeAddress address : addresses) {
             Path home = directory.resolve(address.name());
             configs.add(new NodeConfig(
@@ -112,8 +114,10 @@ final class TestingCoordinators implements AutoCloseable {
                     users,
                     TestingScheduler.CATALOG,
                     new Topology(addresses, List.of(), List.of(), 1000),
-                    new Settings(allSettings)));
-        }
+                    new Settings(settings)));
+}
+hubDirectory = Files.createDirectories(directory.resolve("hubs"));
+replaceHubs(HubWitness.Marks.NONE);
         IntStream.range(0, nodeCount).forEach(this::startNode);
         IntStream.range(0, nodeCount).forEach(this::awaitHealthy);
     }
@@ -160,17 +164,33 @@ final class TestingCoordinators implements AutoCloseable {
                                 .collect(Collectors.toMap(
                                         name -> name,
                                         name -> exchangeMark(
-                                                index, name, request.marks().lastEntry())))));
+                                                index, name, request)))));
     }
 
-    private CompletableFuture<HubWitness.Reply> exchangeMark(int index, String hubName, CommitMark mark) {
+    /** Replaces every hub by one that holds the given marks, as a restore or a lost disk does. */
+synchronized void replaceHubs(HubWitness.Marks marks) throws IOException {
+witnessesByHub.values().forEach(HubWitness::close);
+NodeConfig template = configs.getFirst();
+for (String name : HUB_NAMES) {
+Path home = Files.createTempDirectory(hubDirectory, name);
+NodeConfig config = new NodeConfig(name, Role.HUB, 0, "127.0.0.1", 0, 0, home, null, home.resolve("marker"), template.tls(), template.users(), template.catalog(), template.topology(), template.settings());
+HubWitness witness = new HubWitness(config, new LiveTopology(config), new RpcHandlers());
+witness.exchangeMark(new HubWitness.Request(marks, 0, 0));
+witnessesByHub.put(name, witness);
+}
+}
+
+/** Returns the highest marks that any hub holds. */
+synchronized HubWitness.Marks getHubMarks() {
+return witnessesByHub.values().stream()
+.map(witness -> witness.exchangeMark(new HubWitness.Request(HubWitness.Marks.NONE, 0, 0)).marks())
+.reduce(HubWitness.Marks.NONE, HubWitness.Marks::max);
+}
+
+private synchronized CompletableFuture<HubWitness.Reply> exchangeMark(int index, String hubName, HubWitness.Request request) {
         return index == indexWithoutHubs && cutHubNames.contains(hubName)
                 ? CompletableFuture.failedFuture(new CarpoolException(ErrorCode.CONNECTION_FAILURE, "No hub"))
-                : CompletableFuture.completedFuture(new HubWitness.Reply(
-                        new HubWitness.Marks(hubMark.accumulateAndGet(mark, CommitMark::max), hubMark.get()),
-                        null,
-                        null,
-                        List.of()));
+                : CompletableFuture.completedFuture(witnessesByHub.get(hubName).exchangeMark(request));
     }
 
     void stopNode(int index) {
@@ -242,7 +262,8 @@ final class TestingCoordinators implements AutoCloseable {
     @Override
     public void close() {
         nodesByIndex.values().forEach(CoordinatorNode::close);
-        scheduler.close();
+        witnessesByHub.values().forEach(HubWitness::close);
+scheduler.close();
         httpClient.shutdownNow();
     }
 

@@ -90,7 +90,7 @@ public final class HubWitness implements ConnectionListener, AutoCloseable {
     }
 
     /** Never lowers the mark: the caller may be a deposed leader. The reply does not wait for the disk. */
-    Reply exchangeMark(Request request) {
+    public Reply exchangeMark(Request request) {
         LiveTopology.Versioned ownTopology = topology.getVersioned();
         CatalogSnapshot ownCatalog = catalog.getSnapshot();
         return new Reply(
