@@ -34,7 +34,7 @@ public final class CoordinatorPeers implements AutoCloseable {
         RpcHandlers unrestricted = new RpcHandlers();
         handlers = unrestricted.restrictTo(topology::isCoordinator);
         server = RpcServer.start(config.listenHost(), port.applyAsInt(self), options, unrestricted);
-        clients = new RpcClients(options);
+        clients = new RpcClients(options, new RpcHandlers());
         topology.subscribe(current -> clients.setPeers(current.coordinators().stream()
                 .filter(peer -> !peer.name().equals(config.name()))
                 .map(peer -> new NodeAddress(peer.name(), peer.host(), port.applyAsInt(peer), 0, peer.region()))

@@ -1,5 +1,6 @@
 package dev.carpool.hub;
 
+import dev.carpool.protocol.StopAnnouncer;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ComponentStack;
 import dev.carpool.core.ErrorCode;
@@ -43,7 +44,9 @@ public final class HubNode implements Node {
 
     private final List<Supplier<Optional<String>>> failureChecks = new ArrayList<>();
 
-    private HubNode() {}
+    private Runnable stopAnnouncement = () -> {};
+
+private HubNode() {}
 
     /** Returns once the hub listens. */
     public static HubNode start(NodeConfig config) {
@@ -64,6 +67,8 @@ public final class HubNode implements Node {
 
     @Override
     public void close() {
+// A query may have caused a storage failure, so that stop counts as a crash.
+if (findStorageFailure().isEmpty()) { stopAnnouncement.run(); }
         components.close();
     }
 
@@ -113,6 +118,9 @@ public final class HubNode implements Node {
         failureChecks.add(executor::findStorageFailure);
         LiveUsers users = new LiveUsers(config);
         UserRelay.register(handlers, topology, users);
+StopAnnouncer announcer = new StopAnnouncer(topology);
+handlers.addListener(announcer);
+stopAnnouncement = announcer::announceStop;
         components.push(RpcServer.start(
                 config.listenHost(),
                 address.rpcPort(),

@@ -14,4 +14,7 @@ public interface HubCaller {
     default List<String> getUnreachableHubs() {
         return List.of();
     }
+
+/** Returns whether a hub has announced an orderly stop since it last connected. */
+default boolean hasAnnouncedStop(String hub) { return false; }
 }

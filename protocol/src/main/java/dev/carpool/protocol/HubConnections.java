@@ -1,5 +1,9 @@
 package dev.carpool.protocol;
 
+import dev.carpool.transport.rpc.ConnectionListener;
+import dev.carpool.transport.rpc.RpcHandlers;
+import dev.carpool.transport.rpc.Empty;
+import java.util.Set;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.CatalogSnapshot;
@@ -27,6 +31,7 @@ public final class HubConnections implements HubCaller, AutoCloseable {
     private final RpcClients clients;
     private final Catalog catalog;
     private final boolean isCoordinator;
+private final Set<String> stoppedHubs = ConcurrentHashMap.newKeySet();
     private final Map<String, Publication> publicationsByHub = new ConcurrentHashMap<>();
 
     /** An acceptance holds for one connection, since the hub may have restarted on another configuration before the next. */
@@ -36,7 +41,16 @@ public final class HubConnections implements HubCaller, AutoCloseable {
     public HubConnections(NodeConfig config, LiveTopology topology) {
         catalog = config.catalog();
         isCoordinator = config.role() == Role.COORDINATOR;
-        clients = new RpcClients(RpcOptions.of(config));
+        clients = new RpcClients(RpcOptions.of(config), new RpcHandlers().register(StopAnnouncer.METHOD, (_, call) -> {
+stoppedHubs.add(call.getPeerName());
+return Empty.INSTANCE;
+}).addListener(new ConnectionListener() {
+@Override
+public void onConnected(RpcConnection connection) { stoppedHubs.remove(connection.getPeerName()); }
+
+@Override
+public void onDisconnected(RpcConnection connection) {}
+}));
         topology.subscribe(current -> clients.setPeers(current.hubs().stream()
                 .filter(hub -> !hub.name().equals(config.name()))
                 .toList()));
@@ -83,6 +97,9 @@ public final class HubConnections implements HubCaller, AutoCloseable {
     }
 
     @Override
+public boolean hasAnnouncedStop(String hub) { return stoppedHubs.contains(hub); }
+
+@Override
     public void close() {
         clients.close();
     }

@@ -20,6 +20,7 @@ import java.util.function.Consumer;
  * <p>A query's first lost hub is free. After the second it is a suspect, and a limited number of suspects run at a time.
  * After the third it runs as the only one. It fails if a hub ends while it is the only suspect and the hub's only query, or
  * twice while it is the only suspect. A loss stops counting when the same process of the hub replies again.
+ * A hub that has announced its stop is no loss.
  */
 final class CrashSuspects {
     static final int MAX_RUNNING_SUSPECTS = 32;
@@ -53,7 +54,8 @@ final class CrashSuspects {
      * @param isMergedByAttempt the attempts that ran at the hub
      */
     List<Attempt> recordLoss(String hub, Map<Attempt, Boolean> isMergedByAttempt) {
-        boolean hasSoleSuspect = countStatements(getRunning()) == 1;
+        if (monitor.hasAnnouncedStop(hub)) { return List.of(); }
+boolean hasSoleSuspect = countStatements(getRunning()) == 1;
         boolean isAlone = countStatements(isMergedByAttempt.keySet().stream()
                         .flatMap(attempt -> attempt.members.stream())
                         .toList())

@@ -71,14 +71,23 @@ class CrashSuspectsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "rolling_hub_restart_fails_query", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "fatal_query_ends_several_hubs", withExceptions = AssertionError.class)
+void fatalQueryEndsOnlyOneHub() {
+TestingSimulation simulation = new TestingSimulation(1, 3, Map.of());
+simulation.submit(TestingHubs.FATAL_SQL, Sites.ALL);
+simulation.runFor(Duration.ofSeconds(30));
+
+assertThat(simulation.hubs.fatalCrashCount).isEqualTo(1);
+}
+
+@Test
     void answersALoneQueryWhileItsHubsRestartInTurn() {
         TestingSimulation simulation = new TestingSimulation(1, 2, Map.of());
         simulation.hubs.transferTime = Duration.ofSeconds(20);
         Submission submission = simulation.submit("SELECT 1", Sites.ALL);
         for (int restart = 0; restart < 4; restart++) {
             simulation.runFor(Duration.ofSeconds(3));
-            simulation.hubs.crashHub("hub-" + (1 + restart % 2));
+            simulation.hubs.stopHub("hub-" + (1 + restart % 2));
             simulation.runFor(SECOND);
             simulation.hubs.recoverHub("hub-" + (1 + restart % 2));
         }

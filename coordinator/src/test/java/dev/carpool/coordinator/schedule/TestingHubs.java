@@ -171,6 +171,7 @@ final class TestingHubs implements HubCaller {
         long reachedVersion;
         boolean isDown;
         boolean isPaused;
+boolean hasAnnouncedStop;
         /** The time that the hub's link adds to each message. */
         Duration linkDelay = Duration.ZERO;
         /** Whether the hub reports that delay as its own handling time. */
@@ -215,7 +216,12 @@ final class TestingHubs implements HubCaller {
         List.copyOf(old.calls.values()).forEach(call -> call.completeExceptionally(createConnectionFailure()));
     }
 
-    void pauseHub(String name) {
+    void stopHub(String name) { crashHub(name); hubs.get(name).hasAnnouncedStop = true; }
+
+@Override
+public boolean hasAnnouncedStop(String name) { return hubs.get(name).hasAnnouncedStop; }
+
+void pauseHub(String name) {
         hubs.get(name).isPaused = true;
     }
 
@@ -223,6 +229,7 @@ final class TestingHubs implements HubCaller {
         Hub hub = hubs.get(name);
         hub.isDown = false;
         hub.isPaused = false;
+hub.hasAnnouncedStop = false;
         hub.deferred.forEach(loop::execute);
         hub.deferred.clear();
     }

@@ -13,13 +13,14 @@ import java.util.concurrent.ConcurrentHashMap;
 /** Reconnecting clients of a changing set of nodes, by name. */
 public final class RpcClients implements AutoCloseable {
     private final RpcOptions options;
+private final RpcHandlers handlers;
     private final Map<String, Entry> entries = new ConcurrentHashMap<>();
     private boolean isClosed;
 
     private record Entry(NodeAddress address, RpcClient client) {}
 
-    public RpcClients(RpcOptions options) {
-        this.options = options;
+    /** {@code handlers} serves the peers' calls. */
+public RpcClients(RpcOptions options, RpcHandlers handlers) { this.options = options; this.handlers = handlers;
     }
 
     /** Dials the nodes that are new, and disconnects from those that are not listed. */
@@ -35,7 +36,7 @@ public final class RpcClients implements AutoCloseable {
         }
         for (NodeAddress peer : peers) {
             entries.computeIfAbsent(
-                    peer.name(), _ -> new Entry(peer, RpcClient.start(peer, options, new RpcHandlers())));
+                    peer.name(), _ -> new Entry(peer, RpcClient.start(peer, options, handlers)));
         }
     }
 
