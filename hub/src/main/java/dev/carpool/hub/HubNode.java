@@ -117,7 +117,7 @@ if (findStorageFailure().isEmpty()) { stopAnnouncement.run(); }
         executor.registerMethods(handlers);
         failureChecks.add(executor::findStorageFailure);
         LiveUsers users = new LiveUsers(config);
-        UserRelay.register(handlers, topology, users);
+        UserRelay.register(handlers, topology, users, config.tls());
 StopAnnouncer announcer = new StopAnnouncer(topology);
 handlers.addListener(announcer);
 stopAnnouncement = announcer::announceStop;

@@ -1,5 +1,8 @@
 package dev.carpool.protocol;
 
+import java.util.concurrent.CompletableFuture;
+import dev.carpool.core.config.TlsFiles;
+import dev.carpool.transport.security.SignedState;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.config.LiveTopology;
@@ -35,7 +38,9 @@ public final class HubWitness implements ConnectionListener, AutoCloseable {
             new RpcMethod<>(MethodId.EXCHANGE_COMMIT_MARK, Request.class, Reply.class, Priority.CONTROL);
 
     private static final Logger LOG = LoggerFactory.getLogger(HubWitness.class);
-    private static final Duration SITE_TIMEOUT = Duration.ofSeconds(5);
+    /** Exceeds the longest backoff with which a running site connects. */
+private static final Duration SITE_CONNECTION_PERIOD = Duration.ofSeconds(4);
+
     private static final long WRITE_INTERVAL_MS = 100;
 
     private final ScheduledExecutorService writer = Executors.newSingleThreadScheduledExecutor(
@@ -43,6 +48,8 @@ public final class HubWitness implements ConnectionListener, AutoCloseable {
     private final NodeStateFile<Marks> file;
     private final LiveTopology topology;
     private final Catalog catalog;
+private final TlsFiles tls;
+private final CompletableFuture<Boolean> sitesConnected = new CompletableFuture<>();
     private final AtomicReference<Marks> highestMark;
     private final Map<Integer, UnlistedSite> unlistedSites = new ConcurrentHashMap<>();
     private final Map<RpcConnection, CatalogSnapshot> newerSiteCatalogs = new ConcurrentHashMap<>();
@@ -64,20 +71,29 @@ public final class HubWitness implements ConnectionListener, AutoCloseable {
     /** The leader's marks, or {@link Marks#NONE} from another coordinator, and the versions that the caller has. */
     public record Request(Marks marks, long topologyVersion, long catalogVersion) {}
 
-    /** The hub's marks, and its topology and catalog if they are newer than the caller's. */
+    /**
+     * The hub's marks, and its topology and catalog if they are newer than the caller's.
+     *
+     * @param isAwaitingSites whether the hub has restarted so recently that a running site may not have connected yet
+     */
     public record Reply(
             Marks marks,
             LiveTopology.@Nullable Versioned newerTopology,
             @Nullable CatalogSnapshot newerCatalog,
-            List<UnlistedSite> unlistedSites) {}
+            List<UnlistedSite> unlistedSites, boolean isAwaitingSites) {}
 
     /** A running site that the hub does not list, although the site belongs to a later topology than the hub's. */
-    public record UnlistedSite(long topologyVersion, SiteLink link) {}
+    public record UnlistedSite(long topologyVersion, SiteLink link, Map<String, Long> minNotBeforeByName) {}
 
     /** Create it before the listener that closes the connections of unlisted sites. */
     public HubWitness(NodeConfig config, LiveTopology topology, RpcHandlers handlers) {
         this.topology = topology;
         catalog = config.catalog();
+tls = config.tls();
+if (topology.getVersioned().version() == 0) {
+// A hub that has received no topology was not restored.
+sitesConnected.complete(true);
+}
         file = new NodeStateFile<>(config, "commit-mark", Marks.class);
         storedMark = file.readIfIntact().orElse(Marks.NONE);
         highestMark = new AtomicReference<>(storedMark);
@@ -99,30 +115,23 @@ public final class HubWitness implements ConnectionListener, AutoCloseable {
                 ownCatalog.version() > request.catalogVersion() ? ownCatalog : null,
                 unlistedSites.values().stream()
                         .filter(site -> site.topologyVersion() > request.topologyVersion())
-                        .toList());
+                        .toList(), !sitesConnected.isDone());
     }
 
     /** A removed site has an older topology than the hub. One with a later topology was added after the hub's backup. */
     @Override
     public void onConnected(RpcConnection connection) {
+var _ = sitesConnected.completeOnTimeout(true, SITE_CONNECTION_PERIOD.toMillis(), TimeUnit.MILLISECONDS);
         if (SiteLink.findSiteId(connection.getPeerName()).stream()
                 .anyMatch(topology.get().getSiteIds()::contains)) {
-            var _ = connection
-                    .call(
-                            FindSiteCatalog.METHOD,
-                            new FindSiteCatalog(catalog.getSnapshot().version()),
-                            SITE_TIMEOUT)
-                    .thenAccept(reply -> newerSiteCatalogs.compute(
-                            connection, (_, _) -> connection.isOpen() ? reply.catalog() : null));
+var _ = SignedState.CATALOG.findNewerValue(connection, tls, catalog.getSnapshot().version())
+.thenAccept(newer -> newerSiteCatalogs.compute(connection, (_, _) -> connection.isOpen() ? newer.orElse(null) : null));
         }
         SiteLink.findSiteId(connection.getPeerName()).stream()
                 .filter(siteId -> !topology.get().getSiteIds().contains(siteId))
-                .forEach(siteId -> connection
-                        .call(GetSiteTopology.METHOD, Empty.INSTANCE, SITE_TIMEOUT)
-                        .thenAccept(view -> view.topology().sites().stream()
-                                .filter(link -> link.siteId() == siteId)
-                                .forEach(link -> unlistedSites.put(siteId, new UnlistedSite(view.version(), link))))
-                        .exceptionally(_ -> null)
+                .forEach(siteId -> SignedState.TOPOLOGY.findNewerValue(connection, tls, topology.getVersioned().version())
+.thenAccept(newer -> newer.ifPresent(view -> view.topology().sites().forEach(link -> unlistedSites.put(siteId, new UnlistedSite(view.version(), link, view.topology().minNotBeforeByName())))))
+.exceptionally(_ -> null)
                         .join());
     }
 

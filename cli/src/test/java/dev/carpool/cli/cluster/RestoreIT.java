@@ -182,7 +182,7 @@ class RestoreIT {
     }
 
     @Test
-    @ExpectedToFail(value = "restore_omits_site_added_again", withExceptions = AssertionError.class)
+    
     void siteThatWasRemovedBeforeTheBackupAndAddedAfterItReturns() throws Exception {
         testing.membership.addSite(2, testing.writeSite(2, 2), null);
         testing.membership.removeNode("site-2");
@@ -196,8 +196,7 @@ class RestoreIT {
             restoreNode(name);
         }
         testing.cluster.startNodes(List.of(getNode("hub-1"), getNode(COORDINATOR)));
-        // Longer than the backoff with which the site connects.
-        Thread.sleep(10_000);
+        
 
         assertThat(testing.querySum()).isEqualTo(3);
     }

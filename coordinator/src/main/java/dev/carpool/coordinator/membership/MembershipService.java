@@ -1,5 +1,6 @@
 package dev.carpool.coordinator.membership;
 
+import java.util.HashMap;
 import dev.carpool.coordinator.CoordinatorPeers;
 import dev.carpool.coordinator.log.Command;
 import dev.carpool.coordinator.log.QueryLog;
@@ -52,6 +53,7 @@ public final class MembershipService implements AutoCloseable {
             Thread.ofPlatform().daemon().name("membership").unstarted(this::runSteps);
     private final Map<Integer, HubWitness.UnlistedSite> unlistedSites = new ConcurrentHashMap<>();
     private volatile boolean hasHubReplied;
+private volatile boolean hasHubAwaitedSites;
     private CompletableFuture<?> pendingChange = CompletableFuture.completedFuture(true);
     private CompletableFuture<?> pendingVoterChange = CompletableFuture.completedFuture(true);
 
@@ -87,12 +89,12 @@ public final class MembershipService implements AutoCloseable {
         Optional.ofNullable(reply.newerCatalog()).ifPresent(catalog::addHubCatalog);
         reply.unlistedSites().forEach(site -> unlistedSites.put(site.link().siteId(), site));
         hasHubReplied = true;
+if (!reply.isAwaitingSites()) { hasHubAwaitedSites = true; }
     }
 
-    /** Returns whether a hub has replied, and the log has every topology and catalog that the hubs have reported. */
+    /** Returns whether a hub has heard from the running sites, and the log has every topology and catalog that the hubs have reported. */
     public boolean isReconciled() {
-        return hasHubReplied
-                && catalog.findLostCatalog().isEmpty()
+        return hasHubAwaitedSites && catalog.findLostCatalog().isEmpty()
                 && log.getTable()
                         .findMembership()
                         .filter(logged ->
@@ -220,8 +222,8 @@ public final class MembershipService implements AutoCloseable {
     }
 
     /**
-     * Returns the running sites that were added after the log's and the hubs' backup. A site that the log has ever counted
-     * was removed on purpose, whatever it claims.
+     * Returns the running sites that were added after the log's and the hubs' backup. The signed topology of a removed site is
+     * older than its removal.
      */
     private List<SiteLink> findLostSites(Membership current) {
         List<String> hubNames =
@@ -230,8 +232,7 @@ public final class MembershipService implements AutoCloseable {
                 .filter(site -> site.topologyVersion() > current.version())
                 .map(HubWitness.UnlistedSite::link)
                 .filter(link -> !current.topology().getSiteIds().contains(link.siteId())
-                        && current.siteSets().stream()
-                                .noneMatch(set -> set.sites().contains(link.siteId())))
+                        )
                 .map(link ->
                         link.withHubs(Stream.concat(link.hubs().stream().filter(hubNames::contains), hubNames.stream())
                                 .distinct()
@@ -247,8 +248,9 @@ public final class MembershipService implements AutoCloseable {
             LOG.warn(
                     "Adding the running sites that the restored query log lacks: site_ids={}",
                     siteIds.stream().boxed().toList());
-            Topology next = current.topology()
-                    .withSites(Stream.concat(current.topology().sites().stream(), lostSites.stream())
+            Map<String, Long> minNotBefore = new HashMap<>(current.topology().minNotBeforeByName());
+unlistedSites.values().forEach(site -> site.minNotBeforeByName().forEach((name, seconds) -> minNotBefore.merge(name, seconds, Math::max)));
+Topology next = current.topology().withMinNotBefore(minNotBefore).withSites(Stream.concat(current.topology().sites().stream(), lostSites.stream())
                             .sorted(Comparator.comparingInt(SiteLink::siteId))
                             .toList());
             pendingChange = log.append(new Command.ChangeMembership(

@@ -1,5 +1,8 @@
 package dev.carpool.core.config;
 
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.TreeMap;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.ColumnSchema;
@@ -24,7 +27,21 @@ public record Privileges(
     /** In a table's set of columns, it stands for all, including those that are added later. */
     public static final String ALL_COLUMNS = "*";
 
-    public boolean allowsSite(int siteId) {
+    /** The columns are sorted, so that equal privileges have equal JSON. */
+public Privileges {
+if (tables != null) {
+tables = new TreeMap<>(tables);
+tables.replaceAll((_, columnNames) -> new TreeSet<>(columnNames));
+}
+}
+
+/** Returns whether these privileges allow everything that other does. */
+boolean includes(Privileges other) {
+return Objects.requireNonNullElse(sites, IntRanges.ALL).containsAll(Objects.requireNonNullElse(other.sites, IntRanges.ALL))
+&& (other.tables == null ? tables == null : other.tables.entrySet().stream().allMatch(table -> allowsColumns(table.getKey(), table.getValue())));
+}
+
+public boolean allowsSite(int siteId) {
         return sites == null || siteId == SiteLink.REFERENCE_SITE_ID || sites.contains(siteId);
     }
 

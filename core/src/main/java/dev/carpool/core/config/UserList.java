@@ -1,5 +1,6 @@
 package dev.carpool.core.config;
 
+import java.util.stream.Stream;
 import dev.carpool.core.IntRanges;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +16,10 @@ import org.jspecify.annotations.Nullable;
  *     the query log is created anew.
  */
 public record UserList(long version, List<User> users) {
-    public UserList {
+    /** Well-formed, but its stored key is too short to be the digest of any password. */
+private static final String NO_PASSWORD_VERIFIER = "SCRAM-SHA-256$4096:AA==$AA==:AA==";
+
+public UserList {
         users = List.copyOf(users);
     }
 
@@ -26,19 +30,18 @@ public record UserList(long version, List<User> users) {
                 .findFirst();
     }
 
-    /**
-     * Returns these users without those that a site's newer view shows to be removed, or to have had their token revoked
-     * or their sites reduced. A site is not trusted to grant anything, or to remove the first operator.
-     */
-    public List<User> removeRevokedUsers(int siteId, UserList newerSiteView) {
-        Map<String, User> newerByName =
-                newerSiteView.users().stream().collect(Collectors.toMap(User::name, user -> user));
-        return users.stream()
-                .filter(user -> !isVisibleAtSite(user, siteId)
-                        || findFirstOperator().equals(Optional.of(user))
-                        || isStillValid(user, newerByName.get(user.name())))
-                .toList();
-    }
+/**
+ * Returns these users, at this version, without the access that a site's newer view shows to be revoked. The view has
+ * no passwords, so a changed user is removed. The first operator instead takes the view's token, and has no password.
+ */
+public UserList applyRevocations(int siteId, UserList newerSiteView) {
+Map<String, User> newerByName = newerSiteView.users().stream().collect(Collectors.toMap(User::name, user -> user));
+return new UserList(version, users.stream()
+.flatMap(user -> isVisibleAtSite(user, siteId)
+? Optional.ofNullable(newerByName.get(user.name())).flatMap(newer -> restrictUser(user, newer)).stream()
+: Stream.of(user))
+.toList());
+}
 
     /** Returns what a site needs to authorize HTTP requests: no passwords, and no sources of other sites. */
     public UserList getSiteView(int siteId) {
@@ -54,14 +57,15 @@ public record UserList(long version, List<User> users) {
         return user.role() != User.UserRole.SOURCE || user.siteId() == siteId;
     }
 
-    private static boolean isStillValid(User user, @Nullable User newer) {
-        return newer != null
-                && newer.listVerifiers().stream()
-                        .anyMatch(verifiers -> verifiers.tokenSha256().equals(user.tokenSha256()))
-                && Objects.requireNonNullElse(newer.privileges().sites(), IntRanges.ALL)
-                        .containsAll(
-                                Objects.requireNonNullElse(user.privileges().sites(), IntRanges.ALL));
-    }
+private Optional<User> restrictUser(User user, User newer) {
+List<User.Verifiers> valid = user.listVerifiers().stream()
+.filter(own -> newer.listVerifiers().stream().anyMatch(other -> other.tokenSha256().equals(own.tokenSha256())))
+.toList();
+if (user.role() != newer.role() || !newer.privileges().includes(user.privileges())) { return Optional.empty(); }
+return valid.isEmpty()
+? findFirstOperator().filter(user::equals).map(operator -> operator.withVerifiers(new User.Verifiers(newer.tokenSha256(), NO_PASSWORD_VERIFIER), null))
+: Optional.of(user.withVerifiers(valid.getFirst(), valid.size() > 1 ? valid.getLast() : null));
+}
 
     private static User keepTokens(User user) {
         User.Verifiers previous = user.previous();
@@ -73,6 +77,6 @@ public record UserList(long version, List<User> users) {
                 "",
                 previous == null ? null : new User.Verifiers(previous.tokenSha256(), ""),
                 Map.of(),
-                new Privileges(user.privileges().sites(), null));
+                user.privileges());
     }
 }

@@ -1,5 +1,8 @@
 package dev.carpool.hub.link;
 
+import dev.carpool.core.catalog.CatalogSnapshot;
+import dev.carpool.core.config.TlsFiles;
+import dev.carpool.transport.security.SignedState;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
@@ -65,6 +68,7 @@ final class SiteConnections implements ConnectionListener {
     private final Set<Integer> addedSiteIds = ConcurrentHashMap.newKeySet();
 
     private final LiveTopology topology;
+private final TlsFiles tls;
     private final SourceHealthReports sourceHealth = new SourceHealthReports();
     private final IntFunction<SiteChannel> createChannel;
     private final Map<Integer, StatisticsRequest> statisticsRequests = new ConcurrentHashMap<>();
@@ -83,6 +87,7 @@ final class SiteConnections implements ConnectionListener {
             IntFunction<SiteChannel> createChannel) {
         this.createChannel = createChannel;
         this.catalog = config.catalog();
+tls = config.tls();
         this.highWaterMarks = highWaterMarks;
         this.markExchange = markExchange;
         markIntervalNanos =
@@ -247,11 +252,8 @@ final class SiteConnections implements ConnectionListener {
             connection.close();
         } else if (current.version() > 0) {
             // If this call is lost, so is the connection, and the next one repeats it.
-            var _ = connection.call(
-                    LinkProtocol.SET_HUBS,
-                    new LiveTopology.Versioned(
-                            current.version(), current.topology().getSiteView(siteId)),
-                    HANDSHAKE_TIMEOUT);
+            LiveTopology.Versioned view = new LiveTopology.Versioned(current.version(), current.topology().getSiteView(siteId));
+var _ = connection.call(LinkProtocol.SET_HUBS, view, HANDSHAKE_TIMEOUT).thenCompose(_ -> SignedState.TOPOLOGY.exchangeValue(connection, tls, view));
         }
         return Optional.ofNullable(siteId);
     }
@@ -275,8 +277,9 @@ final class SiteConnections implements ConnectionListener {
             connection
                     .call(LinkProtocol.VERIFY_HISTORY, handshake, HANDSHAKE_TIMEOUT)
                     .join();
-            PublishCatalog.send(connection, catalog.getSnapshot(), HANDSHAKE_TIMEOUT)
-                    .join();
+            CatalogSnapshot snapshot = catalog.getSnapshot();
+PublishCatalog.send(connection, snapshot, HANDSHAKE_TIMEOUT).join();
+var _ = SignedState.CATALOG.exchangeValue(connection, tls, snapshot);
             reply = connection
                     .call(LinkProtocol.HANDSHAKE, handshake, HANDSHAKE_TIMEOUT)
                     .join();

@@ -1,5 +1,10 @@
 package dev.carpool.hub.link;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.Comparator;
+import dev.carpool.core.config.TlsFiles;
+import dev.carpool.transport.security.SignedState;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
@@ -22,24 +27,26 @@ import java.util.concurrent.Future;
 
 /** Follows the users that the coordinators publish, and sends each version once to every connected site. */
 public final class UserRelay implements ConnectionListener {
-    private static final Publication NO_PUBLICATION = new Publication(-1, CompletableFuture.completedFuture(false));
+    private static final int MAX_VIEWS_PER_REPLY = 4;
+private static final Publication NO_PUBLICATION = new Publication(-1, CompletableFuture.completedFuture(false));
 
     private final Map<RpcConnection, Publication> publications = new HashMap<>();
 
     private final LiveUsers liveUsers;
+private final TlsFiles tls;
+private final Map<Integer, UserList> revokingViewsBySite = new ConcurrentHashMap<>();
 
     /** {@code reply} tells whether the site has stored exactly that version. It fails if the call must be repeated. */
     private record Publication(long version, CompletableFuture<Boolean> reply) {}
 
-    private UserRelay(LiveUsers liveUsers) {
+    private UserRelay(LiveUsers liveUsers, TlsFiles tls) { this.tls = tls;
         this.liveUsers = liveUsers;
     }
 
     /** Call it before the RPC server starts. */
-    public static void register(RpcHandlers handlers, LiveTopology topology, LiveUsers users) {
-        UserRelay relay = new UserRelay(users);
+    public static void register(RpcHandlers handlers, LiveTopology topology, LiveUsers users, TlsFiles tls) { UserRelay relay = new UserRelay(users, tls);
         PublishUsers.register(
-                handlers.addListener(relay).restrictTo(topology::isCoordinator), users, relay::relayUsers);
+                handlers.addListener(relay).restrictTo(topology::isCoordinator), users, relay::relayUsers, relay::getRevokingViews);
     }
 
     @Override
@@ -69,30 +76,26 @@ public final class UserRelay implements ConnectionListener {
     private CompletableFuture<Boolean> sendUsers(RpcConnection connection, UserList users) {
         int siteId = getSiteId(connection);
         return PublishUsers.send(connection::call, users.version(), () -> users.getSiteView(siteId))
-                .thenApplyAsync(
-                        reply -> {
-                            if (reply.version() < users.version()) {
-                                throw new CarpoolException(
-                                        ErrorCode.IO_ERROR, "site_id=%d has not stored the users".formatted(siteId));
-                            }
-                            Optional.ofNullable(reply.newerUsers())
-                                    .ifPresent(siteView -> applyRemovals(siteId, siteView));
-                            return reply.version() == users.version();
-                        },
-                        EventLoops.VIRTUAL_THREADS);
-    }
+.thenCompose(reply -> {
+if (reply.version() < users.version()) {
+throw new CarpoolException(ErrorCode.IO_ERROR, "site_id=%d has not stored the users".formatted(siteId));
+}
+return SignedState.USERS.exchangeValue(connection, tls, users.getSiteView(siteId)).thenApply(newerView -> {
+Optional<UserList> revokingView = newerView.filter(view -> !users.applyRevocations(siteId, view).equals(users));
+revokingViewsBySite.compute(siteId, (_, _) -> revokingView.orElse(null));
+return reply.version() == users.version();
+});
+});
+}
 
-    /**
-     * A site has newer users than its hub if the other nodes were restored. The version advances by 1 only, so that it
-     * stays below that of the other sites, which know of their own sources' removals. The coordinators adopt the result.
-     */
-    private void applyRemovals(int siteId, UserList siteView) {
-        UserList current = liveUsers.get();
-        List<User> remaining = current.removeRevokedUsers(siteId, siteView);
-        if (siteView.version() > current.version() && !remaining.equals(current.users())) {
-            liveUsers.update(new UserList(current.version() + 1, remaining));
-        }
-    }
+/** A site has newer users than its hub if the other nodes were restored. Only the leader derives a version from them. */
+private Map<Integer, UserList> getRevokingViews() {
+return revokingViewsBySite.entrySet().stream()
+.filter(entry -> entry.getValue().version() > liveUsers.get().version())
+.sorted(Map.Entry.comparingByValue(Comparator.comparingLong(UserList::version).reversed()))
+.limit(MAX_VIEWS_PER_REPLY)
+.collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+}
 
     private static int getSiteId(RpcConnection connection) {
         return Integer.parseInt(connection.getPeerName().substring(SiteLink.NAME_PREFIX.length()));

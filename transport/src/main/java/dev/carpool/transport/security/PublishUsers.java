@@ -1,5 +1,6 @@
 package dev.carpool.transport.security;
 
+import java.util.Map;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.config.UserList;
 import dev.carpool.transport.rpc.MethodId;
@@ -30,11 +31,12 @@ public record PublishUsers(long version, @Nullable UserList update) {
      * @param version the version that the node has stored
      * @param confirmedSites the sites that have confirmed that version to it
      * @param newerUsers set if the node has users that are newer than the caller's, as after the caller's restore
+     * @param revokingViewsBySite signed views of a hub's sites, which are newer than the hub's users and revoke some access
      */
     public record Reply(
             long version,
             IntRanges confirmedSites,
-            @Nullable UserList newerUsers) {}
+            @Nullable UserList newerUsers, Map<Integer, UserList> revokingViewsBySite) {}
 
     /** Calls one node. */
     @FunctionalInterface
@@ -52,13 +54,18 @@ public record PublishUsers(long version, @Nullable UserList update) {
 
     /** Makes a node follow the published users. {@code relay} passes them on, and returns the sites that have them. */
     public static void register(RpcHandlers handlers, LiveUsers users, Function<UserList, IntRanges> relay) {
+register(handlers, users, relay, Map::of);
+}
+
+/** The form for a hub, which also reports {@link Reply#revokingViewsBySite}. */
+public static void register(RpcHandlers handlers, LiveUsers users, Function<UserList, IntRanges> relay, Supplier<Map<Integer, UserList>> revokingViews) {
         handlers.register(METHOD, (request, _) -> {
             Optional.ofNullable(request.update()).ifPresent(users::update);
             UserList current = users.get();
             return new Reply(
                     Math.min(current.version(), users.getStoredVersion()),
                     relay.apply(current),
-                    current.version() > request.version() ? current : null);
+                    current.version() > request.version() ? current : null, revokingViews.get());
         });
     }
 }
