@@ -131,9 +131,10 @@ final class ClusterClient implements AutoCloseable {
         return callCoordinator("/v1/catalog", HttpRequest.newBuilder(), CatalogSnapshot.class);
     }
 
-    CatalogSnapshot changeCatalog(long expectedVersion, List<TableSchema> tables)
+    /** The caller must have confirmed the drops from expectedVersion. */
+CatalogSnapshot changeCatalog(long expectedVersion, List<TableSchema> tables)
             throws IOException, InterruptedException {
-        byte[] body = Json.MAPPER.writeValueAsBytes(new MembershipRoutes.CatalogChange(expectedVersion, tables));
+        byte[] body = Json.MAPPER.writeValueAsBytes(new MembershipRoutes.CatalogChange(expectedVersion, tables, true));
         return callCoordinator(
                 "/v1/catalog",
                 HttpRequest.newBuilder().PUT(HttpRequest.BodyPublishers.ofByteArray(body)),

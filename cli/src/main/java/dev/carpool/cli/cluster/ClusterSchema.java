@@ -1,5 +1,6 @@
 package dev.carpool.cli.cluster;
 
+import dev.carpool.core.catalog.SchemaDrops;
 import dev.carpool.cli.cluster.ProgressWait.Pending;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.DurableFiles;
@@ -130,22 +131,7 @@ public final class ClusterSchema {
 
     /** Lists the dropped tables and columns that a site with the embedded source holds. */
     static List<String> findDeletions(ClusterSpec spec, CatalogSnapshot current, CatalogSnapshot next) {
-        List<String> deletions = new ArrayList<>();
-        for (TableSchema table : current.tables()) {
-            if (findEmbeddedSites(spec, table).isEmpty()) {
-                continue;
-            }
-            next.tables().stream()
-                    .filter(table::isSameTable)
-                    .findFirst()
-                    .ifPresentOrElse(
-                            kept -> table.columns().stream()
-                                    .filter(column -> kept.columns().stream().noneMatch(column::isSameColumn))
-                                    .forEach(column -> deletions.add(
-                                            "column %s.%s".formatted(table.declaredName(), column.declaredName()))),
-                            () -> deletions.add("table " + table.declaredName()));
-        }
-        return deletions;
+        return SchemaDrops.listDrops(current.tables().stream().filter(table -> !findEmbeddedSites(spec, table).isEmpty()).toList(), next);
     }
 
     private static List<ClusterSpec.Site> findEmbeddedSites(ClusterSpec spec, TableSchema table) {

@@ -1,5 +1,6 @@
 package dev.carpool.coordinator.log;
 
+import java.util.UUID;
 import dev.carpool.coordinator.log.QueryRecord.Active;
 import dev.carpool.coordinator.log.QueryRecord.Finished;
 import dev.carpool.coordinator.schedule.ResultHandle;
@@ -37,7 +38,7 @@ public final class QueryTable {
     private @Nullable Membership membership;
     private @Nullable CatalogSnapshot catalog;
 
-    private record UserKey(String userName, String idempotencyKey) {}
+    record UserKey(String userName, String idempotencyKey) {}
 
     /** The whole state. */
     record Snapshot(
@@ -184,7 +185,21 @@ public final class QueryTable {
         }
     }
 
-    private Optional<QueryRecord> submitQuery(Command.Submit submit) {
+    /** Returns whether a finished query comes from a snapshot that predates request digests. */
+synchronized boolean lacksDigests() {
+return finishedQueries.values().stream().anyMatch(query -> query.requestDigest() == null);
+}
+
+/** Gives each such query the digest of its key's logged submissions, unless those differ. */
+synchronized void recoverDigests(Map<UserKey, Set<UUID>> digestsByKey) {
+finishedQueries.replaceAll((queryId, query) -> {
+Set<UUID> digests = digestsByKey.getOrDefault(new UserKey(query.userName(), query.idempotencyKey()), Set.of());
+return query.requestDigest() == null && digests.size() == 1
+? new Finished(queryId, query.userName(), query.idempotencyKey(), digests.iterator().next(), query.outcome()) : query;
+});
+}
+
+private Optional<QueryRecord> submitQuery(Command.Submit submit) {
         Submission submission = submit.submission();
         boolean isKeyUsed = submit.minQueryId() == 0
                 ? queryIdsByKey.containsKey(new UserKey(submission.userName(), submission.idempotencyKey()))

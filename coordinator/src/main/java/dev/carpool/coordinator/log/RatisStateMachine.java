@@ -1,5 +1,10 @@
 package dev.carpool.coordinator.log;
 
+import java.util.HashSet;
+import java.util.HashMap;
+import java.util.UUID;
+import java.util.Set;
+import java.util.Map;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.DurableFiles;
 import dev.carpool.core.ErrorCode;
@@ -139,6 +144,11 @@ final class RatisStateMachine extends BaseStateMachine {
         }
         storage.init(raftStorage);
         reinitialize();
+if (table.lacksDigests()) {
+Map<QueryTable.UserKey, Set<UUID>> digestsByKey = new HashMap<>();
+StoredLog.readSubmissions(raftStorage.getStorageDir().getCurrentDir().toPath(), getLastAppliedTermIndex().getIndex(), submission -> digestsByKey.computeIfAbsent(new QueryTable.UserKey(submission.userName(), submission.idempotencyKey()), _ -> new HashSet<>()).add(Submission.computeDigest(submission.sql(), submission.explainMode(), submission.minVersion())));
+table.recoverDigests(digestsByKey);
+}
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.carpool.coordinator.membership;
 
+import dev.carpool.core.catalog.SchemaDrops;
 import dev.carpool.coordinator.log.Command;
 import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.core.CarpoolException;
@@ -51,16 +52,23 @@ public final class CatalogService {
         var _ = applyLoggedCatalog();
     }
 
-    /**
+    /** Like {@link #synchronizeWithLeader}, but the hubs' confirmation suffices while no leader is known. */
+public void synchronizeSchema() { log.awaitCurrentState(); var _ = applyLoggedCatalog(); }
+
+/**
      * Commits the tables of a schema file. It throws OBJECT_NOT_IN_PREREQUISITE_STATE unless the catalog is at
-     * expectedVersion or already has these tables.
+     * expectedVersion or already has these tables, and INVALID_PARAMETER_VALUE for a drop without allowsDrop.
      */
-    public CatalogSnapshot changeCatalog(long expectedVersion, List<TableSchema> declaredTables) {
+    public CatalogSnapshot changeCatalog(long expectedVersion, List<TableSchema> declaredTables, boolean allowsDrop) {
         CatalogSnapshot current = getCatalog();
         CatalogSnapshot next = findSiteCatalog(current)
                 .map(siteCatalog -> checkSiteCatalog(siteCatalog, declaredTables))
                 .orElseGet(() -> SchemaChange.derive(current, declaredTables).catalog());
         if (current.version() == expectedVersion) {
+List<String> drops = SchemaDrops.listDrops(current.tables(), next);
+if (!allowsDrop && !drops.isEmpty()) {
+throw new CarpoolException(ErrorCode.INVALID_PARAMETER_VALUE, "The schema change is refused, and nothing was altered. It drops %s. Sites with the embedded source delete those values; confirm with allow_drop=true".formatted(String.join(", ", drops)));
+}
             log.commit(new Command.ChangeCatalog(next));
         }
         CatalogSnapshot result = getCatalog();

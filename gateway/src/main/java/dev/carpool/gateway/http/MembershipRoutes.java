@@ -23,7 +23,7 @@ public final class MembershipRoutes {
 
     /** The body of {@code PUT /v1/catalog}: the tables of a schema file. */
     public record CatalogChange(
-            long expectedVersion, @Nullable List<TableSchema> tables) {}
+            long expectedVersion, @Nullable List<TableSchema> tables, boolean allowDrop) {}
 
     /** The body of {@code POST /v1/recovery}. */
     record Recovery(@Nullable String mode) {}
@@ -46,7 +46,7 @@ public final class MembershipRoutes {
         routes.add("PUT", "/v1/catalog", Access.OPERATOR, request -> {
             CatalogChange change = request.readJson(CatalogChange.class);
             return applyChange(
-                    change.tables(), "tables", tables -> catalog.changeCatalog(change.expectedVersion(), tables));
+                    change.tables(), "tables", tables -> catalog.changeCatalog(change.expectedVersion(), tables, change.allowDrop()));
         });
         routes.add("GET", "/v1/membership", Access.OPERATOR, _ -> HttpResponse.json(200, service.getStatus()));
         routes.add("PUT", "/v1/membership", Access.OPERATOR, request -> {
