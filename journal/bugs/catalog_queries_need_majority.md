@@ -6,10 +6,10 @@
 
 **Cause:** The read barrier, which keeps a follower from listing outdated views, needs a majority.
 
-**Fix:** Session functions such as `version()`, `current_setting()` and `set_config()` need no barrier, also with the prefix `pg_catalog`. A query that reads a catalog relation keeps it, because an outdated list would be a wrong answer.
+**Fix:** Session functions need no barrier. For catalog relations, a coordinator without a leader asks the hubs instead: it answers if most of them reply, and none has seen a change that it lacks.
 
-**What failed on the way:** nothing.
+**What failed on the way:** Nothing. The list can still be outdated if a leader that reaches none of those hubs commits a view meanwhile.
 
-**Cost:** Catalog relations are unavailable without a majority.
+**Cost:** Without a leader, each such statement takes about 0.6 s. A coordinator that also reaches at most half of the hubs refuses it.
 
 **Test:** `SessionOutageTest.acknowledgedQueryOutlastsTheOutageThatRollsBackACommit`.

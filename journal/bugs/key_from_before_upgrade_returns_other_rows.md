@@ -6,10 +6,10 @@
 
 **Cause:** A finished query of an old snapshot has no digest, which counted as a match.
 
-**Fix:** Such a key gets 409, which names the query, so that a real retry can read it.
+**Fix:** A starting coordinator recovers the digest from the submission in its log segments. If that has been purged, the key gets 409, which names the query, so that a real retry can read it.
 
-**What failed on the way:** nothing.
+**What failed on the way:** The first fix gave 409 for every such key, also to a real retry.
 
-**Cost:** For `query.retention_ms` after an upgrade from 0ee5987, a retry of such a key gets 409.
+**Cost:** For `query.retention_ms` after an upgrade from 0ee5987, a retry whose submission has been purged gets 409.
 
-**Test:** `QueryTableTest.keyWithoutADigestIsNeverTakenForARetry`.
+**Test:** `UpgradeIT` and `QueryTableTest.keyWithoutADigestIsNeverTakenForARetry`.

@@ -12,4 +12,4 @@
 
 **Cost:** A larger row gets 54000. A reader that waits 20 s for memory gets 53000.
 
-**Test:** `EncodedResultTest`.
+**Test:** `EncodedResultTest` and `PageReservationTest`.

@@ -6,10 +6,10 @@
 
 **Cause:** It was inferred in that record, and not confirmed.
 
-**Fix:** That record has one, which was not measured.
+**Fix:** A query takes its aggregate unless that is larger than the columns, and a site stops throttling a transfer once a query awaits it.
 
-**What failed on the way:** Nobody has tried to reproduce it since, so the bug is open.
+**What failed on the way:** The run with 64 sites has not been repeated, so the cause remains unconfirmed.
 
 **Cost:** None.
 
-**Test:** None, since no trigger is known.
+**Test:** `HubStoreTest.queryWaitsForABackgroundTransferOnlyIfItsAggregateIsLarger` covers the inferred cause.

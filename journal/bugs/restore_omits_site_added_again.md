@@ -6,10 +6,10 @@
 
 **Cause:** A restored log adds a running site that reports a later topology, but never one that it knows to have been removed. Otherwise a removed machine could join again by claiming such a topology.
 
-**Fix:** None was tried. It needs topologies that the hubs sign, so that a site's claim can be verified.
+**Fix:** The site's topology is [signed by a hub](site_claims_are_unsigned.md), so any site with a later one is added, together with the minimum date of its certificate. A starting coordinator completes no query until one restarted hub has listened for 4 s, which exceeds a site's backoff.
 
-**What failed on the way:** nothing.
+**What failed on the way:** Nothing. A site that is offline, or whose hubs start later, is still missing until it connects or `cluster apply` runs. The test also passed once without the wait of 4 s, which closes a race.
 
-**Cost:** The bug stays open. `cluster apply` after the restore adds the site.
+**Cost:** After a restart of all coordinators and hubs, the first answer takes up to 4 s longer.
 
-**Test:** `RestoreIT.siteThatWasRemovedBeforeTheBackupAndAddedAfterItReturns` is expected to fail.
+**Test:** `RestoreIT.siteThatWasRemovedBeforeTheBackupAndAddedAfterItReturns`.

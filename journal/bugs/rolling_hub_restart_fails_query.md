@@ -6,10 +6,10 @@
 
 **Cause:** `CrashSuspects`, which keeps one query from ending every hub, cannot tell an orderly stop from a crash. On a quiet cluster the query is always the only one, so its third lost hub identifies it.
 
-**Fix:** None was tried, so the bug is open. A hub should tell the leader that it stops in order, and that loss should not count. `CrashSuspects` stays, since a query that ends every hub is worse than this explicit error.
+**Fix:** A hub that stops on request first tells the coordinators (`StopAnnouncer`), and that loss does not count. A stop after a storage failure still counts, since a query can cause one.
 
 **What failed on the way:** Nothing.
 
-**Cost:** None.
+**Cost:** A hub waits up to 1 s for a paused coordinator before it stops.
 
-**Test:** `CrashSuspectsTest.answersALoneQueryWhileItsHubsRestartInTurn` is expected to fail. The simulation has no orderly stop yet, so the fix must add one to that test.
+**Test:** `CrashSuspectsTest.answersALoneQueryWhileItsHubsRestartInTurn`.

@@ -12,7 +12,7 @@ only the sites that a query reads confirm its age.
 site no fix exists: the leader cannot tell whether it has committed, so it would have to count the whole outage as the
 age of every answer. That would break the promise that queries which do not read an offline site stay fresh.
 
-**What failed on the way:** No fix was tried, for that reason.
+**What failed on the way:** Choosing versions from each site's last known clock offset was considered, and not built. It misses a clock that jumps while the site is offline, as in the test. That run and one in which the site commits nothing give the leader the same messages, so any rule reports the same age for both.
 
 **Cost:** none.
 

@@ -40,7 +40,7 @@ class ChangedSchemaSessionTest {
                                 "level", SqlType.ofEncoded("tier", List.of("bronze", "silver", "gold")), true)),
                 List.of("id"),
                 null);
-        String body = Json.MAPPER.writeValueAsString(new MembershipRoutes.CatalogChange(0, List.of(items)));
+        String body = Json.MAPPER.writeValueAsString(new MembershipRoutes.CatalogChange(0, List.of(items), true));
         TestingCoordinators.waitUntil(
                 "the first catalog is logged",
                 () -> cluster.send(0, "operator", "GET", "/v1/catalog", "").status() == 200);

@@ -1,12 +1,12 @@
 package dev.carpool.gateway;
 
-import dev.carpool.protocol.HubWitness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.protocol.CommitMark;
+import dev.carpool.protocol.HubWitness;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,9 +16,11 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.ratis.util.CodeInjectionForTesting;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -62,6 +64,37 @@ class CoordinatorFailureTest {
             TestingCoordinators.waitUntil(
                     "another node leads", () -> !List.of(-1, leader).contains(cluster.getLeaderIndex(leader)));
             assertAnswers(cluster, leader, runQueries(cluster, leader, 1));
+        }
+    }
+
+    @Test
+    void leaderWhoseDiskHasStalledIsReplaced() throws IOException {
+        String injectionPoint = "SegmentedRaftLogWorker.runWorker";
+        CompletableFuture<Boolean> diskResumed = new CompletableFuture<>();
+        try (TestingCoordinators cluster = new TestingCoordinators(directory, 3, Map.of())) {
+            int leader = cluster.getLeaderIndex(0);
+            int follower = (leader + 1) % 3;
+            CodeInjectionForTesting.put(
+                    injectionPoint,
+                    (serverId, _, _) -> String.valueOf(serverId).equals("coordinator-" + leader) && diskResumed.join());
+            try {
+                // The requests give the leader entries to write.
+                TestingCoordinators.waitUntil(
+                        "another node leads",
+                        () -> cluster.send(follower, "ann", "GET", "/v1/tables", "")
+                                                .status()
+                                        == 200
+                                && !List.of(-1, leader).contains(cluster.getLeaderIndex(follower)));
+
+                runQueries(cluster, follower, 3);
+                assertThat(cluster.send(leader, "ann", "GET", "/health", "")
+                                .body()
+                                .toString())
+                        .contains("The disk has stalled");
+            } finally {
+                CodeInjectionForTesting.remove(injectionPoint);
+                diskResumed.complete(true);
+            }
         }
     }
 
@@ -201,7 +234,8 @@ class CoordinatorFailureTest {
             IntStream.range(0, nodeCount).forEach(cluster::awaitHealthy);
             assertThat(runQueries(cluster, nodeCount - 1, 3)).doesNotContainAnyElementsOf(lostIds);
             TestingCoordinators.waitUntil(
-                    "the hubs follow the new log", () -> cluster.getHubMarks().lastEntry().term() > lostMark.term());
+                    "the hubs follow the new log",
+                    () -> cluster.getHubMarks().lastEntry().term() > lostMark.term());
         }
     }
 
@@ -310,7 +344,8 @@ class CoordinatorFailureTest {
     private static void awaitCurrentMark(TestingCoordinators cluster) throws IOException {
         cluster.replaceHubs(HubWitness.Marks.NONE);
         TestingCoordinators.waitUntil(
-                "the leader reports its mark", () -> !cluster.getHubMarks().lastEntry().equals(CommitMark.NONE));
+                "the leader reports its mark",
+                () -> !cluster.getHubMarks().lastEntry().equals(CommitMark.NONE));
     }
 
     /** The log is purged in whole segments, and these queries fill one. */
@@ -335,7 +370,8 @@ class CoordinatorFailureTest {
             cluster.replaceHubs(new HubWitness.Marks(new CommitMark(7, 1000), new CommitMark(7, 1000)));
 
             TestingCoordinators.waitUntil(
-                    "the hubs follow the log", () -> cluster.getHubMarks().lastEntry().term() > 7);
+                    "the hubs follow the log",
+                    () -> cluster.getHubMarks().lastEntry().term() > 7);
             runQueries(cluster, 0, 1);
         }
     }

@@ -53,6 +53,47 @@ class HttpApiTest {
     }
 
     @Test
+    void catalogDropsTablesOnlyWithConfirmation(@TempDir Path directory) throws IOException {
+        try (TestingCoordinators single = new TestingCoordinators(directory, 1, Map.of())) {
+            TestingCoordinators.waitUntil(
+                    "the catalog is logged",
+                    () -> single.send(0, "operator", "GET", "/v1/catalog", "").status() == 200);
+            String body = "{\"expected_version\": 0, \"tables\": []";
+
+            TestingCoordinators.Response refusal = single.send(0, "operator", "PUT", "/v1/catalog", body + "}");
+
+            assertThat(refusal.status()).isEqualTo(400);
+            assertThat(refusal.body().toString()).contains("table items", "allow_drop");
+            assertThat(single.send(0, "operator", "GET", "/v1/catalog", "")
+                            .body()
+                            .get("tables"))
+                    .isNotEmpty();
+            assertThat(single.send(0, "operator", "PUT", "/v1/catalog", body + ", \"allow_drop\": true}")
+                            .body()
+                            .get("tables"))
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void keyLengthCountsCodePoints() {
+        String key = Character.toString(0x1F600).repeat(256);
+
+        cluster.awaitQuery(0, cluster.submitQuery(0, Map.of("sql", "SELECT 1", "idempotency_key", key)));
+        assertThat(cluster.post(0, "ann", Map.of("sql", "SELECT 1", "idempotency_key", key + "x"))
+                        .status())
+                .isEqualTo(400);
+        assertThat(cluster.send(
+                                0,
+                                "ann",
+                                "POST",
+                                "/v1/queries",
+                                "{\"sql\": \"SELECT 1\", \"idempotency_key\": \"\\udc00\"}")
+                        .status())
+                .isEqualTo(400);
+    }
+
+    @Test
     void pagesOfAnAnswerComeFromAnyCoordinator() {
         String queryId = cluster.submitQuery(
                 0, Map.of("sql", "SELECT id, price FROM items ORDER BY id", "min_version", 5_000_000));

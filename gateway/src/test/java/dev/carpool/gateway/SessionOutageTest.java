@@ -42,8 +42,12 @@ class SessionOutageTest {
                         .isEqualTo(503);
                 assertThat(queryRows(writer, "SELECT pg_catalog.current_setting('TimeZone'), pg_backend_pid()"))
                         .hasSize(1);
-                assertThat(queryRows(writer, "SELECT table_name FROM information_schema.tables WHERE table_name IN ('items', 'report')")).containsExactly("items");
-cluster.startNode(1 - leader);
+                assertThat(
+                                queryRows(
+                                        writer,
+                                        "SELECT table_name FROM information_schema.tables WHERE table_name IN ('items', 'report')"))
+                        .containsExactly("items");
+                cluster.startNode(1 - leader);
 
                 assertThat(rows.get()).containsExactly("7");
                 assertThatThrownBy(() -> queryRows(writer, "TABLE report")).hasMessageContaining("does not exist");

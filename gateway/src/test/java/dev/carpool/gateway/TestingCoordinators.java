@@ -1,13 +1,11 @@
 package dev.carpool.gateway;
 
-import dev.carpool.core.config.LiveTopology;
-import java.nio.file.Files;
-import dev.carpool.transport.rpc.RpcHandlers;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.carpool.coordinator.CoordinatorNode;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
+import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.Role;
@@ -15,8 +13,8 @@ import dev.carpool.core.config.Settings;
 import dev.carpool.core.config.Topology;
 import dev.carpool.core.config.User;
 import dev.carpool.core.config.User.UserRole;
-import dev.carpool.protocol.CommitMark;
 import dev.carpool.protocol.HubWitness;
+import dev.carpool.transport.rpc.RpcHandlers;
 import dev.carpool.transport.security.CertificateAuthority;
 import dev.carpool.transport.security.Credentials;
 import java.io.IOException;
@@ -27,6 +25,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -44,7 +43,6 @@ import java.util.Random;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
@@ -54,16 +52,15 @@ import java.util.stream.IntStream;
 final class TestingCoordinators implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
     private static final List<String> HUB_NAMES = List.of("hub-1", "hub-2");
-    
 
     final TestingScheduler scheduler = new TestingScheduler();
     /** The node that is cut off from cutHubNames, or -1. */
     volatile int indexWithoutHubs = -1;
 
     volatile List<String> cutHubNames = HUB_NAMES;
-    
-private final Path hubDirectory;
-private final Map<String, HubWitness> witnessesByHub = new HashMap<>();
+
+    private final Path hubDirectory;
+    private final Map<String, HubWitness> witnessesByHub = new HashMap<>();
 
     private final HttpClient httpClient =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
@@ -97,7 +94,7 @@ private final Map<String, HubWitness> witnessesByHub = new HashMap<>();
                 .stream()
                 .map(user -> Credentials.createUser(user.getKey(), user.getValue(), 1, user.getKey(), user.getKey()))
                 .toList();
-        
+
         for (NodeAddress address : addresses) {
             Path home = directory.resolve(address.name());
             configs.add(new NodeConfig(
@@ -115,9 +112,9 @@ private final Map<String, HubWitness> witnessesByHub = new HashMap<>();
                     TestingScheduler.CATALOG,
                     new Topology(addresses, List.of(), List.of(), 1000),
                     new Settings(settings)));
-}
-hubDirectory = Files.createDirectories(directory.resolve("hubs"));
-replaceHubs(HubWitness.Marks.NONE);
+        }
+        hubDirectory = Files.createDirectories(directory.resolve("hubs"));
+        replaceHubs(HubWitness.Marks.NONE);
         IntStream.range(0, nodeCount).forEach(this::startNode);
         IntStream.range(0, nodeCount).forEach(this::awaitHealthy);
     }
@@ -161,33 +158,46 @@ replaceHubs(HubWitness.Marks.NONE);
                         scheduler::startScheduler,
                         scheduler,
                         request -> HUB_NAMES.stream()
-                                .collect(Collectors.toMap(
-                                        name -> name,
-                                        name -> exchangeMark(
-                                                index, name, request)))));
+                                .collect(Collectors.toMap(name -> name, name -> exchangeMark(index, name, request)))));
     }
 
     /** Replaces every hub by one that holds the given marks, as a restore or a lost disk does. */
-synchronized void replaceHubs(HubWitness.Marks marks) throws IOException {
-witnessesByHub.values().forEach(HubWitness::close);
-NodeConfig template = configs.getFirst();
-for (String name : HUB_NAMES) {
-Path home = Files.createTempDirectory(hubDirectory, name);
-NodeConfig config = new NodeConfig(name, Role.HUB, 0, "127.0.0.1", 0, 0, home, null, home.resolve("marker"), template.tls(), template.users(), template.catalog(), template.topology(), template.settings());
-HubWitness witness = new HubWitness(config, new LiveTopology(config), new RpcHandlers());
-witness.exchangeMark(new HubWitness.Request(marks, 0, 0));
-witnessesByHub.put(name, witness);
-}
-}
+    synchronized void replaceHubs(HubWitness.Marks marks) throws IOException {
+        witnessesByHub.values().forEach(HubWitness::close);
+        NodeConfig template = configs.getFirst();
+        for (String name : HUB_NAMES) {
+            Path home = Files.createTempDirectory(hubDirectory, name);
+            NodeConfig config = new NodeConfig(
+                    name,
+                    Role.HUB,
+                    0,
+                    "127.0.0.1",
+                    0,
+                    0,
+                    home,
+                    null,
+                    home.resolve("marker"),
+                    template.tls(),
+                    template.users(),
+                    template.catalog(),
+                    template.topology(),
+                    template.settings());
+            HubWitness witness = new HubWitness(config, new LiveTopology(config), new RpcHandlers());
+            witness.exchangeMark(new HubWitness.Request(marks, 0, 0));
+            witnessesByHub.put(name, witness);
+        }
+    }
 
-/** Returns the highest marks that any hub holds. */
-synchronized HubWitness.Marks getHubMarks() {
-return witnessesByHub.values().stream()
-.map(witness -> witness.exchangeMark(new HubWitness.Request(HubWitness.Marks.NONE, 0, 0)).marks())
-.reduce(HubWitness.Marks.NONE, HubWitness.Marks::max);
-}
+    /** Returns the highest marks that any hub holds. */
+    synchronized HubWitness.Marks getHubMarks() {
+        return witnessesByHub.values().stream()
+                .map(witness -> witness.exchangeMark(new HubWitness.Request(HubWitness.Marks.NONE, 0, 0))
+                        .marks())
+                .reduce(HubWitness.Marks.NONE, HubWitness.Marks::max);
+    }
 
-private synchronized CompletableFuture<HubWitness.Reply> exchangeMark(int index, String hubName, HubWitness.Request request) {
+    private synchronized CompletableFuture<HubWitness.Reply> exchangeMark(
+            int index, String hubName, HubWitness.Request request) {
         return index == indexWithoutHubs && cutHubNames.contains(hubName)
                 ? CompletableFuture.failedFuture(new CarpoolException(ErrorCode.CONNECTION_FAILURE, "No hub"))
                 : CompletableFuture.completedFuture(witnessesByHub.get(hubName).exchangeMark(request));
@@ -263,7 +273,7 @@ private synchronized CompletableFuture<HubWitness.Reply> exchangeMark(int index,
     public void close() {
         nodesByIndex.values().forEach(CoordinatorNode::close);
         witnessesByHub.values().forEach(HubWitness::close);
-scheduler.close();
+        scheduler.close();
         httpClient.shutdownNow();
     }
 

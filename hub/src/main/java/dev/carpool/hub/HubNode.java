@@ -1,6 +1,5 @@
 package dev.carpool.hub;
 
-import dev.carpool.protocol.StopAnnouncer;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ComponentStack;
 import dev.carpool.core.ErrorCode;
@@ -23,6 +22,7 @@ import dev.carpool.hub.memory.MemoryPool;
 import dev.carpool.hub.store.HubStore;
 import dev.carpool.protocol.HubConnections;
 import dev.carpool.protocol.HubWitness;
+import dev.carpool.protocol.StopAnnouncer;
 import dev.carpool.sql.function.PostgresFunctions;
 import dev.carpool.storage.Database;
 import dev.carpool.transport.http.HttpServer;
@@ -46,7 +46,7 @@ public final class HubNode implements Node {
 
     private Runnable stopAnnouncement = () -> {};
 
-private HubNode() {}
+    private HubNode() {}
 
     /** Returns once the hub listens. */
     public static HubNode start(NodeConfig config) {
@@ -67,8 +67,10 @@ private HubNode() {}
 
     @Override
     public void close() {
-// A query may have caused a storage failure, so that stop counts as a crash.
-if (findStorageFailure().isEmpty()) { stopAnnouncement.run(); }
+        // A query may have caused a storage failure, so that stop counts as a crash.
+        if (findStorageFailure().isEmpty()) {
+            stopAnnouncement.run();
+        }
         components.close();
     }
 
@@ -118,9 +120,9 @@ if (findStorageFailure().isEmpty()) { stopAnnouncement.run(); }
         failureChecks.add(executor::findStorageFailure);
         LiveUsers users = new LiveUsers(config);
         UserRelay.register(handlers, topology, users, config.tls());
-StopAnnouncer announcer = new StopAnnouncer(topology);
-handlers.addListener(announcer);
-stopAnnouncement = announcer::announceStop;
+        StopAnnouncer announcer = new StopAnnouncer(topology);
+        handlers.addListener(announcer);
+        stopAnnouncement = announcer::announceStop;
         components.push(RpcServer.start(
                 config.listenHost(),
                 address.rpcPort(),

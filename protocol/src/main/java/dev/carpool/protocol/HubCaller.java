@@ -15,6 +15,8 @@ public interface HubCaller {
         return List.of();
     }
 
-/** Returns whether a hub has announced an orderly stop since it last connected. */
-default boolean hasAnnouncedStop(String hub) { return false; }
+    /** Returns whether a hub has announced an orderly stop since it last connected. */
+    default boolean hasAnnouncedStop(String hub) {
+        return false;
+    }
 }

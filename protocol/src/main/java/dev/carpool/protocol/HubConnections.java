@@ -1,9 +1,5 @@
 package dev.carpool.protocol;
 
-import dev.carpool.transport.rpc.ConnectionListener;
-import dev.carpool.transport.rpc.RpcHandlers;
-import dev.carpool.transport.rpc.Empty;
-import java.util.Set;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.CatalogSnapshot;
@@ -11,16 +7,20 @@ import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.Role;
 import dev.carpool.transport.protocol.PublishCatalog;
+import dev.carpool.transport.rpc.ConnectionListener;
+import dev.carpool.transport.rpc.Empty;
 import dev.carpool.transport.rpc.RpcCaller;
 import dev.carpool.transport.rpc.RpcClient;
 import dev.carpool.transport.rpc.RpcClients;
 import dev.carpool.transport.rpc.RpcConnection;
+import dev.carpool.transport.rpc.RpcHandlers;
 import dev.carpool.transport.rpc.RpcMethod;
 import dev.carpool.transport.rpc.RpcOptions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -31,7 +31,7 @@ public final class HubConnections implements HubCaller, AutoCloseable {
     private final RpcClients clients;
     private final Catalog catalog;
     private final boolean isCoordinator;
-private final Set<String> stoppedHubs = ConcurrentHashMap.newKeySet();
+    private final Set<String> stoppedHubs = ConcurrentHashMap.newKeySet();
     private final Map<String, Publication> publicationsByHub = new ConcurrentHashMap<>();
 
     /** An acceptance holds for one connection, since the hub may have restarted on another configuration before the next. */
@@ -41,16 +41,22 @@ private final Set<String> stoppedHubs = ConcurrentHashMap.newKeySet();
     public HubConnections(NodeConfig config, LiveTopology topology) {
         catalog = config.catalog();
         isCoordinator = config.role() == Role.COORDINATOR;
-        clients = new RpcClients(RpcOptions.of(config), new RpcHandlers().register(StopAnnouncer.METHOD, (_, call) -> {
-stoppedHubs.add(call.getPeerName());
-return Empty.INSTANCE;
-}).addListener(new ConnectionListener() {
-@Override
-public void onConnected(RpcConnection connection) { stoppedHubs.remove(connection.getPeerName()); }
+        clients = new RpcClients(
+                RpcOptions.of(config),
+                new RpcHandlers()
+                        .register(StopAnnouncer.METHOD, (_, call) -> {
+                            stoppedHubs.add(call.getPeerName());
+                            return Empty.INSTANCE;
+                        })
+                        .addListener(new ConnectionListener() {
+                            @Override
+                            public void onConnected(RpcConnection connection) {
+                                stoppedHubs.remove(connection.getPeerName());
+                            }
 
-@Override
-public void onDisconnected(RpcConnection connection) {}
-}));
+                            @Override
+                            public void onDisconnected(RpcConnection connection) {}
+                        }));
         topology.subscribe(current -> clients.setPeers(current.hubs().stream()
                 .filter(hub -> !hub.name().equals(config.name()))
                 .toList()));
@@ -97,9 +103,11 @@ public void onDisconnected(RpcConnection connection) {}
     }
 
     @Override
-public boolean hasAnnouncedStop(String hub) { return stoppedHubs.contains(hub); }
+    public boolean hasAnnouncedStop(String hub) {
+        return stoppedHubs.contains(hub);
+    }
 
-@Override
+    @Override
     public void close() {
         clients.close();
     }

@@ -1,28 +1,26 @@
 package dev.carpool.protocol;
 
-import java.util.concurrent.CompletableFuture;
-import dev.carpool.core.config.TlsFiles;
-import dev.carpool.transport.security.SignedState;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.NodeStateFile;
 import dev.carpool.core.config.SiteLink;
+import dev.carpool.core.config.TlsFiles;
 import dev.carpool.transport.rpc.ConnectionListener;
-import dev.carpool.transport.rpc.Empty;
 import dev.carpool.transport.rpc.FindSiteCatalog;
-import dev.carpool.transport.rpc.GetSiteTopology;
 import dev.carpool.transport.rpc.MethodId;
 import dev.carpool.transport.rpc.Priority;
 import dev.carpool.transport.rpc.RpcConnection;
 import dev.carpool.transport.rpc.RpcHandlers;
 import dev.carpool.transport.rpc.RpcMethod;
+import dev.carpool.transport.security.SignedState;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -39,7 +37,7 @@ public final class HubWitness implements ConnectionListener, AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(HubWitness.class);
     /** Exceeds the longest backoff with which a running site connects. */
-private static final Duration SITE_CONNECTION_PERIOD = Duration.ofSeconds(4);
+    private static final Duration SITE_CONNECTION_PERIOD = Duration.ofSeconds(4);
 
     private static final long WRITE_INTERVAL_MS = 100;
 
@@ -48,8 +46,8 @@ private static final Duration SITE_CONNECTION_PERIOD = Duration.ofSeconds(4);
     private final NodeStateFile<Marks> file;
     private final LiveTopology topology;
     private final Catalog catalog;
-private final TlsFiles tls;
-private final CompletableFuture<Boolean> sitesConnected = new CompletableFuture<>();
+    private final TlsFiles tls;
+    private final CompletableFuture<Boolean> sitesConnected = new CompletableFuture<>();
     private final AtomicReference<Marks> highestMark;
     private final Map<Integer, UnlistedSite> unlistedSites = new ConcurrentHashMap<>();
     private final Map<RpcConnection, CatalogSnapshot> newerSiteCatalogs = new ConcurrentHashMap<>();
@@ -80,7 +78,8 @@ private final CompletableFuture<Boolean> sitesConnected = new CompletableFuture<
             Marks marks,
             LiveTopology.@Nullable Versioned newerTopology,
             @Nullable CatalogSnapshot newerCatalog,
-            List<UnlistedSite> unlistedSites, boolean isAwaitingSites) {}
+            List<UnlistedSite> unlistedSites,
+            boolean isAwaitingSites) {}
 
     /** A running site that the hub does not list, although the site belongs to a later topology than the hub's. */
     public record UnlistedSite(long topologyVersion, SiteLink link, Map<String, Long> minNotBeforeByName) {}
@@ -89,11 +88,11 @@ private final CompletableFuture<Boolean> sitesConnected = new CompletableFuture<
     public HubWitness(NodeConfig config, LiveTopology topology, RpcHandlers handlers) {
         this.topology = topology;
         catalog = config.catalog();
-tls = config.tls();
-if (topology.getVersioned().version() == 0) {
-// A hub that has received no topology was not restored.
-sitesConnected.complete(true);
-}
+        tls = config.tls();
+        if (topology.getVersioned().version() == 0) {
+            // A hub that has received no topology was not restored.
+            sitesConnected.complete(true);
+        }
         file = new NodeStateFile<>(config, "commit-mark", Marks.class);
         storedMark = file.readIfIntact().orElse(Marks.NONE);
         highestMark = new AtomicReference<>(storedMark);
@@ -115,23 +114,34 @@ sitesConnected.complete(true);
                 ownCatalog.version() > request.catalogVersion() ? ownCatalog : null,
                 unlistedSites.values().stream()
                         .filter(site -> site.topologyVersion() > request.topologyVersion())
-                        .toList(), !sitesConnected.isDone());
+                        .toList(),
+                !sitesConnected.isDone());
     }
 
     /** A removed site has an older topology than the hub. One with a later topology was added after the hub's backup. */
     @Override
     public void onConnected(RpcConnection connection) {
-var _ = sitesConnected.completeOnTimeout(true, SITE_CONNECTION_PERIOD.toMillis(), TimeUnit.MILLISECONDS);
+        var _ = sitesConnected.completeOnTimeout(true, SITE_CONNECTION_PERIOD.toMillis(), TimeUnit.MILLISECONDS);
         if (SiteLink.findSiteId(connection.getPeerName()).stream()
                 .anyMatch(topology.get().getSiteIds()::contains)) {
-var _ = SignedState.CATALOG.findNewerValue(connection, tls, catalog.getSnapshot().version())
-.thenAccept(newer -> newerSiteCatalogs.compute(connection, (_, _) -> connection.isOpen() ? newer.orElse(null) : null));
+            var _ = SignedState.CATALOG
+                    .findNewerValue(connection, tls, catalog.getSnapshot().version())
+                    .thenAccept(newer -> newerSiteCatalogs.compute(
+                            connection, (_, _) -> connection.isOpen() ? newer.orElse(null) : null));
         }
         SiteLink.findSiteId(connection.getPeerName()).stream()
                 .filter(siteId -> !topology.get().getSiteIds().contains(siteId))
-                .forEach(siteId -> SignedState.TOPOLOGY.findNewerValue(connection, tls, topology.getVersioned().version())
-.thenAccept(newer -> newer.ifPresent(view -> view.topology().sites().forEach(link -> unlistedSites.put(siteId, new UnlistedSite(view.version(), link, view.topology().minNotBeforeByName())))))
-.exceptionally(_ -> null)
+                .forEach(siteId -> SignedState.TOPOLOGY
+                        .findNewerValue(connection, tls, topology.getVersioned().version())
+                        .thenAccept(newer -> newer.ifPresent(view -> view.topology()
+                                .sites()
+                                .forEach(link -> unlistedSites.put(
+                                        siteId,
+                                        new UnlistedSite(
+                                                view.version(),
+                                                link,
+                                                view.topology().minNotBeforeByName())))))
+                        .exceptionally(_ -> null)
                         .join());
     }
 

@@ -14,7 +14,8 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** Tells the coordinators that a hub stops on request, so that they suspect no query of having ended it. */
 public final class StopAnnouncer implements ConnectionListener {
-    static final RpcMethod<Empty, Empty> METHOD = new RpcMethod<>(MethodId.ANNOUNCE_STOP, Empty.class, Empty.class, Priority.CONTROL);
+    static final RpcMethod<Empty, Empty> METHOD =
+            new RpcMethod<>(MethodId.ANNOUNCE_STOP, Empty.class, Empty.class, Priority.CONTROL);
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
     private final Set<RpcConnection> connections = ConcurrentHashMap.newKeySet();
@@ -38,7 +39,8 @@ public final class StopAnnouncer implements ConnectionListener {
     public void announceStop() {
         connections.stream()
                 .filter(connection -> topology.isCoordinator(connection.getPeerName()))
-                .map(connection -> connection.call(METHOD, Empty.INSTANCE, TIMEOUT).exceptionally(_ -> Empty.INSTANCE))
+                .map(connection ->
+                        connection.call(METHOD, Empty.INSTANCE, TIMEOUT).exceptionally(_ -> Empty.INSTANCE))
                 .toList()
                 .forEach(CompletableFuture::join);
     }

@@ -132,7 +132,7 @@ final class ClusterClient implements AutoCloseable {
     }
 
     /** The caller must have confirmed the drops from expectedVersion. */
-CatalogSnapshot changeCatalog(long expectedVersion, List<TableSchema> tables)
+    CatalogSnapshot changeCatalog(long expectedVersion, List<TableSchema> tables)
             throws IOException, InterruptedException {
         byte[] body = Json.MAPPER.writeValueAsBytes(new MembershipRoutes.CatalogChange(expectedVersion, tables, true));
         return callCoordinator(

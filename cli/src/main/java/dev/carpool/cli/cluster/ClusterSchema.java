@@ -1,6 +1,5 @@
 package dev.carpool.cli.cluster;
 
-import dev.carpool.core.catalog.SchemaDrops;
 import dev.carpool.cli.cluster.ProgressWait.Pending;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.DurableFiles;
@@ -8,6 +7,7 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.SchemaChange;
+import dev.carpool.core.catalog.SchemaDrops;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.config.Role;
 import dev.carpool.core.config.SiteLink;
@@ -131,7 +131,11 @@ public final class ClusterSchema {
 
     /** Lists the dropped tables and columns that a site with the embedded source holds. */
     static List<String> findDeletions(ClusterSpec spec, CatalogSnapshot current, CatalogSnapshot next) {
-        return SchemaDrops.listDrops(current.tables().stream().filter(table -> !findEmbeddedSites(spec, table).isEmpty()).toList(), next);
+        return SchemaDrops.listDrops(
+                current.tables().stream()
+                        .filter(table -> !findEmbeddedSites(spec, table).isEmpty())
+                        .toList(),
+                next);
     }
 
     private static List<ClusterSpec.Site> findEmbeddedSites(ClusterSpec spec, TableSchema table) {

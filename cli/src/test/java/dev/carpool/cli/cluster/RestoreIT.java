@@ -19,7 +19,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Backups and restores of a cluster of real processes, as docs/recovery.md describes them. */
 @Timeout(300)
@@ -182,7 +181,6 @@ class RestoreIT {
     }
 
     @Test
-    
     void siteThatWasRemovedBeforeTheBackupAndAddedAfterItReturns() throws Exception {
         testing.membership.addSite(2, testing.writeSite(2, 2), null);
         testing.membership.removeNode("site-2");
@@ -196,7 +194,6 @@ class RestoreIT {
             restoreNode(name);
         }
         testing.cluster.startNodes(List.of(getNode("hub-1"), getNode(COORDINATOR)));
-        
 
         assertThat(testing.querySum()).isEqualTo(3);
     }

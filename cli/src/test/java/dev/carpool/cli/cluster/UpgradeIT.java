@@ -1,7 +1,5 @@
 package dev.carpool.cli.cluster;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -15,13 +13,14 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Opens the directories of killed clusters of earlier releases, which create-upgrade-fixture.sh has written. */
 class UpgradeIT {
@@ -32,24 +31,34 @@ class UpgradeIT {
 
     @ParameterizedTest
     @CsvSource({"720d456, 1735689611243613", "0ee5987, 1735689612361365", "9749675, 1735689620528485"})
-    void opensWholeAndChangesItsSchemaBeforeTheLastSiteIsUpgraded(String release, long submittedMinVersion) throws Exception {
+    void opensWholeAndChangesItsSchemaBeforeTheLastSiteIsUpgraded(String release, long submittedMinVersion)
+            throws Exception {
         ClusterDirectory files = extractCluster(release);
         try (TestingCluster chain = new TestingCluster(directory)) {
             ClusterFile nodes = chain.cluster.readClusterFile();
             ClusterFile.Node coordinator = nodes.getNode("coordinator-1");
             long minFirstQueryId = computeClockQueryId();
-chain.cluster.startNodes(
+            chain.cluster.startNodes(
                     NODE_NAMES.subList(0, 4).stream().map(nodes::getNode).toList());
-long maxFirstQueryId = computeClockQueryId();
+            long maxFirstQueryId = computeClockQueryId();
 
             JsonNode oldAnswer = chain.send(coordinator, "/v1/queries/1", null);
             assertThat(oldAnswer.path("rows")).hasToString("[[\"3.50\"]]");
             for (int number = 1; number <= 5; number++) {
-Map<String, Object> original = Map.of("sql", "SELECT sum(amount) FROM sales", "idempotency_key", "query-" + number, "min_version", submittedMinVersion);
-assertThat(chain.send(coordinator, "/v1/queries", original).path("query_id").asText()).isEqualTo(Integer.toString(number));
-}
-// Without the min_version, it is another request.
-Map<String, Object> query = Map.of("sql", "SELECT sum(amount) FROM sales", "idempotency_key", "query-1");
+                Map<String, Object> original = Map.of(
+                        "sql",
+                        "SELECT sum(amount) FROM sales",
+                        "idempotency_key",
+                        "query-" + number,
+                        "min_version",
+                        submittedMinVersion);
+                assertThat(chain.send(coordinator, "/v1/queries", original)
+                                .path("query_id")
+                                .asText())
+                        .isEqualTo(Integer.toString(number));
+            }
+            // Without the min_version, it is another request.
+            Map<String, Object> query = Map.of("sql", "SELECT sum(amount) FROM sales", "idempotency_key", "query-1");
             assertThatIOException()
                     .isThrownBy(() -> chain.send(coordinator, "/v1/queries", query))
                     .withMessageContainingAll("status=409", "query 1");
@@ -81,7 +90,10 @@ Map<String, Object> query = Map.of("sql", "SELECT sum(amount) FROM sales", "idem
                     .path("query_id")
                     .asText();
             assertThat(Long.parseLong(queryId)).isBetween(minFirstQueryId, maxFirstQueryId);
-assertThat(chain.send(coordinator, "/v1/queries", Map.of("sql", "SELECT 1")).path("query_id").asLong()).isEqualTo(Long.parseLong(queryId) + 1);
+            assertThat(chain.send(coordinator, "/v1/queries", Map.of("sql", "SELECT 1"))
+                            .path("query_id")
+                            .asLong())
+                    .isEqualTo(Long.parseLong(queryId) + 1);
             assertThat(chain.send(coordinator, "/v1/queries/" + queryId + "?wait_ms=60000", null)
                             .path("rows"))
                     .hasToString("[[\"milk\",\"4\",\"7.000\",\"12\"]]");
@@ -127,9 +139,11 @@ assertThat(chain.send(coordinator, "/v1/queries", Map.of("sql", "SELECT 1")).pat
     }
 
     /** Returns the first id of a coordinator that restarts now. Any restart may be a restore, so ids follow the clock. */
-private static long computeClockQueryId() { return 10 * Instant.parse("2026-01-01T00:00:00Z").until(Instant.now()).toMillis(); }
+    private static long computeClockQueryId() {
+        return 10 * Instant.parse("2026-01-01T00:00:00Z").until(Instant.now()).toMillis();
+    }
 
-private static HttpRequest.Builder createRequest(String url, String userName) {
+    private static HttpRequest.Builder createRequest(String url, String userName) {
         return HttpRequest.newBuilder(URI.create(url)).header("Authorization", "Bearer test-token-" + userName);
     }
 

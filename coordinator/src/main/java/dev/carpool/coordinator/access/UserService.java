@@ -1,6 +1,5 @@
 package dev.carpool.coordinator.access;
 
-import java.util.Comparator;
 import dev.carpool.coordinator.CoordinatorPeers;
 import dev.carpool.coordinator.log.Command;
 import dev.carpool.coordinator.log.QueryLog;
@@ -21,6 +20,7 @@ import dev.carpool.transport.security.LiveUsers;
 import dev.carpool.transport.security.PublishUsers;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -46,7 +46,7 @@ public final class UserService implements AutoCloseable {
     private final Map<String, PublishUsers.Reply> replies = new ConcurrentHashMap<>();
     private final Set<String> calledNames = ConcurrentHashMap.newKeySet();
     private final Map<Integer, UserList> revokingViewsBySite = new ConcurrentHashMap<>();
-private final LiveUsers users;
+    private final LiveUsers users;
     private final LiveTopology topology;
     private final QueryLog log;
     private final CoordinatorPeers peers;
@@ -98,7 +98,8 @@ private final LiveUsers users;
     public boolean isReconciled() {
         Set<String> hubNames = Topology.getNames(topology.get().hubs());
         return (hubNames.isEmpty() || hubNames.stream().anyMatch(replies::containsKey))
-                && users.get().version() <= log.getTable().getUsers().version() && findRestrictedUsers(users.get()).isEmpty();
+                && users.get().version() <= log.getTable().getUsers().version()
+                && findRestrictedUsers(users.get()).isEmpty();
     }
 
     /** Returns the nodes that have not confirmed {@code version} since they last connected. */
@@ -144,24 +145,27 @@ private final LiveUsers users;
         UserList newest = users.get();
         if (newest.version() > logged.version() && pendingAdoption.isDone()) {
             pendingAdoption = log.append(createChange(logged, newest.version(), newest.users()));
-} else if (newest.version() == logged.version() && pendingAdoption.isDone()) {
-// The version advances by 1 only, so that it stays below that of the sites which have not connected yet.
-findRestrictedUsers(newest).ifPresent(restricted -> {
-LOG.warn("Revoking access that the restored query log still grants. Run cluster apply to restore the current users");
-pendingAdoption = log.append(createChange(logged, 0, restricted.users()));
-});
-}
-}
+        } else if (newest.version() == logged.version() && pendingAdoption.isDone()) {
+            // The version advances by 1 only, so that it stays below that of the sites which have not connected yet.
+            findRestrictedUsers(newest).ifPresent(restricted -> {
+                LOG.warn(
+                        "Revoking access that the restored query log still grants. Run cluster apply to restore the current users");
+                pendingAdoption = log.append(createChange(logged, 0, restricted.users()));
+            });
+        }
+    }
 
-/** Returns what remains of current under the sites' newer views, if that differs from current. */
-private Optional<UserList> findRestrictedUsers(UserList current) {
-revokingViewsBySite.values().removeIf(view -> view.version() <= current.version());
-UserList restricted = current;
-for (Map.Entry<Integer, UserList> entry : revokingViewsBySite.entrySet().stream().sorted(Map.Entry.comparingByValue(Comparator.comparingLong(UserList::version))).toList()) {
-restricted = restricted.applyRevocations(entry.getKey(), entry.getValue());
-}
-return restricted.equals(current) ? Optional.empty() : Optional.of(restricted);
-}
+    /** Returns what remains of current under the sites' newer views, if that differs from current. */
+    private Optional<UserList> findRestrictedUsers(UserList current) {
+        revokingViewsBySite.values().removeIf(view -> view.version() <= current.version());
+        UserList restricted = current;
+        for (Map.Entry<Integer, UserList> entry : revokingViewsBySite.entrySet().stream()
+                .sorted(Map.Entry.comparingByValue(Comparator.comparingLong(UserList::version)))
+                .toList()) {
+            restricted = restricted.applyRevocations(entry.getKey(), entry.getValue());
+        }
+        return restricted.equals(current) ? Optional.empty() : Optional.of(restricted);
+    }
 
     private Command createChange(UserState logged, long minVersion, List<User> requested) {
         return new Command.ChangeUsers(
@@ -204,8 +208,10 @@ return restricted.equals(current) ? Optional.empty() : Optional.of(restricted);
             calledNames.add(nodeName);
             var _ = publication.whenCompleteAsync(
                     (reply, _) -> {
-                        if (reply != null) { Optional.ofNullable(reply.newerUsers()).ifPresent(users::update);
-revokingViewsBySite.putAll(reply.revokingViewsBySite()); }
+                        if (reply != null) {
+                            Optional.ofNullable(reply.newerUsers()).ifPresent(users::update);
+                            revokingViewsBySite.putAll(reply.revokingViewsBySite());
+                        }
                         replies.compute(nodeName, (_, _) -> reply);
                         calledNames.remove(nodeName);
                     },

@@ -1,6 +1,5 @@
 package dev.carpool.coordinator.log;
 
-import java.util.UUID;
 import dev.carpool.coordinator.log.QueryRecord.Active;
 import dev.carpool.coordinator.log.QueryRecord.Finished;
 import dev.carpool.coordinator.schedule.ResultHandle;
@@ -18,6 +17,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -186,20 +186,27 @@ public final class QueryTable {
     }
 
     /** Returns whether a finished query comes from a snapshot that predates request digests. */
-synchronized boolean lacksDigests() {
-return finishedQueries.values().stream().anyMatch(query -> query.requestDigest() == null);
-}
+    synchronized boolean lacksDigests() {
+        return finishedQueries.values().stream().anyMatch(query -> query.requestDigest() == null);
+    }
 
-/** Gives each such query the digest of its key's logged submissions, unless those differ. */
-synchronized void recoverDigests(Map<UserKey, Set<UUID>> digestsByKey) {
-finishedQueries.replaceAll((queryId, query) -> {
-Set<UUID> digests = digestsByKey.getOrDefault(new UserKey(query.userName(), query.idempotencyKey()), Set.of());
-return query.requestDigest() == null && digests.size() == 1
-? new Finished(queryId, query.userName(), query.idempotencyKey(), digests.iterator().next(), query.outcome()) : query;
-});
-}
+    /** Gives each such query the digest of its key's logged submissions, unless those differ. */
+    synchronized void recoverDigests(Map<UserKey, Set<UUID>> digestsByKey) {
+        finishedQueries.replaceAll((queryId, query) -> {
+            Set<UUID> digests =
+                    digestsByKey.getOrDefault(new UserKey(query.userName(), query.idempotencyKey()), Set.of());
+            return query.requestDigest() == null && digests.size() == 1
+                    ? new Finished(
+                            queryId,
+                            query.userName(),
+                            query.idempotencyKey(),
+                            digests.iterator().next(),
+                            query.outcome())
+                    : query;
+        });
+    }
 
-private Optional<QueryRecord> submitQuery(Command.Submit submit) {
+    private Optional<QueryRecord> submitQuery(Command.Submit submit) {
         Submission submission = submit.submission();
         boolean isKeyUsed = submit.minQueryId() == 0
                 ? queryIdsByKey.containsKey(new UserKey(submission.userName(), submission.idempotencyKey()))

@@ -409,7 +409,8 @@ final class RaftNode implements AutoCloseable {
                 return new LogIndex(reply.getLogIndex());
             });
         } catch (IOException e) {
-            return CompletableFuture.failedFuture(e);
+            return CompletableFuture.failedFuture(
+                    new CarpoolException(ErrorCode.CANNOT_CONNECT_NOW, "The query log is not running: " + e, e));
         }
     }
 

@@ -1,10 +1,5 @@
 package dev.carpool.coordinator.log;
 
-import java.util.HashSet;
-import java.util.HashMap;
-import java.util.UUID;
-import java.util.Set;
-import java.util.Map;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.DurableFiles;
 import dev.carpool.core.ErrorCode;
@@ -18,7 +13,12 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.DigestOutputStream;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
@@ -144,11 +144,19 @@ final class RatisStateMachine extends BaseStateMachine {
         }
         storage.init(raftStorage);
         reinitialize();
-if (table.lacksDigests()) {
-Map<QueryTable.UserKey, Set<UUID>> digestsByKey = new HashMap<>();
-StoredLog.readSubmissions(raftStorage.getStorageDir().getCurrentDir().toPath(), getLastAppliedTermIndex().getIndex(), submission -> digestsByKey.computeIfAbsent(new QueryTable.UserKey(submission.userName(), submission.idempotencyKey()), _ -> new HashSet<>()).add(Submission.computeDigest(submission.sql(), submission.explainMode(), submission.minVersion())));
-table.recoverDigests(digestsByKey);
-}
+        if (table.lacksDigests()) {
+            Map<QueryTable.UserKey, Set<UUID>> digestsByKey = new HashMap<>();
+            StoredLog.readSubmissions(
+                    raftStorage.getStorageDir().getCurrentDir().toPath(),
+                    getLastAppliedTermIndex().getIndex(),
+                    submission -> digestsByKey
+                            .computeIfAbsent(
+                                    new QueryTable.UserKey(submission.userName(), submission.idempotencyKey()),
+                                    _ -> new HashSet<>())
+                            .add(Submission.computeDigest(
+                                    submission.sql(), submission.explainMode(), submission.minVersion())));
+            table.recoverDigests(digestsByKey);
+        }
     }
 
     @Override

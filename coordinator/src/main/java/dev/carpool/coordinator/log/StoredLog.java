@@ -1,6 +1,5 @@
 package dev.carpool.coordinator.log;
 
-import java.util.function.Consumer;
 import dev.carpool.core.Checksums;
 import dev.carpool.core.DurableFiles;
 import java.io.IOException;
@@ -19,6 +18,7 @@ import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -122,15 +122,23 @@ record StoredLog(
     }
 
     /** Passes on the submissions up to lastIndex that the segments in {@code current} still hold. */
-static void readSubmissions(Path current, long lastIndex, Consumer<Submission> consumer) throws IOException {
-for (Map.Entry<Long, Path> file : listSegments(current).entrySet()) {
-for (LogEntryProto entry : parseSegment(Files.readAllBytes(file.getValue()), file.getKey()).entries()) {
-if (entry.hasStateMachineLogEntry() && entry.getIndex() <= lastIndex) {
-for (Command command : LogFormat.decodeEntry(entry.getStateMachineLogEntry().getLogData().newInput())) {
-if (command instanceof Command.Submit submit) { consumer.accept(submit.submission()); }
-}}}}}
+    static void readSubmissions(Path current, long lastIndex, Consumer<Submission> consumer) throws IOException {
+        for (Map.Entry<Long, Path> file : listSegments(current).entrySet()) {
+            for (LogEntryProto entry : parseSegment(Files.readAllBytes(file.getValue()), file.getKey())
+                    .entries()) {
+                if (entry.hasStateMachineLogEntry() && entry.getIndex() <= lastIndex) {
+                    for (Command command : LogFormat.decodeEntry(
+                            entry.getStateMachineLogEntry().getLogData().newInput())) {
+                        if (command instanceof Command.Submit submit) {
+                            consumer.accept(submit.submission());
+                        }
+                    }
+                }
+            }
+        }
+    }
 
-/** Renames the log's directory, so that the node starts empty while an operator can still reach the files. */
+    /** Renames the log's directory, so that the node starts empty while an operator can still reach the files. */
     static void moveAside(Path directory) throws IOException {
         Path target = directory.resolveSibling(directory.getFileName() + ".discarded");
         FileUtils.deleteFully(target);

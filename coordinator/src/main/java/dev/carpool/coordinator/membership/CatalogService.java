@@ -1,6 +1,5 @@
 package dev.carpool.coordinator.membership;
 
-import dev.carpool.core.catalog.SchemaDrops;
 import dev.carpool.coordinator.log.Command;
 import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.core.CarpoolException;
@@ -8,6 +7,7 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.catalog.LiveCatalog;
 import dev.carpool.core.catalog.SchemaChange;
+import dev.carpool.core.catalog.SchemaDrops;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.protocol.HubCaller;
@@ -53,9 +53,12 @@ public final class CatalogService {
     }
 
     /** Like {@link #synchronizeWithLeader}, but the hubs' confirmation suffices while no leader is known. */
-public void synchronizeSchema() { log.awaitCurrentState(); var _ = applyLoggedCatalog(); }
+    public void synchronizeSchema() {
+        log.awaitCurrentState();
+        var _ = applyLoggedCatalog();
+    }
 
-/**
+    /**
      * Commits the tables of a schema file. It throws OBJECT_NOT_IN_PREREQUISITE_STATE unless the catalog is at
      * expectedVersion or already has these tables, and INVALID_PARAMETER_VALUE for a drop without allowsDrop.
      */
@@ -65,10 +68,13 @@ public void synchronizeSchema() { log.awaitCurrentState(); var _ = applyLoggedCa
                 .map(siteCatalog -> checkSiteCatalog(siteCatalog, declaredTables))
                 .orElseGet(() -> SchemaChange.derive(current, declaredTables).catalog());
         if (current.version() == expectedVersion) {
-List<String> drops = SchemaDrops.listDrops(current.tables(), next);
-if (!allowsDrop && !drops.isEmpty()) {
-throw new CarpoolException(ErrorCode.INVALID_PARAMETER_VALUE, "The schema change is refused, and nothing was altered. It drops %s. Sites with the embedded source delete those values; confirm with allow_drop=true".formatted(String.join(", ", drops)));
-}
+            List<String> drops = SchemaDrops.listDrops(current.tables(), next);
+            if (!allowsDrop && !drops.isEmpty()) {
+                throw new CarpoolException(
+                        ErrorCode.INVALID_PARAMETER_VALUE,
+                        "The schema change is refused, and nothing was altered. It drops %s. Sites with the embedded source delete those values; confirm with allow_drop=true"
+                                .formatted(String.join(", ", drops)));
+            }
             log.commit(new Command.ChangeCatalog(next));
         }
         CatalogSnapshot result = getCatalog();

@@ -1,6 +1,5 @@
 package dev.carpool.coordinator.membership;
 
-import java.util.HashMap;
 import dev.carpool.coordinator.CoordinatorPeers;
 import dev.carpool.coordinator.log.Command;
 import dev.carpool.coordinator.log.QueryLog;
@@ -22,6 +21,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -53,7 +53,7 @@ public final class MembershipService implements AutoCloseable {
             Thread.ofPlatform().daemon().name("membership").unstarted(this::runSteps);
     private final Map<Integer, HubWitness.UnlistedSite> unlistedSites = new ConcurrentHashMap<>();
     private volatile boolean hasHubReplied;
-private volatile boolean hasHubAwaitedSites;
+    private volatile boolean hasHubAwaitedSites;
     private CompletableFuture<?> pendingChange = CompletableFuture.completedFuture(true);
     private CompletableFuture<?> pendingVoterChange = CompletableFuture.completedFuture(true);
 
@@ -89,12 +89,15 @@ private volatile boolean hasHubAwaitedSites;
         Optional.ofNullable(reply.newerCatalog()).ifPresent(catalog::addHubCatalog);
         reply.unlistedSites().forEach(site -> unlistedSites.put(site.link().siteId(), site));
         hasHubReplied = true;
-if (!reply.isAwaitingSites()) { hasHubAwaitedSites = true; }
+        if (!reply.isAwaitingSites()) {
+            hasHubAwaitedSites = true;
+        }
     }
 
     /** Returns whether a hub has heard from the running sites, and the log has every topology and catalog that the hubs have reported. */
     public boolean isReconciled() {
-        return hasHubAwaitedSites && catalog.findLostCatalog().isEmpty()
+        return hasHubAwaitedSites
+                && catalog.findLostCatalog().isEmpty()
                 && log.getTable()
                         .findMembership()
                         .filter(logged ->
@@ -231,8 +234,7 @@ if (!reply.isAwaitingSites()) { hasHubAwaitedSites = true; }
         return unlistedSites.values().stream()
                 .filter(site -> site.topologyVersion() > current.version())
                 .map(HubWitness.UnlistedSite::link)
-                .filter(link -> !current.topology().getSiteIds().contains(link.siteId())
-                        )
+                .filter(link -> !current.topology().getSiteIds().contains(link.siteId()))
                 .map(link ->
                         link.withHubs(Stream.concat(link.hubs().stream().filter(hubNames::contains), hubNames.stream())
                                 .distinct()
@@ -249,8 +251,13 @@ if (!reply.isAwaitingSites()) { hasHubAwaitedSites = true; }
                     "Adding the running sites that the restored query log lacks: site_ids={}",
                     siteIds.stream().boxed().toList());
             Map<String, Long> minNotBefore = new HashMap<>(current.topology().minNotBeforeByName());
-unlistedSites.values().forEach(site -> site.minNotBeforeByName().forEach((name, seconds) -> minNotBefore.merge(name, seconds, Math::max)));
-Topology next = current.topology().withMinNotBefore(minNotBefore).withSites(Stream.concat(current.topology().sites().stream(), lostSites.stream())
+            unlistedSites
+                    .values()
+                    .forEach(site -> site.minNotBeforeByName()
+                            .forEach((name, seconds) -> minNotBefore.merge(name, seconds, Math::max)));
+            Topology next = current.topology()
+                    .withMinNotBefore(minNotBefore)
+                    .withSites(Stream.concat(current.topology().sites().stream(), lostSites.stream())
                             .sorted(Comparator.comparingInt(SiteLink::siteId))
                             .toList());
             pendingChange = log.append(new Command.ChangeMembership(

@@ -17,7 +17,16 @@ public final class PageReservation implements AutoCloseable {
     private static final int MAX_MIB = Math.clamp((Runtime.getRuntime().maxMemory() / 3) >> 20, 1, Integer.MAX_VALUE);
     private static final Semaphore AVAILABLE_MIB = new Semaphore(MAX_MIB, true);
 
+    private final Semaphore availableMib;
     private int reservedMib;
+
+    public PageReservation() {
+        this(AVAILABLE_MIB);
+    }
+
+    PageReservation(Semaphore availableMib) {
+        this.availableMib = availableMib;
+    }
 
     /** Replaces the reservation by one for these rows, and returns them. Throws INSUFFICIENT_RESOURCES after a wait. */
     public <T extends List<?>> T reserveRows(T rows) {
@@ -25,7 +34,7 @@ public final class PageReservation implements AutoCloseable {
         if (rows instanceof ResultPage.Rows page && page.getJsonLength() > LARGE_PAGE_BYTES) {
             int mib = Math.clamp((COPY_COUNT * page.getJsonLength()) >> 20, 1, MAX_MIB);
             try {
-                if (!AVAILABLE_MIB.tryAcquire(mib, WAIT_SECONDS, TimeUnit.SECONDS)) {
+                if (!availableMib.tryAcquire(mib, WAIT_SECONDS, TimeUnit.SECONDS)) {
                     throw new CarpoolException(
                             ErrorCode.INSUFFICIENT_RESOURCES,
                             "Other clients are reading large rows; read the result again later");
@@ -41,7 +50,7 @@ public final class PageReservation implements AutoCloseable {
 
     @Override
     public void close() {
-        AVAILABLE_MIB.release(reservedMib);
+        availableMib.release(reservedMib);
         reservedMib = 0;
     }
 }

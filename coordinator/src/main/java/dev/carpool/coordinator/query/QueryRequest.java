@@ -25,7 +25,8 @@ public record QueryRequest(
     public QueryRequest {
         checkSqlLength(sql);
         if (idempotencyKey != null) {
-            checkRange("The length of idempotency_key", idempotencyKey.length(), 1, MAX_KEY_LENGTH);
+            checkRange(
+                    "The length of idempotency_key", idempotencyKey.codePoints().count(), 1, MAX_KEY_LENGTH);
         }
         checkRange("timeout_ms", timeoutMs, 1, MAX_TIMEOUT_MS);
         checkRange("min_version", minVersion, 0, Long.MAX_VALUE);

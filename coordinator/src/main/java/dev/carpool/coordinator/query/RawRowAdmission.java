@@ -7,7 +7,10 @@ import dev.carpool.transport.rpc.Priority;
 import dev.carpool.transport.rpc.RpcMethod;
 import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /** Admits a query for raw rows against its user's quota, which the leader counts for all coordinators. */
 final class RawRowAdmission {
@@ -15,6 +18,7 @@ final class RawRowAdmission {
             new RpcMethod<>(MethodId.RESERVE_RAW_ROW_QUERY, Request.class, Reply.class, Priority.DELTA);
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
     private static final long RETRY_AFTER_SECONDS = 10;
+    private static final long LEADER_POLL_INTERVAL_MS = 50;
 
     private final String nodeName;
     private final QueryLog log;
@@ -39,12 +43,23 @@ final class RawRowAdmission {
         String leader = log.findLeader().orElse(nodeName);
         CompletableFuture<Reply> reply =
                 leader.equals(nodeName) ? reserveLocally(request) : peers.call(leader, RESERVE, request, TIMEOUT);
-        if (!reply.exceptionally(_ -> new Reply(true)).join().isAdmitted()) {
+        if (!awaitAdmission(reply, () -> log.findLeader().equals(Optional.of(leader)))) {
             Metrics.counter("carpool.queries.refused").increment();
             throw new OverloadException(
                     "User %s has too many unfinished queries that return many rows".formatted(userName),
                     RETRY_AFTER_SECONDS);
         }
+    }
+
+    /** A paused leader never replies, so the wait ends when this node stops following it. */
+    static boolean awaitAdmission(CompletableFuture<Reply> reply, BooleanSupplier isLeaderCurrent) {
+        Optional<Boolean> isAdmitted;
+        do {
+            isAdmitted = reply.handle((value, error) -> Optional.of(error != null || value.isAdmitted()))
+                    .completeOnTimeout(Optional.empty(), LEADER_POLL_INTERVAL_MS, TimeUnit.MILLISECONDS)
+                    .join();
+        } while (isAdmitted.isEmpty() && isLeaderCurrent.getAsBoolean());
+        return isAdmitted.orElse(true);
     }
 
     private CompletableFuture<Reply> reserveLocally(Request request) {

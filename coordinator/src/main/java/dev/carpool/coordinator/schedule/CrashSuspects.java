@@ -54,8 +54,10 @@ final class CrashSuspects {
      * @param isMergedByAttempt the attempts that ran at the hub
      */
     List<Attempt> recordLoss(String hub, Map<Attempt, Boolean> isMergedByAttempt) {
-        if (monitor.hasAnnouncedStop(hub)) { return List.of(); }
-boolean hasSoleSuspect = countStatements(getRunning()) == 1;
+        if (monitor.hasAnnouncedStop(hub)) {
+            return List.of();
+        }
+        boolean hasSoleSuspect = countStatements(getRunning()) == 1;
         boolean isAlone = countStatements(isMergedByAttempt.keySet().stream()
                         .flatMap(attempt -> attempt.members.stream())
                         .toList())

@@ -55,9 +55,11 @@ final class HubCalls {
         return nanos != null && loop.getNanos() - nanos < duration.toNanos();
     }
 
-    boolean hasAnnouncedStop(String hub) { return caller.hasAnnouncedStop(hub); }
+    boolean hasAnnouncedStop(String hub) {
+        return caller.hasAnnouncedStop(hub);
+    }
 
-/** Fails every outstanding call to a hub. */
+    /** Fails every outstanding call to a hub. */
     void failCalls(String hub, Failure failure) {
         for (Call call : List.copyOf(outstanding)) {
             if (call.hub.equals(hub) && outstanding.contains(call)) {

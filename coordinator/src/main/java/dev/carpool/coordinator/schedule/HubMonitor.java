@@ -190,9 +190,11 @@ final class HubMonitor {
         return state != null && state.processId == processId && state.processSeenAtNanos - nanos > 0;
     }
 
-    boolean hasAnnouncedStop(String hub) { return calls.hasAnnouncedStop(hub); }
+    boolean hasAnnouncedStop(String hub) {
+        return calls.hasAnnouncedStop(hub);
+    }
 
-boolean hasRepliedAfter(String hub, long nanos) {
+    boolean hasRepliedAfter(String hub, long nanos) {
         return calls.hasRepliedWithin(hub, Duration.ofNanos(loop.getNanos() - nanos));
     }
 

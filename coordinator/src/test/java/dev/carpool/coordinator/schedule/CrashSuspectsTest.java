@@ -72,15 +72,15 @@ class CrashSuspectsTest {
 
     @Test
     @ExpectedToFail(value = "fatal_query_ends_several_hubs", withExceptions = AssertionError.class)
-void fatalQueryEndsOnlyOneHub() {
-TestingSimulation simulation = new TestingSimulation(1, 3, Map.of());
-simulation.submit(TestingHubs.FATAL_SQL, Sites.ALL);
-simulation.runFor(Duration.ofSeconds(30));
+    void fatalQueryEndsOnlyOneHub() {
+        TestingSimulation simulation = new TestingSimulation(1, 3, Map.of());
+        simulation.submit(TestingHubs.FATAL_SQL, Sites.ALL);
+        simulation.runFor(Duration.ofSeconds(30));
 
-assertThat(simulation.hubs.fatalCrashCount).isEqualTo(1);
-}
+        assertThat(simulation.hubs.fatalCrashCount).isEqualTo(1);
+    }
 
-@Test
+    @Test
     void answersALoneQueryWhileItsHubsRestartInTurn() {
         TestingSimulation simulation = new TestingSimulation(1, 2, Map.of());
         simulation.hubs.transferTime = Duration.ofSeconds(20);

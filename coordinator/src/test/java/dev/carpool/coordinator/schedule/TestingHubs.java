@@ -171,7 +171,7 @@ final class TestingHubs implements HubCaller {
         long reachedVersion;
         boolean isDown;
         boolean isPaused;
-boolean hasAnnouncedStop;
+        boolean hasAnnouncedStop;
         /** The time that the hub's link adds to each message. */
         Duration linkDelay = Duration.ZERO;
         /** Whether the hub reports that delay as its own handling time. */
@@ -216,12 +216,17 @@ boolean hasAnnouncedStop;
         List.copyOf(old.calls.values()).forEach(call -> call.completeExceptionally(createConnectionFailure()));
     }
 
-    void stopHub(String name) { crashHub(name); hubs.get(name).hasAnnouncedStop = true; }
+    void stopHub(String name) {
+        crashHub(name);
+        hubs.get(name).hasAnnouncedStop = true;
+    }
 
-@Override
-public boolean hasAnnouncedStop(String name) { return hubs.get(name).hasAnnouncedStop; }
+    @Override
+    public boolean hasAnnouncedStop(String name) {
+        return hubs.get(name).hasAnnouncedStop;
+    }
 
-void pauseHub(String name) {
+    void pauseHub(String name) {
         hubs.get(name).isPaused = true;
     }
 
@@ -229,7 +234,7 @@ void pauseHub(String name) {
         Hub hub = hubs.get(name);
         hub.isDown = false;
         hub.isPaused = false;
-hub.hasAnnouncedStop = false;
+        hub.hasAnnouncedStop = false;
         hub.deferred.forEach(loop::execute);
         hub.deferred.clear();
     }

@@ -1,8 +1,5 @@
 package dev.carpool.core.config;
 
-import java.util.Objects;
-import java.util.TreeSet;
-import java.util.TreeMap;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.ColumnSchema;
@@ -10,7 +7,10 @@ import dev.carpool.core.catalog.TableSchema;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,20 +28,24 @@ public record Privileges(
     public static final String ALL_COLUMNS = "*";
 
     /** The columns are sorted, so that equal privileges have equal JSON. */
-public Privileges {
-if (tables != null) {
-tables = new TreeMap<>(tables);
-tables.replaceAll((_, columnNames) -> new TreeSet<>(columnNames));
-}
-}
+    public Privileges {
+        if (tables != null) {
+            tables = new TreeMap<>(tables);
+            tables.replaceAll((_, columnNames) -> new TreeSet<>(columnNames));
+        }
+    }
 
-/** Returns whether these privileges allow everything that other does. */
-boolean includes(Privileges other) {
-return Objects.requireNonNullElse(sites, IntRanges.ALL).containsAll(Objects.requireNonNullElse(other.sites, IntRanges.ALL))
-&& (other.tables == null ? tables == null : other.tables.entrySet().stream().allMatch(table -> allowsColumns(table.getKey(), table.getValue())));
-}
+    /** Returns whether these privileges allow everything that other does. */
+    boolean includes(Privileges other) {
+        return Objects.requireNonNullElse(sites, IntRanges.ALL)
+                        .containsAll(Objects.requireNonNullElse(other.sites, IntRanges.ALL))
+                && (other.tables == null
+                        ? tables == null
+                        : other.tables.entrySet().stream()
+                                .allMatch(table -> allowsColumns(table.getKey(), table.getValue())));
+    }
 
-public boolean allowsSite(int siteId) {
+    public boolean allowsSite(int siteId) {
         return sites == null || siteId == SiteLink.REFERENCE_SITE_ID || sites.contains(siteId);
     }
 

@@ -96,7 +96,10 @@ public record Topology(
                 List.of(),
                 hubs,
                 sites.stream().filter(site -> site.siteId() == siteId).toList(),
-                backboneMbit, minNotBeforeByName.entrySet().stream().filter(entry -> entry.getKey().equals(SiteLink.getNodeName(siteId))).collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
+                backboneMbit,
+                minNotBeforeByName.entrySet().stream()
+                        .filter(entry -> entry.getKey().equals(SiteLink.getNodeName(siteId)))
+                        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
     }
 
     /** Returns a site's hubs in its order of preference; none if the site is unknown. */

@@ -1,13 +1,10 @@
 package dev.carpool.core.config;
 
-import java.util.stream.Stream;
-import dev.carpool.core.IntRanges;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 
 /**
  * The users of a cluster.
@@ -17,9 +14,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record UserList(long version, List<User> users) {
     /** Well-formed, but its stored key is too short to be the digest of any password. */
-private static final String NO_PASSWORD_VERIFIER = "SCRAM-SHA-256$4096:AA==$AA==:AA==";
+    private static final String NO_PASSWORD_VERIFIER = "SCRAM-SHA-256$4096:AA==$AA==:AA==";
 
-public UserList {
+    public UserList {
         users = List.copyOf(users);
     }
 
@@ -30,18 +27,23 @@ public UserList {
                 .findFirst();
     }
 
-/**
- * Returns these users, at this version, without the access that a site's newer view shows to be revoked. The view has
- * no passwords, so a changed user is removed. The first operator instead takes the view's token, and has no password.
- */
-public UserList applyRevocations(int siteId, UserList newerSiteView) {
-Map<String, User> newerByName = newerSiteView.users().stream().collect(Collectors.toMap(User::name, user -> user));
-return new UserList(version, users.stream()
-.flatMap(user -> isVisibleAtSite(user, siteId)
-? Optional.ofNullable(newerByName.get(user.name())).flatMap(newer -> restrictUser(user, newer)).stream()
-: Stream.of(user))
-.toList());
-}
+    /**
+     * Returns these users, at this version, without the access that a site's newer view shows to be revoked. The view has
+     * no passwords, so a changed user is removed. The first operator instead takes the view's token, and has no password.
+     */
+    public UserList applyRevocations(int siteId, UserList newerSiteView) {
+        Map<String, User> newerByName =
+                newerSiteView.users().stream().collect(Collectors.toMap(User::name, user -> user));
+        return new UserList(
+                version,
+                users.stream()
+                        .flatMap(user -> isVisibleAtSite(user, siteId)
+                                ? Optional.ofNullable(newerByName.get(user.name()))
+                                        .flatMap(newer -> restrictUser(user, newer))
+                                        .stream()
+                                : Stream.of(user))
+                        .toList());
+    }
 
     /** Returns what a site needs to authorize HTTP requests: no passwords, and no sources of other sites. */
     public UserList getSiteView(int siteId) {
@@ -57,15 +59,21 @@ return new UserList(version, users.stream()
         return user.role() != User.UserRole.SOURCE || user.siteId() == siteId;
     }
 
-private Optional<User> restrictUser(User user, User newer) {
-List<User.Verifiers> valid = user.listVerifiers().stream()
-.filter(own -> newer.listVerifiers().stream().anyMatch(other -> other.tokenSha256().equals(own.tokenSha256())))
-.toList();
-if (user.role() != newer.role() || !newer.privileges().includes(user.privileges())) { return Optional.empty(); }
-return valid.isEmpty()
-? findFirstOperator().filter(user::equals).map(operator -> operator.withVerifiers(new User.Verifiers(newer.tokenSha256(), NO_PASSWORD_VERIFIER), null))
-: Optional.of(user.withVerifiers(valid.getFirst(), valid.size() > 1 ? valid.getLast() : null));
-}
+    private Optional<User> restrictUser(User user, User newer) {
+        List<User.Verifiers> valid = user.listVerifiers().stream()
+                .filter(own -> newer.listVerifiers().stream()
+                        .anyMatch(other -> other.tokenSha256().equals(own.tokenSha256())))
+                .toList();
+        if (user.role() != newer.role() || !newer.privileges().includes(user.privileges())) {
+            return Optional.empty();
+        }
+        return valid.isEmpty()
+                ? findFirstOperator()
+                        .filter(user::equals)
+                        .map(operator -> operator.withVerifiers(
+                                new User.Verifiers(newer.tokenSha256(), NO_PASSWORD_VERIFIER), null))
+                : Optional.of(user.withVerifiers(valid.getFirst(), valid.size() > 1 ? valid.getLast() : null));
+    }
 
     private static User keepTokens(User user) {
         User.Verifiers previous = user.previous();

@@ -46,7 +46,9 @@ public final class MembershipRoutes {
         routes.add("PUT", "/v1/catalog", Access.OPERATOR, request -> {
             CatalogChange change = request.readJson(CatalogChange.class);
             return applyChange(
-                    change.tables(), "tables", tables -> catalog.changeCatalog(change.expectedVersion(), tables, change.allowDrop()));
+                    change.tables(),
+                    "tables",
+                    tables -> catalog.changeCatalog(change.expectedVersion(), tables, change.allowDrop()));
         });
         routes.add("GET", "/v1/membership", Access.OPERATOR, _ -> HttpResponse.json(200, service.getStatus()));
         routes.add("PUT", "/v1/membership", Access.OPERATOR, request -> {

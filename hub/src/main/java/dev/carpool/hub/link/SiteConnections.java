@@ -1,16 +1,15 @@
 package dev.carpool.hub.link;
 
-import dev.carpool.core.catalog.CatalogSnapshot;
-import dev.carpool.core.config.TlsFiles;
-import dev.carpool.transport.security.SignedState;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.SiteLink;
+import dev.carpool.core.config.TlsFiles;
 import dev.carpool.core.config.Topology;
 import dev.carpool.core.statistics.TableStatistics;
 import dev.carpool.hub.link.PendingRequest.Response;
@@ -27,6 +26,7 @@ import dev.carpool.transport.rpc.ConnectionListener;
 import dev.carpool.transport.rpc.Empty;
 import dev.carpool.transport.rpc.RpcCall;
 import dev.carpool.transport.rpc.RpcConnection;
+import dev.carpool.transport.security.SignedState;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
@@ -68,7 +68,7 @@ final class SiteConnections implements ConnectionListener {
     private final Set<Integer> addedSiteIds = ConcurrentHashMap.newKeySet();
 
     private final LiveTopology topology;
-private final TlsFiles tls;
+    private final TlsFiles tls;
     private final SourceHealthReports sourceHealth = new SourceHealthReports();
     private final IntFunction<SiteChannel> createChannel;
     private final Map<Integer, StatisticsRequest> statisticsRequests = new ConcurrentHashMap<>();
@@ -87,7 +87,7 @@ private final TlsFiles tls;
             IntFunction<SiteChannel> createChannel) {
         this.createChannel = createChannel;
         this.catalog = config.catalog();
-tls = config.tls();
+        tls = config.tls();
         this.highWaterMarks = highWaterMarks;
         this.markExchange = markExchange;
         markIntervalNanos =
@@ -252,8 +252,11 @@ tls = config.tls();
             connection.close();
         } else if (current.version() > 0) {
             // If this call is lost, so is the connection, and the next one repeats it.
-            LiveTopology.Versioned view = new LiveTopology.Versioned(current.version(), current.topology().getSiteView(siteId));
-var _ = connection.call(LinkProtocol.SET_HUBS, view, HANDSHAKE_TIMEOUT).thenCompose(_ -> SignedState.TOPOLOGY.exchangeValue(connection, tls, view));
+            LiveTopology.Versioned view = new LiveTopology.Versioned(
+                    current.version(), current.topology().getSiteView(siteId));
+            var _ = connection
+                    .call(LinkProtocol.SET_HUBS, view, HANDSHAKE_TIMEOUT)
+                    .thenCompose(_ -> SignedState.TOPOLOGY.exchangeValue(connection, tls, view));
         }
         return Optional.ofNullable(siteId);
     }
@@ -278,8 +281,8 @@ var _ = connection.call(LinkProtocol.SET_HUBS, view, HANDSHAKE_TIMEOUT).thenComp
                     .call(LinkProtocol.VERIFY_HISTORY, handshake, HANDSHAKE_TIMEOUT)
                     .join();
             CatalogSnapshot snapshot = catalog.getSnapshot();
-PublishCatalog.send(connection, snapshot, HANDSHAKE_TIMEOUT).join();
-var _ = SignedState.CATALOG.exchangeValue(connection, tls, snapshot);
+            PublishCatalog.send(connection, snapshot, HANDSHAKE_TIMEOUT).join();
+            var _ = SignedState.CATALOG.exchangeValue(connection, tls, snapshot);
             reply = connection
                     .call(LinkProtocol.HANDSHAKE, handshake, HANDSHAKE_TIMEOUT)
                     .join();

@@ -1,52 +1,54 @@
 package dev.carpool.hub.link;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
-import java.util.Comparator;
-import dev.carpool.core.config.TlsFiles;
-import dev.carpool.transport.security.SignedState;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.SiteLink;
-import dev.carpool.core.config.User;
+import dev.carpool.core.config.TlsFiles;
 import dev.carpool.core.config.UserList;
-import dev.carpool.transport.EventLoops;
 import dev.carpool.transport.rpc.ConnectionListener;
 import dev.carpool.transport.rpc.RpcConnection;
 import dev.carpool.transport.rpc.RpcHandlers;
 import dev.carpool.transport.security.LiveUsers;
 import dev.carpool.transport.security.PublishUsers;
+import dev.carpool.transport.security.SignedState;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
+import java.util.stream.Collectors;
 
 /** Follows the users that the coordinators publish, and sends each version once to every connected site. */
 public final class UserRelay implements ConnectionListener {
     private static final int MAX_VIEWS_PER_REPLY = 4;
-private static final Publication NO_PUBLICATION = new Publication(-1, CompletableFuture.completedFuture(false));
+    private static final Publication NO_PUBLICATION = new Publication(-1, CompletableFuture.completedFuture(false));
 
     private final Map<RpcConnection, Publication> publications = new HashMap<>();
 
     private final LiveUsers liveUsers;
-private final TlsFiles tls;
-private final Map<Integer, UserList> revokingViewsBySite = new ConcurrentHashMap<>();
+    private final TlsFiles tls;
+    private final Map<Integer, UserList> revokingViewsBySite = new ConcurrentHashMap<>();
 
     /** {@code reply} tells whether the site has stored exactly that version. It fails if the call must be repeated. */
     private record Publication(long version, CompletableFuture<Boolean> reply) {}
 
-    private UserRelay(LiveUsers liveUsers, TlsFiles tls) { this.tls = tls;
+    private UserRelay(LiveUsers liveUsers, TlsFiles tls) {
+        this.tls = tls;
         this.liveUsers = liveUsers;
     }
 
     /** Call it before the RPC server starts. */
-    public static void register(RpcHandlers handlers, LiveTopology topology, LiveUsers users, TlsFiles tls) { UserRelay relay = new UserRelay(users, tls);
+    public static void register(RpcHandlers handlers, LiveTopology topology, LiveUsers users, TlsFiles tls) {
+        UserRelay relay = new UserRelay(users, tls);
         PublishUsers.register(
-                handlers.addListener(relay).restrictTo(topology::isCoordinator), users, relay::relayUsers, relay::getRevokingViews);
+                handlers.addListener(relay).restrictTo(topology::isCoordinator),
+                users,
+                relay::relayUsers,
+                relay::getRevokingViews);
     }
 
     @Override
@@ -76,26 +78,31 @@ private final Map<Integer, UserList> revokingViewsBySite = new ConcurrentHashMap
     private CompletableFuture<Boolean> sendUsers(RpcConnection connection, UserList users) {
         int siteId = getSiteId(connection);
         return PublishUsers.send(connection::call, users.version(), () -> users.getSiteView(siteId))
-.thenCompose(reply -> {
-if (reply.version() < users.version()) {
-throw new CarpoolException(ErrorCode.IO_ERROR, "site_id=%d has not stored the users".formatted(siteId));
-}
-return SignedState.USERS.exchangeValue(connection, tls, users.getSiteView(siteId)).thenApply(newerView -> {
-Optional<UserList> revokingView = newerView.filter(view -> !users.applyRevocations(siteId, view).equals(users));
-revokingViewsBySite.compute(siteId, (_, _) -> revokingView.orElse(null));
-return reply.version() == users.version();
-});
-});
-}
+                .thenCompose(reply -> {
+                    if (reply.version() < users.version()) {
+                        throw new CarpoolException(
+                                ErrorCode.IO_ERROR, "site_id=%d has not stored the users".formatted(siteId));
+                    }
+                    return SignedState.USERS
+                            .exchangeValue(connection, tls, users.getSiteView(siteId))
+                            .thenApply(newerView -> {
+                                Optional<UserList> revokingView = newerView.filter(view ->
+                                        !users.applyRevocations(siteId, view).equals(users));
+                                revokingViewsBySite.compute(siteId, (_, _) -> revokingView.orElse(null));
+                                return reply.version() == users.version();
+                            });
+                });
+    }
 
-/** A site has newer users than its hub if the other nodes were restored. Only the leader derives a version from them. */
-private Map<Integer, UserList> getRevokingViews() {
-return revokingViewsBySite.entrySet().stream()
-.filter(entry -> entry.getValue().version() > liveUsers.get().version())
-.sorted(Map.Entry.comparingByValue(Comparator.comparingLong(UserList::version).reversed()))
-.limit(MAX_VIEWS_PER_REPLY)
-.collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
-}
+    /** A site has newer users than its hub if the other nodes were restored. Only the leader derives a version from them. */
+    private Map<Integer, UserList> getRevokingViews() {
+        return revokingViewsBySite.entrySet().stream()
+                .filter(entry -> entry.getValue().version() > liveUsers.get().version())
+                .sorted(Map.Entry.comparingByValue(
+                        Comparator.comparingLong(UserList::version).reversed()))
+                .limit(MAX_VIEWS_PER_REPLY)
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+    }
 
     private static int getSiteId(RpcConnection connection) {
         return Integer.parseInt(connection.getPeerName().substring(SiteLink.NAME_PREFIX.length()));

@@ -26,8 +26,7 @@ import dev.carpool.transport.protocol.ReportHubUse;
 import dev.carpool.transport.rpc.ByteListener;
 import dev.carpool.transport.rpc.ConnectionListener;
 import dev.carpool.transport.rpc.Empty;
-import dev.carpool.transport.rpc.FindSiteCatalog;
-import dev.carpool.transport.rpc.GetSiteTopology;
+import dev.carpool.transport.security.SignedState;
 import dev.carpool.transport.rpc.RpcCall;
 import dev.carpool.transport.rpc.RpcClient;
 import dev.carpool.transport.rpc.RpcConnection;
@@ -111,8 +110,7 @@ public final class HubLinks implements AutoCloseable {
         catalog = LiveCatalog.from(config.catalog());
         PublishCatalog.register(handlers, catalog);
         PublishUsers.register(handlers, users, _ -> IntRanges.EMPTY);
-        GetSiteTopology.register(handlers, topology);
-        FindSiteCatalog.register(handlers, () -> Stream.of(catalog.getSnapshot()));
+        SignedState.register(handlers, config, topology, users, catalog);
         RpcOptions options = RpcOptions.of(config).withByteListener(new LedgerListener());
         dialer = new HubDialer(
                 () -> getDialedHubs(config), hub -> RpcClient.start(hub, options, handlers), this::isHubIdle);

@@ -6,7 +6,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Asks a site for its catalog, or a hub for the newest of its sites', if that is above the given version. */
+/** Asks a hub for the newest signed catalog of its sites, if that is above the given version. */
 public record FindSiteCatalog(long version) {
     public static final RpcMethod<FindSiteCatalog, Reply> METHOD =
             new RpcMethod<>(MethodId.FIND_SITE_CATALOG, FindSiteCatalog.class, Reply.class, Priority.DELTA);

@@ -13,14 +13,16 @@ import java.util.concurrent.ConcurrentHashMap;
 /** Reconnecting clients of a changing set of nodes, by name. */
 public final class RpcClients implements AutoCloseable {
     private final RpcOptions options;
-private final RpcHandlers handlers;
+    private final RpcHandlers handlers;
     private final Map<String, Entry> entries = new ConcurrentHashMap<>();
     private boolean isClosed;
 
     private record Entry(NodeAddress address, RpcClient client) {}
 
     /** {@code handlers} serves the peers' calls. */
-public RpcClients(RpcOptions options, RpcHandlers handlers) { this.options = options; this.handlers = handlers;
+    public RpcClients(RpcOptions options, RpcHandlers handlers) {
+        this.options = options;
+        this.handlers = handlers;
     }
 
     /** Dials the nodes that are new, and disconnects from those that are not listed. */
@@ -35,8 +37,7 @@ public RpcClients(RpcOptions options, RpcHandlers handlers) { this.options = opt
             }
         }
         for (NodeAddress peer : peers) {
-            entries.computeIfAbsent(
-                    peer.name(), _ -> new Entry(peer, RpcClient.start(peer, options, handlers)));
+            entries.computeIfAbsent(peer.name(), _ -> new Entry(peer, RpcClient.start(peer, options, handlers)));
         }
     }
 

@@ -1,6 +1,5 @@
 package dev.carpool.transport.security;
 
-import java.util.Map;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.config.UserList;
 import dev.carpool.transport.rpc.MethodId;
@@ -8,6 +7,7 @@ import dev.carpool.transport.rpc.Priority;
 import dev.carpool.transport.rpc.RpcHandlers;
 import dev.carpool.transport.rpc.RpcMethod;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -36,7 +36,8 @@ public record PublishUsers(long version, @Nullable UserList update) {
     public record Reply(
             long version,
             IntRanges confirmedSites,
-            @Nullable UserList newerUsers, Map<Integer, UserList> revokingViewsBySite) {}
+            @Nullable UserList newerUsers,
+            Map<Integer, UserList> revokingViewsBySite) {}
 
     /** Calls one node. */
     @FunctionalInterface
@@ -54,18 +55,23 @@ public record PublishUsers(long version, @Nullable UserList update) {
 
     /** Makes a node follow the published users. {@code relay} passes them on, and returns the sites that have them. */
     public static void register(RpcHandlers handlers, LiveUsers users, Function<UserList, IntRanges> relay) {
-register(handlers, users, relay, Map::of);
-}
+        register(handlers, users, relay, Map::of);
+    }
 
-/** The form for a hub, which also reports {@link Reply#revokingViewsBySite}. */
-public static void register(RpcHandlers handlers, LiveUsers users, Function<UserList, IntRanges> relay, Supplier<Map<Integer, UserList>> revokingViews) {
+    /** The form for a hub, which also reports {@link Reply#revokingViewsBySite}. */
+    public static void register(
+            RpcHandlers handlers,
+            LiveUsers users,
+            Function<UserList, IntRanges> relay,
+            Supplier<Map<Integer, UserList>> revokingViews) {
         handlers.register(METHOD, (request, _) -> {
             Optional.ofNullable(request.update()).ifPresent(users::update);
             UserList current = users.get();
             return new Reply(
                     Math.min(current.version(), users.getStoredVersion()),
                     relay.apply(current),
-                    current.version() > request.version() ? current : null, revokingViews.get());
+                    current.version() > request.version() ? current : null,
+                    revokingViews.get());
         });
     }
 }

@@ -1,0 +1,15 @@
+# A restore kept access that the sites knew to be revoked
+
+**Found by:** the core tester.
+
+**Symptom:** After coordinators and hubs were restored, an analyst read a revoked table, and a removed source could write again.
+
+**Cause:** A site's view lacked `tables`. Also, each hub derived the next version of the users by itself, so two hubs gave one version different contents.
+
+**Fix:** The view includes `tables`. Hubs pass on the sites' signed views, and only the leader derives a version from them.
+
+**What failed on the way:** Nothing.
+
+**Cost:** Sites store the table and column names of limited users.
+
+**Test:** `UserListTest.newerSiteViewRemovesOnlyUsersWhoseTablesWereReduced` and `RestoreIT`. Only the reproduction covers several hubs.
