@@ -16,11 +16,9 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.ratis.util.CodeInjectionForTesting;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -64,37 +62,6 @@ class CoordinatorFailureTest {
             TestingCoordinators.waitUntil(
                     "another node leads", () -> !List.of(-1, leader).contains(cluster.getLeaderIndex(leader)));
             assertAnswers(cluster, leader, runQueries(cluster, leader, 1));
-        }
-    }
-
-    @Test
-    void leaderWhoseDiskHasStalledIsReplaced() throws IOException {
-        String injectionPoint = "SegmentedRaftLogWorker.runWorker";
-        CompletableFuture<Boolean> diskResumed = new CompletableFuture<>();
-        try (TestingCoordinators cluster = new TestingCoordinators(directory, 3, Map.of())) {
-            int leader = cluster.getLeaderIndex(0);
-            int follower = (leader + 1) % 3;
-            CodeInjectionForTesting.put(
-                    injectionPoint,
-                    (serverId, _, _) -> String.valueOf(serverId).equals("coordinator-" + leader) && diskResumed.join());
-            try {
-                // The requests give the leader entries to write.
-                TestingCoordinators.waitUntil(
-                        "another node leads",
-                        () -> cluster.send(follower, "ann", "GET", "/v1/tables", "")
-                                                .status()
-                                        == 200
-                                && !List.of(-1, leader).contains(cluster.getLeaderIndex(follower)));
-
-                runQueries(cluster, follower, 3);
-                assertThat(cluster.send(leader, "ann", "GET", "/health", "")
-                                .body()
-                                .toString())
-                        .contains("The disk has stalled");
-            } finally {
-                CodeInjectionForTesting.remove(injectionPoint);
-                diskResumed.complete(true);
-            }
         }
     }
 

@@ -33,7 +33,7 @@ public final class UserRelay implements ConnectionListener {
     private final TlsFiles tls;
     private final Map<Integer, UserList> revokingViewsBySite = new ConcurrentHashMap<>();
 
-    /** {@code reply} tells whether the site has stored exactly that version. It fails if the call must be repeated. */
+    /** {@code reply} tells whether the site has exactly those users. It fails if the call must be repeated. */
     private record Publication(long version, CompletableFuture<Boolean> reply) {}
 
     private UserRelay(LiveUsers liveUsers, TlsFiles tls) {
@@ -89,7 +89,11 @@ public final class UserRelay implements ConnectionListener {
                                 Optional<UserList> revokingView = newerView.filter(view ->
                                         !users.applyRevocations(siteId, view).equals(users));
                                 revokingViewsBySite.compute(siteId, (_, _) -> revokingView.orElse(null));
-                                return reply.version() == users.version();
+                                return reply.version() == users.version()
+                                        || newerView
+                                                .map(UserList::users)
+                                                .equals(Optional.of(users.getSiteView(siteId)
+                                                        .users()));
                             });
                 });
     }
