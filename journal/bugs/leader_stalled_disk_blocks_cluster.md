@@ -12,4 +12,4 @@
 
 **Cost:** One fsync of over 5 s at the leader causes an election.
 
-**Test:** `StallDetectorTest` and `CoordinatorFailureTest.leaderWhoseDiskHasStalledIsReplaced`.
+**Test:** `StallDetectorTest` and `RaftTransportTest.leaderSendsNoHeartbeatWhileItsDiskHasStalled`.

@@ -1,6 +1,7 @@
 package dev.carpool.coordinator.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.carpool.coordinator.CoordinatorPeers;
 import dev.carpool.core.catalog.Catalog;
@@ -19,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -107,6 +109,21 @@ class RaftTransportTest {
         AppendEntriesReplyProto reply = send(createRequest(3, 1, createEntry(3, 1))
                 .setPreviousLog(TermIndex.valueOf(1, 0).toProto()));
         assertThat(reply.getFollowerCommit()).isEqualTo(1);
+    }
+
+    @Test
+    void leaderSendsNoHeartbeatWhileItsDiskHasStalled() throws IOException {
+        AtomicLong nowNanos = new AtomicLong();
+        StallDetector detector = new StallDetector(nowNanos::get);
+        leader.registerHandlers(stateMachine.getServer().join(), stateMachine, detector::isStalled);
+        send(createRequest(2, -1));
+
+        nowNanos.addAndGet(StallDetector.TIMEOUT.toNanos() + 1);
+        detector.observeProgress(1, 0);
+
+        assertThatIOException().isThrownBy(() -> send(createRequest(2, -1))).withMessageContaining("stalled");
+        detector.observeProgress(1, 1);
+        send(createRequest(2, -1));
     }
 
     /** Asserts that the follower accepts the request. */
