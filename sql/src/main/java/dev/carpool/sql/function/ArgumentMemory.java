@@ -24,41 +24,65 @@ final class ArgumentMemory {
         for (int index = 0; index < texts.size(); index++) {
             String text = texts.get(index);
             if (text != null) {
-                memory.addText(text, call.argumentTypes().get(index), call.resultType());
+                memory.addText(text, call.argumentTypes().get(index), call);
             }
         }
         EvaluationBudget.reserveText(memory.printedLength);
         EvaluationBudget.reserveElements(memory.elementCount);
     }
 
-    private void addText(String text, SqlType type, SqlType resultType) {
+    private void addText(String text, SqlType type, JavaCall call) {
+        SqlType resultType = call.resultType();
         printedLength += text.length();
         boolean isJson = Types.isJson(type) || Types.isJson(resultType);
-        boolean hasNumberElements = hasNumberElements(type) || hasNumberElements(resultType);
         if (!isJson && !type.isArray() && !resultType.isArray()) {
             return;
         }
-        boolean isQuoted = false;
-        boolean isEscaped = false;
         for (int index = 0; index < text.length(); index++) {
             char symbol = text.charAt(index);
             if (symbol == ',' || symbol == '[' || symbol == '{') {
                 elementCount++;
             } else if (symbol == '"' || symbol == '\\') {
                 printedLength++;
-                isQuoted ^= symbol == '"' && !isEscaped;
             } else if (symbol < ' ' && isJson) {
                 printedLength += CONTROL_ESCAPE_LENGTH - 1;
-            } else if ((symbol == 'e' || symbol == 'E') && (hasNumberElements || (isJson && !isQuoted))) {
+            }
+        }
+        boolean isCast = call.function().getName().equals("cast");
+        SqlType scalarType = getScalarType(type);
+        // Only a cast parses text as numbers. Other functions convert text to JSON strings.
+        if (expandsExponents(scalarType)
+                || (expandsExponents(getScalarType(resultType)) && (isCast || Types.isFloat(scalarType)))) {
+            addExponents(text, type.isArray() || (isCast && resultType.isArray()));
+        }
+    }
+
+    private static SqlType getScalarType(SqlType type) {
+        return type.isArray() ? type.toElementType() : type;
+    }
+
+    private static boolean expandsExponents(SqlType type) {
+        return type.kind() == SqlType.Kind.NUMERIC || Types.isJson(type);
+    }
+
+    /** Adds the exponents outside JSON strings. If {@code isArray}, text has a second level of quotes and escapes. */
+    private void addExponents(String text, boolean isArray) {
+        boolean isQuoted = false;
+        boolean isEscaped = false;
+        for (int index = 0; index < text.length() - 1; index++) {
+            char symbol = text.charAt(index);
+            if (isArray && symbol == '"') {
+                continue;
+            }
+            if (isArray && symbol == '\\') {
+                symbol = text.charAt(++index);
+            }
+            isQuoted ^= symbol == '"' && !isEscaped;
+            if ((symbol == 'e' || symbol == 'E') && !isQuoted) {
                 printedLength += readExponent(text, index + 1);
             }
             isEscaped = symbol == '\\' && !isEscaped;
         }
-    }
-
-    private static boolean hasNumberElements(SqlType type) {
-        return type.isArray()
-                && (type.toElementType().kind() == SqlType.Kind.NUMERIC || Types.isJson(type.toElementType()));
     }
 
     /** Returns the magnitude of the exponent at {@code startIndex}, or 0 if there is no valid one. */

@@ -36,6 +36,7 @@ final class FunctionLimitsTest {
                 "max(cardinality(('{' || repeat('1,', 8000000 + n) || repeat('1,', 4000000) || '1}')::int[])) FILTER (WHERE n = 1)",
                 "max(length(('[' || repeat('1e900,', 2000000 + n) || '1]')::jsonb::text))",
                 "max(length(('{' || repeat('1e900,', 2000000 + n) || '1}')::numeric[]::text))",
+                "max(length(('{' || repeat('\"[1e90000]\",', 20000 + n) || '1}')::jsonb[]::text))",
                 "max(cardinality(regexp_match(repeat('x', 500000 + n), repeat('(', 50) || '.*' || repeat(')', 50))))"
             })
     void oversizedResultsAreRefused(String aggregate) {
@@ -61,6 +62,20 @@ final class FunctionLimitsTest {
     @Test
     void jsonStringsThatResembleExponentsAreAccepted() {
         assertAgreement("SELECT jsonb_array_length(('[' || repeat('\"1e99999\",', 20000) || '1]')::jsonb)");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "to_jsonb(array_agg(hash))",
+                "array_to_json(array_agg(hash::uuid))",
+                "json_build_object('image', decode(string_agg(hash, ''), 'hex'))",
+                "to_json(array_agg(jsonb_build_object('a\"', hash)))",
+                "jsonb_array_elements(jsonb_build_array(jsonb_agg(hash)))"
+            })
+    void hexadecimalTextIsNotCountedAsExponents(String expression) {
+        assertAgreement("SELECT length(x::text) FROM (SELECT " + expression
+                + " AS x FROM (SELECT lpad(n::text, 32, 'e199999a') AS hash FROM generate_series(1, 5000) n) h) t");
     }
 
     @Test
