@@ -28,14 +28,14 @@ public final class DateTimeFields {
             case WEEK -> BigDecimal.valueOf(timestamp.get(IsoFields.WEEK_OF_WEEK_BASED_YEAR));
             case MONTH -> BigDecimal.valueOf(timestamp.getMonthValue());
             case QUARTER -> BigDecimal.valueOf(timestamp.get(IsoFields.QUARTER_OF_YEAR));
-            case YEAR -> BigDecimal.valueOf(year);
+            case YEAR -> BigDecimal.valueOf(DateTimes.skipYearZero(year));
             case DECADE -> BigDecimal.valueOf(year / 10);
-            case CENTURY -> BigDecimal.valueOf((year + 99) / 100);
-            case MILLENNIUM -> BigDecimal.valueOf((year + 999) / 1000);
+            case CENTURY -> BigDecimal.valueOf(DateTimes.skipYearZero((year + 99) / 100));
+            case MILLENNIUM -> BigDecimal.valueOf(DateTimes.skipYearZero((year + 999) / 1000));
             case DOW -> BigDecimal.valueOf(timestamp.getDayOfWeek().getValue() % 7);
             case ISODOW -> BigDecimal.valueOf(timestamp.getDayOfWeek().getValue());
             case DOY -> BigDecimal.valueOf(timestamp.getDayOfYear());
-            case ISOYEAR -> BigDecimal.valueOf(timestamp.get(IsoFields.WEEK_BASED_YEAR));
+            case ISOYEAR -> BigDecimal.valueOf(DateTimes.skipYearZero(timestamp.get(IsoFields.WEEK_BASED_YEAR)));
             case JULIAN ->
                 Numerics.divide(
                                 BigDecimal.valueOf(DateTimes.toMicros(timestamp.toLocalTime())),
@@ -110,8 +110,8 @@ public final class DateTimeFields {
             case QUARTER -> date.with(IsoFields.DAY_OF_QUARTER, 1);
             case YEAR -> date.withDayOfYear(1);
             case DECADE -> LocalDate.of(year / 10 * 10, 1, 1);
-            case CENTURY -> LocalDate.of((year - 1) / 100 * 100 + 1, 1, 1);
-            case MILLENNIUM -> LocalDate.of((year - 1) / 1000 * 1000 + 1, 1, 1);
+            case CENTURY -> LocalDate.of(Math.floorDiv(year - 1, 100) * 100 + 1, 1, 1);
+            case MILLENNIUM -> LocalDate.of(Math.floorDiv(year - 1, 1000) * 1000 + 1, 1, 1);
             default -> throw fail(INVALID_PARAMETER_VALUE, "unit \"%s\" not recognized", unit.getName());
         };
         return start.atStartOfDay();

@@ -169,12 +169,14 @@ public record DateTimePattern(List<Element> elements) {
     private static String formatDateField(Element element, LocalDate date) {
         int width = element.field().length();
         int weekday = date.getDayOfWeek().getValue();
+        int year = Math.abs(DateTimes.skipYearZero(date.getYear()));
+        int isoYear = Math.abs(DateTimes.skipYearZero(date.get(IsoFields.WEEK_BASED_YEAR)));
         int isoWeek = date.get(IsoFields.WEEK_OF_WEEK_BASED_YEAR);
         return switch (element.field()) {
-            case "YYYY", "YYY", "YY", "Y" -> formatNumber(element, date.getYear() % Math.powExact(10, width), width);
+            case "YYYY", "YYY", "YY", "Y" -> formatNumber(element, year % Math.powExact(10, width), width);
             case "IYYY", "IYY", "IY", "I" ->
-                formatNumber(element, date.get(IsoFields.WEEK_BASED_YEAR) % Math.powExact(10, width), width);
-            case "Y,YYY" -> date.getYear() / 1000 + "," + formatNumber(element, date.getYear() % 1000, 3);
+                formatNumber(element, isoYear % Math.powExact(10, width), width);
+            case "Y,YYY" -> year / 1000 + "," + formatNumber(element, year % 1000, 3);
             case "MONTH" -> formatName(element, date.getMonth().name(), 9);
             case "MON" -> formatName(element, date.getMonth().name().substring(0, 3), 0);
             case "RM" -> formatName(element, ROMAN_MONTHS.get(date.getMonthValue() - 1), 4);
@@ -191,7 +193,7 @@ public record DateTimePattern(List<Element> elements) {
             case "W" -> formatNumber(element, (date.getDayOfMonth() + 6) / 7, 1);
             case "WW" -> formatNumber(element, (date.getDayOfYear() + 6) / 7, 2);
             case "IW" -> formatNumber(element, isoWeek, 2);
-            case "CC" -> formatNumber(element, (date.getYear() + 99) / 100, 2);
+            case "CC" -> formatNumber(element, DateTimes.skipYearZero((date.getYear() + 99) / 100), 2);
             case "J" -> formatNumber(element, date.getLong(JulianFields.JULIAN_DAY), 1);
             case "Q" -> formatNumber(element, date.get(IsoFields.QUARTER_OF_YEAR), 1);
             default -> throw new IllegalArgumentException("Not a date field: " + element.field());

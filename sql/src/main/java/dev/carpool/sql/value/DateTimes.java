@@ -27,6 +27,11 @@ public final class DateTimes {
     public static final LocalDateTime POSTGRES_EPOCH = LocalDateTime.of(2000, 1, 1, 0, 0);
 
     private static final int MAX_YEAR = 9999;
+
+    /** DuckDB's texts of the two dates in UTC outside the supported years on which a supported local time can fall. */
+    private static final Map<LocalDate, String> BOUNDARY_DATE_TEXTS =
+            Map.of(LocalDate.of(0, 12, 31), "0001-12-31 (BC)", LocalDate.of(MAX_YEAR + 1, 1, 1), "10000-01-01");
+
     private static final Pattern OFFSET = Pattern.compile("([-+]?)(\\d{1,2})(?::?(\\d{2}))?(?::(\\d{2}))?");
     private static final Pattern POSIX_ZONE = Pattern.compile("(?:[a-z]*|<[^>]*>)([-+]?\\d[\\d:]*)");
 
@@ -195,6 +200,27 @@ public final class DateTimes {
 
     public static String formatTimestamp(LocalDateTime timestamp) {
         return formatDate(timestamp.toLocalDate()) + " " + formatTime(toMicros(timestamp.toLocalTime()));
+    }
+
+    /** Formats a timestamptz as DuckDB does. */
+    static String formatStoredInstant(LocalDateTime utc) {
+        String dateText = BOUNDARY_DATE_TEXTS.get(utc.toLocalDate());
+        return dateText == null ? formatTimestamp(utc) : dateText + " " + formatTime(toMicros(utc.toLocalTime()));
+    }
+
+    /** Parses DuckDB's text of a timestamptz. */
+    static LocalDateTime parseStoredInstant(String text) {
+        for (Map.Entry<LocalDate, String> boundary : BOUNDARY_DATE_TEXTS.entrySet()) {
+            if (text.startsWith(boundary.getValue())) {
+                return boundary.getKey().atTime(LocalTime.parse(text.substring(boundary.getValue().length() + 1)));
+            }
+        }
+        return DateTimeParser.parseStored(text);
+    }
+
+    /** Converts a year of the ISO calendar, in which 1 BC is 0, to PostgreSQL's numbering, in which it is -1. */
+    static int skipYearZero(int year) {
+        return year < 1 ? year - 1 : year;
     }
 
     /** Formats an offset without trailing zero fields, as in {@code +05:30} and {@code -08}. */

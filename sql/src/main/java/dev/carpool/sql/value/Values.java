@@ -102,7 +102,8 @@ public final class Values {
             case SMALLINT, INTEGER, BIGINT -> Long.parseLong(text);
             case NUMERIC -> new BigDecimal(text);
             case DATE -> DateTimeParser.parseStored(text).toLocalDate();
-            case TIMESTAMP, TIMESTAMPTZ -> DateTimeParser.parseStored(text);
+            case TIMESTAMP -> DateTimeParser.parseStored(text);
+            case TIMESTAMPTZ -> DateTimes.parseStoredInstant(text);
             default -> parseInput(text, type, ZoneOffset.UTC);
         };
     }
@@ -133,7 +134,7 @@ public final class Values {
             case Boolean flag -> flag.toString();
             case Long number -> Long.toString(checkRange(number, type));
             case BigDecimal number -> Numerics.normalize(number).toPlainString();
-            case LocalDateTime timestamp -> DateTimes.formatTimestamp(timestamp);
+            case LocalDateTime utc when type.kind() == Kind.TIMESTAMPTZ -> DateTimes.formatStoredInstant(utc);
             case Interval(int months, int days, long micros) -> months + " months " + days + " days " + micros + " us";
             case SystemTypes.ObjectId object -> object.toString();
             case List<?> objects
