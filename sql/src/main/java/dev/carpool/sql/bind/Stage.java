@@ -45,6 +45,7 @@ final class Stage {
     private final Set<Column> comparedColumns = new HashSet<>();
     private @Nullable TableFunction function;
     private int functionStepIndex;
+    private boolean hasVolatileStep;
     private final List<Supplier<Expression>> guards = new ArrayList<>();
 
     private boolean appliesGuards = true;
@@ -86,6 +87,7 @@ final class Stage {
         Set<Column> compared =
                 Relations.getColumns(Stream.ofNullable(comparison).toList());
         comparedColumns.addAll(compared);
+        hasVolatileStep |= VolatileSubqueries.findVolatileCall(subquery).isPresent();
         Set<Column> inputs = Relations.getCorrelatedColumns(subquery);
         inputs.addAll(compared);
         inputs.addAll(Relations.getColumns(List.of(isReached)));
@@ -104,6 +106,7 @@ final class Stage {
 
     /** Evaluates SQL once for each row. No rewrite copies a Window operator or moves it below an aggregation. */
     Column addVolatile(String sql, Column output) {
+        hasVolatileStep = true;
         steps.add(new Step(
                 input -> new Relation.Window(input, List.of(new WindowCall(output, sql, List.of()))),
                 List.of(),
@@ -122,6 +125,10 @@ final class Stage {
             steps.remove(functionStepIndex);
         }
         function = merged;
+        // PostgreSQL evaluates a volatile call for each output row, unless it is an argument of the functions.
+        List<Step> laterSteps =
+                hasVolatileStep ? findUnneededSteps(0, Relations.getColumns(merged.lists())) : List.of();
+        steps.removeAll(laterSteps);
         functionStepIndex = steps.size();
         steps.add(new Step(
                 input -> input.equals(Plan.SINGLE_ROW)
@@ -129,6 +136,23 @@ final class Stage {
                         : new Relation.Join(JoinKind.INNER, input, merged, ExpressionFactory.TRUE, true),
                 Relations.getColumns(merged.lists()),
                 merged.output()));
+        steps.addAll(laterSteps);
+    }
+
+    /**
+     * Returns the steps from startIndex on that neededColumns do not depend on, and adds the inputs of the other steps
+     * to neededColumns.
+     */
+    private List<Step> findUnneededSteps(int startIndex, Set<Column> neededColumns) {
+        List<Step> unneededSteps = new ArrayList<>();
+        for (Step step : steps.subList(startIndex, steps.size()).reversed()) {
+            if (Collections.disjoint(step.outputs(), neededColumns)) {
+                unneededSteps.addFirst(step);
+            } else {
+                neededColumns.addAll(step.inputs());
+            }
+        }
+        return unneededSteps;
     }
 
     private TableFunction mergeFunctions(TableFunction first, TableFunction second) {
@@ -161,13 +185,7 @@ final class Stage {
         }
         Set<Column> neededColumns = Relations.getColumns(keys);
         Stage later = new Stage(true);
-        for (Step step : steps.subList(functionStepIndex, steps.size()).reversed()) {
-            if (Collections.disjoint(step.outputs(), neededColumns)) {
-                later.steps.addFirst(step);
-            } else {
-                neededColumns.addAll(step.inputs());
-            }
-        }
+        later.steps.addAll(findUnneededSteps(functionStepIndex, neededColumns));
         if (!Collections.disjoint(function.output(), neededColumns)) {
             return Optional.empty();
         }

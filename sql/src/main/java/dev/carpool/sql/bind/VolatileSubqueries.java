@@ -25,10 +25,7 @@ final class VolatileSubqueries {
 
     /** Calls operatorFactory with the input and its subquery, both rewritten if the subquery is volatile. */
     static Relation attachSubquery(Relation input, Relation subquery, BinaryOperator<Relation> operatorFactory) {
-        Optional<WindowCall> volatileCall = Relations.streamNodes(subquery)
-                .flatMap(node -> node instanceof Window window ? window.calls().stream() : Stream.empty())
-                .filter(VolatileSubqueries::isVolatile)
-                .findFirst();
+        Optional<WindowCall> volatileCall = findVolatileCall(subquery);
         Optional<Column> outerColumn = volatileCall.flatMap(_ -> input.getOutput().stream()
                 .filter(Relations.getCorrelatedColumns(subquery)::contains)
                 .findFirst());
@@ -40,6 +37,13 @@ final class VolatileSubqueries {
         return operatorFactory.apply(
                 new Window(input, List.of(new WindowCall(rowNumber, "row_number() OVER ()", List.of()))),
                 addOperand(subquery, rowNumber));
+    }
+
+    static Optional<WindowCall> findVolatileCall(Relation subquery) {
+        return Relations.streamNodes(subquery)
+                .flatMap(node -> node instanceof Window window ? window.calls().stream() : Stream.empty())
+                .filter(VolatileSubqueries::isVolatile)
+                .findFirst();
     }
 
     private static boolean isVolatile(WindowCall call) {

@@ -58,7 +58,10 @@ public final class Conditionals {
                                 .distinct()
                                 .collect(Collectors.joining(" and "))));
         return values.stream()
-                .map(value -> value.type().isBlankPadded() ? cast(value, common) : Casts.convert(value, common))
+                .map(value -> value.type().isBlankPadded()
+                                || (common.isString() && value.type().kind() != common.kind())
+                        ? cast(value, common)
+                        : Casts.convert(value, common))
                 .toList();
     }
 

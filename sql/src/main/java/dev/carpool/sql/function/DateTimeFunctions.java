@@ -211,7 +211,12 @@ final class DateTimeFunctions {
         }
         Expression local = kind == Kind.TIMESTAMPTZ ? cast(value, SqlType.TIMESTAMP) : value;
         SqlType type = SqlType.numeric(digits, 0);
-        String template = "CAST(date_part('" + unit.getName() + "', {0}) AS " + type.getDuckDbType() + ")";
+        String fieldSql = "date_part('" + unit.getName() + "', {0})";
+        if (unit == TimeUnit.YEAR || unit == TimeUnit.ISOYEAR) {
+            // 1 BC is year 0 in DuckDB, and year -1 in PostgreSQL.
+            fieldSql = "%1$s - CAST(%1$s < 1 AS BIGINT)".formatted(fieldSql);
+        }
+        String template = "CAST(" + fieldSql + " AS " + type.getDuckDbType() + ")";
         return new Call(name, template, List.of(unit.isTimeOfDay() ? local : removeDateCast(local)), type, false);
     }
 

@@ -29,6 +29,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves the functions and operators that users write, including those that are rewrites of others. */
@@ -79,9 +80,22 @@ public final class SpecialFunctions {
         return switch (count == 0 ? "" : name) {
             case "coalesce" -> coalesce(arguments);
             case "greatest", "least" -> Conditionals.createExtreme(name, arguments);
+            case "quote_literal", "quote_nullable" ->
+                FunctionRegistry.BUILT_IN.createCall(
+                        name, count == 1 ? List.of(cast(arguments.getFirst(), SqlType.TEXT)) : arguments);
+            // The first parameter has the type text, and the cast to text removes the padding of character(n).
+            case "concat_ws", "format" ->
+                FunctionRegistry.BUILT_IN.createCall(
+                        name,
+                        Stream.concat(
+                                        arguments.stream()
+                                                .limit(1)
+                                                .map(first -> first.type().isBlankPadded()
+                                                        ? cast(first, SqlType.TEXT)
+                                                        : first),
+                                        arguments.stream().skip(1).map(TextFormat::padCharacter))
+                                .toList());
             case "concat",
-                    "concat_ws",
-                    "format",
                     "octet_length",
                     "to_json",
                     "to_jsonb",

@@ -42,6 +42,8 @@ public final class TableFunctions {
     /** Bounds the series that Java computes: those of numerics, and of timestamptz outside UTC. */
     private static final int MAX_LISTED_SERIES_LENGTH = 100_000;
 
+    private static final String ZERO_STEP_MESSAGE = "step size cannot equal zero";
+
     private TableFunctions() {}
 
     static void register(FunctionRegistry registry) {
@@ -91,7 +93,7 @@ public final class TableFunctions {
 
     private static void checkStep(int direction) {
         if (direction == 0) {
-            throw fail(INVALID_PARAMETER_VALUE, "step size cannot equal zero");
+            throw fail(INVALID_PARAMETER_VALUE, ZERO_STEP_MESSAGE);
         }
     }
 
@@ -207,12 +209,21 @@ public final class TableFunctions {
         if (step != null) {
             checkStep(Values.compare(step, isTemporal ? Interval.ZERO : (Object) 0L));
         }
-        String streamTemplate = isTemporal
+        // DuckDB returns an empty series for a step of zero.
+        String stepSql = step != null
+                ? "{2}"
+                : "CASE WHEN {2} = %s AND {0} IS NOT NULL AND {1} IS NOT NULL THEN error('%s: %s') ELSE {2} END"
+                        .formatted(
+                                isTemporal ? "INTERVAL 0 DAY" : "0",
+                                INVALID_PARAMETER_VALUE.getSqlState(),
+                                ZERO_STEP_MESSAGE);
+        String seriesSql = "generate_series({0}, {1}, " + stepSql + ")";
+        String streamTemplate = isTemporal || step == null
                 ? null
-                : "SELECT CAST(element AS " + type.getDuckDbType()
-                        + "), (element - {0}) // {2} + 1 FROM generate_series({0}, {1}, {2}) AS series(element)";
+                : "SELECT CAST(element AS " + type.getDuckDbType() + "), (element - {0}) // {2} + 1 FROM " + seriesSql
+                        + " AS series(element)";
         return new TableFunction(
-                List.of(createList("generate_series({0}, {1}, {2})", converted)),
+                List.of(createList(seriesSql, converted)),
                 streamTemplate,
                 List.of(columnFactory.apply(type), columnFactory.apply(SqlType.BIGINT)));
     }

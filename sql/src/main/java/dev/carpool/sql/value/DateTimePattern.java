@@ -174,8 +174,7 @@ public record DateTimePattern(List<Element> elements) {
         int isoWeek = date.get(IsoFields.WEEK_OF_WEEK_BASED_YEAR);
         return switch (element.field()) {
             case "YYYY", "YYY", "YY", "Y" -> formatNumber(element, year % Math.powExact(10, width), width);
-            case "IYYY", "IYY", "IY", "I" ->
-                formatNumber(element, isoYear % Math.powExact(10, width), width);
+            case "IYYY", "IYY", "IY", "I" -> formatNumber(element, isoYear % Math.powExact(10, width), width);
             case "Y,YYY" -> year / 1000 + "," + formatNumber(element, year % 1000, 3);
             case "MONTH" -> formatName(element, date.getMonth().name(), 9);
             case "MON" -> formatName(element, date.getMonth().name().substring(0, 3), 0);

@@ -212,7 +212,9 @@ public final class DateTimes {
     static LocalDateTime parseStoredInstant(String text) {
         for (Map.Entry<LocalDate, String> boundary : BOUNDARY_DATE_TEXTS.entrySet()) {
             if (text.startsWith(boundary.getValue())) {
-                return boundary.getKey().atTime(LocalTime.parse(text.substring(boundary.getValue().length() + 1)));
+                return boundary.getKey()
+                        .atTime(LocalTime.parse(
+                                text.substring(boundary.getValue().length() + 1)));
             }
         }
         return DateTimeParser.parseStored(text);

@@ -1,0 +1,93 @@
+package dev.carpool.sql.bind;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.carpool.core.query.QueryContext;
+import dev.carpool.sql.bind.TestingEngines.Outcome;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compares implicit conversions, evaluation order and boundary values with PostgreSQL, including SQLSTATEs. */
+final class BoundaryAgreementTest {
+    private static TestingEngines engines;
+
+    @BeforeAll
+    static void startEngines() throws SQLException {
+        engines = new TestingEngines("fixture.sql");
+    }
+
+    @AfterAll
+    static void stopEngines() throws SQLException {
+        engines.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "quote_{{literal;nullable}}({{fl;true;vc::char(5);n2;ts;ARRAY[fl];NULL}})",
+                "{{concat_ws;format}}(id::char(3), id, vc::char(5))",
+                "vc::char(5) = CASE WHEN fl THEN tx ELSE vc END",
+                "CASE WHEN {{fl;true}} THEN {{tx;vc;'a'}} ELSE {{tx;vc;NULL::varchar}} END"
+            })
+    void convertsToText(String expression) {
+        assertAgreement("SELECT " + expression + " AS x FROM samples ORDER BY id", "UTC");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"extract({{year;isoyear}} FROM d - {{0;1;800}})", "date_part('year', d - interval '1 day')"})
+    void skipsYearZero(String expression) {
+        assertAgreement(
+                "SELECT " + expression + " FROM (SELECT make_date(id, 1, 1) d FROM samples) t ORDER BY d", "UTC");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"1, {{3;nullif(id, 3)}}, j4", "ts, ts, (id - 3) * interval '1 day'"})
+    void checksTheStepOfEachRow(String arguments) {
+        assertAgreement("SELECT generate_series(" + arguments + ") FROM samples ORDER BY 1", "UTC");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "random() x, generate_series(1, 3) {{;FROM shops;FROM shops ORDER BY name;FROM shops ORDER BY 1}}",
+                "generate_series(1, 2) a, random() x, generate_series(1, 3 + floor(random())::int) FROM shops",
+                "(SELECT random() + {{shop_id;1}}) x, generate_series(1, 3) FROM shops",
+                "unnest(ARRAY[random(), 2]) x FROM shops"
+            })
+    void evaluatesVolatileCallsAfterExpansion(String selection) {
+        assertAgreement("SELECT count(*), count(DISTINCT x) FROM (SELECT " + selection + ") t", "UTC");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Europe/Berlin", "Asia/Tokyo", "America/New_York"})
+    void convertsTheFirstAndLastDatesInEachZone(String timeZone) {
+        assertAgreement(
+                "SELECT {{date_trunc('month', d)::date;to_char(d, 'YYYY-MM');age(timestamptz '2026-03-01', d);d::timestamptz;"
+                        + "d > timestamptz '0001-01-01';extract(epoch FROM d::timestamptz)}} AS x FROM (SELECT"
+                        + " {{make_date(id, 1, 1);make_timestamp(10000 - id, 12, 31, 23, 59, 59.5)}} d FROM samples) t ORDER BY d",
+                timeZone);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"extract({{decade;century;millennium}} FROM t)", "to_char(t, 'YYYY IYYY HH24 OF')"})
+    void readsFieldsOfTheDayBeforeYearOne(String expression) {
+        assertAgreement(
+                "SELECT " + expression
+                        + " FROM (SELECT (make_date(id, 1, 1) - 1)::timestamptz t FROM samples) s ORDER BY t",
+                "UTC");
+    }
+
+    private static void assertAgreement(String template, String timeZone) {
+        for (String sql : TestingEngines.expandAlternatives(template)) {
+            Outcome actual = engines.runInDuckDb(sql, new QueryContext(0, timeZone, List.of()));
+            Outcome expected = engines.runInPostgres(sql, timeZone);
+            assertThat(expected.lines().getFirst()).as(expected.errorMessage()).doesNotStartWith("42");
+            assertThat(actual.lines()).as("%s: %s", sql, actual.errorMessage()).isEqualTo(expected.lines());
+        }
+    }
+}
