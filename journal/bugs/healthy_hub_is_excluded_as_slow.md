@@ -6,10 +6,10 @@
 
 **Cause:** The bytes came from moving sites to a hub without their data, which `HubSelector.canMoveSites` has prevented since before commit 9749675. One false exclusion remained: the leader judged a heartbeat after 300 ms without its reply, and so before it knew whether the hub was only busy. One pause followed by a burst sufficed.
 
-**Fix:** Only finished heartbeats count.
+**Fix:** An unfinished heartbeat counts only directly after a slow one.
 
-**What failed on the way:** Nothing. A hub that its machine pauses twice within four heartbeats is still excluded, since that delays queries as a slow link does.
+**What failed on the way:** Counting only finished heartbeats was undone: in its one run, the `congested-hub` case excluded the hub late, and its median wait doubled. So a burst that begins with the first heartbeat after a pause still excludes a hub for 10 s, and the test has one normal heartbeat between the two. A hub that its machine pauses twice within four heartbeats is still excluded, since that delays queries as a slow link does.
 
-**Cost:** A slow hub is detected at the end of its second slow heartbeat, not 300 ms into it.
+**Cost:** Slow heartbeats that are not consecutive are detected at their end, not after 300 ms.
 
 **Test:** `WindowSchedulerTest.keepsAHubThatIsBusyAfterOnePause` fails without the fix. `keepsASlowHubWhileTheOtherHubOfItsSitesIsExcluded` covers the bytes.

@@ -242,12 +242,17 @@ final class HubMonitor {
             return;
         }
         long sentAtNanos = loop.getNanos();
+        EventLoop.Timer overdue = loop.schedule(SlowHubDetector.SLOW_ROUND_TRIP, () -> {
+            slowHubs.observePending(hub.name, loop.getNanos() - sentAtNanos, loop.getNanos());
+            updateLiveHubs();
+        });
         calls.send(
                 hub.name,
                 HubMethods.HEARTBEAT,
                 listener.createHeartbeat(hub.name),
                 hubTimeout,
                 reply -> {
+                    overdue.cancel();
                     loop.schedule(HEARTBEAT_INTERVAL, () -> sendHeartbeat(hub));
                     if (!hub.isResponsive) {
                         hub.responsiveSinceNanos = loop.getNanos();
@@ -286,6 +291,7 @@ final class HubMonitor {
                     listener.onHeartbeatReply(reply);
                 },
                 failure -> {
+                    overdue.cancel();
                     loop.schedule(HEARTBEAT_INTERVAL, () -> sendHeartbeat(hub));
                     // A hub that is late with a heartbeat but answers other calls is busy, and replanning would add
                     // load.

@@ -12,7 +12,7 @@ import java.util.Map;
  * that a heartbeat queues inside a busy hub: moving that hub's work would only make its standbys busier.
  */
 final class SlowHubDetector {
-    private static final Duration SLOW_ROUND_TRIP = Duration.ofMillis(300);
+    static final Duration SLOW_ROUND_TRIP = Duration.ofMillis(300);
 
     private static final int SAMPLE_COUNT = 3;
     private static final int MIN_RATIO_TO_PEERS = 8;
@@ -24,7 +24,11 @@ final class SlowHubDetector {
     private final Map<String, History> historiesByHub = new HashMap<>();
 
     /** {@code transitNanos} is the part of the round trip that the hub did not spend on handling the request. */
-    private record Sample(long roundTripNanos, long transitNanos) {}
+    private record Sample(long roundTripNanos, long transitNanos) {
+        boolean isSlow() {
+            return transitNanos >= SLOW_ROUND_TRIP.toNanos();
+        }
+    }
 
     private static final class History {
         final Deque<Sample> samples = new ArrayDeque<>();
@@ -49,7 +53,17 @@ final class SlowHubDetector {
         }
     }
 
-    /** Only a reply tells how much of a round trip was handling time, so elapsedNanos is from a finished heartbeat. */
+    /**
+     * Judges a hub by a heartbeat that has taken elapsedNanos so far. Only its reply will tell whether the hub was busy,
+     * so it counts only directly after a slow one.
+     */
+    void observePending(String hub, long elapsedNanos, long nowNanos) {
+        Sample previous = getHistory(hub).samples.peekLast();
+        if (previous != null && previous.isSlow()) {
+            updateExclusion(hub, elapsedNanos, nowNanos);
+        }
+    }
+
     private void updateExclusion(String hub, long elapsedNanos, long nowNanos) {
         History history = getHistory(hub);
         if (elapsedNanos >= SLOW_ROUND_TRIP.toNanos() && isOutlier(hub, history, elapsedNanos)) {
@@ -82,7 +96,7 @@ final class SlowHubDetector {
                 .mapToLong(entry -> entry.getValue().getTotalNanos())
                 .sorted()
                 .toArray();
-        return history.samples.stream().anyMatch(sample -> sample.transitNanos >= SLOW_ROUND_TRIP.toNanos())
+        return history.samples.stream().anyMatch(Sample::isSlow)
                 && peerTotalsNanos.length > 0
                 && history.getTotalNanos() + latestNanos
                         > MIN_RATIO_TO_PEERS * peerTotalsNanos[peerTotalsNanos.length / 2];

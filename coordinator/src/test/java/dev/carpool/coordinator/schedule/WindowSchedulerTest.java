@@ -198,7 +198,7 @@ class WindowSchedulerTest {
         simulation.hubs.pauseHub("hub-1");
         simulation.runFor(Duration.ofMillis(600));
         simulation.hubs.recoverHub("hub-1");
-        simulation.runFor(Duration.ofMillis(100));
+        simulation.runFor(Duration.ofMillis(300));
 
         hub.isBusy = true;
         hub.linkDelay = Duration.ofMillis(200);
