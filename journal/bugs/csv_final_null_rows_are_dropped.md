@@ -6,10 +6,10 @@
 
 **Cause:** The fix of csv_empty_rows_become_null_rows skipped every final row without values.
 
-**Fix:** A final row of commas is refused as ambiguous too. Final blank lines and rows of other separators are still skipped, since editors and spreadsheets leave them.
+**Fix:** An empty row that would be valid as a row of NULLs is refused at any position, until `import.empty_rows` says `keep` or `skip`. Empty rows of a table with a `NOT NULL` column, and blank lines in a file of several columns, are skipped.
 
-**What failed on the way:** No rule tells the two kinds of file apart, so an export with one column or another separator still loses its final rows of NULLs.
+**What failed on the way:** Refusing only rows of commas still lost rows with one column or another separator. No rule can decide, since COPY and an editor write the same bytes.
 
-**Cost:** Such a file must be edited.
+**Cost:** An edited file with final empty rows needs the setting if all its columns are nullable.
 
-**Test:** `ExactImportTest.refusesRowThatMayBeEmptyOrNulls`, whose new case was not run on the earlier code. `keepsFinalNullOfAnExportWithOneColumn` is expected to fail. The reproduction script was adapted to accept the refusal, and passes.
+**Test:** `ExactImportTest.refusesRowThatMayBeEmptyOrNulls`, `refusesFinalBlankLineOfOneNullableColumn` and `treatsEmptyRowsAsDeclared`.

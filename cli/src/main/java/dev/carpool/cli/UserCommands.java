@@ -8,6 +8,7 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.config.Privileges;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -68,11 +69,21 @@ abstract class UserCommands implements Callable<Integer> {
 
         @Option(
                 names = "--table",
-                mapFallbackValue = Privileges.ALL_COLUMNS,
                 paramLabel = "TABLE[=COLUMN,...]",
                 description =
                         "A table that the user may read, or some of its columns. Without this option, all tables.")
-        Map<String, String> columnsByTable = new LinkedHashMap<>();
+        List<String> tableGrants = new ArrayList<>();
+
+        /** Returns the columns by table. Several grants on one table add up. */
+        Map<String, Set<String>> mergeTableGrants() {
+            Map<String, Set<String>> tables = new TreeMap<>();
+            for (String grant : tableGrants) {
+                String[] parts = grant.split("=", 2);
+                String columns = parts.length == 2 ? parts[1] : Privileges.ALL_COLUMNS;
+                tables.computeIfAbsent(parts[0], _ -> new TreeSet<>()).addAll(List.of(columns.split(",", -1)));
+            }
+            return tables;
+        }
 
         @Override
         List<String> applyChange(ClusterUsers users) throws IOException, InterruptedException {
@@ -81,9 +92,7 @@ abstract class UserCommands implements Callable<Integer> {
                         ErrorCode.INVALID_PARAMETER_VALUE,
                         "A source needs --site-id, and no other role takes it. To limit an analyst, use --sites");
             }
-            Map<String, Set<String>> tables = new TreeMap<>();
-            columnsByTable.forEach(
-                    (table, columns) -> tables.put(table, new TreeSet<>(List.of(columns.split(",", -1)))));
+            Map<String, Set<String>> tables = mergeTableGrants();
             List<String> pendingNodes = users.setUser(new ClusterSpec.Account(
                     name, role, siteId == null ? 0 : siteId, settings, sites, tables.isEmpty() ? null : tables));
             System.out.printf("The token and password of %s are in %s%n", name, users.getFile());

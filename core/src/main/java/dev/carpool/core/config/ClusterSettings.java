@@ -47,6 +47,8 @@ public final class ClusterSettings {
             defineOptional("import.decimal_separator[.<site_id>]", ofChoice("point", "comma"), "from each file");
     public static final Setting<String> IMPORT_DATE_ORDER =
             defineOptional("import.date_order[.<site_id>]", ofChoice("dmy", "mdy", "ymd"), "from each file");
+    public static final Setting<String> IMPORT_EMPTY_ROWS =
+            defineOptional("import.empty_rows[.<site_id>]", ofChoice("keep", "skip"), "refused");
 
     // Queries
     public static final Setting<Duration> QUERY_RETENTION = define("query.retention_ms", ofMillis(1), "3600000");

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 public record CsvOptions(
         Charset encoding,
         @Nullable DecimalSeparator decimalSeparator,
-        @Nullable DateOrder dateOrder) {
+        @Nullable DateOrder dateOrder, @Nullable EmptyRows emptyRows) {
     public static final CsvOptions DEFAULT = of(Settings.EMPTY, 0);
 
     /** The character between a number's integer and fractional digits. The other one separates thousands. */
@@ -25,6 +25,12 @@ public record CsvOptions(
         YMD
     }
 
+    /** What happens to an empty row that would be valid as a row of NULLs. */
+    public enum EmptyRows {
+        KEEP,
+        SKIP
+    }
+
     public static CsvOptions of(Settings settings, int siteId) {
         return new CsvOptions(
                 settings.findQualified(ClusterSettings.IMPORT_ENCODING, siteId).orElseThrow(),
@@ -33,6 +39,7 @@ public record CsvOptions(
                         .orElse(null),
                 settings.findQualified(ClusterSettings.IMPORT_DATE_ORDER, siteId)
                         .map(DateOrder::valueOf)
-                        .orElse(null));
+                        .orElse(null),
+settings.findQualified(ClusterSettings.IMPORT_EMPTY_ROWS, siteId).map(EmptyRows::valueOf).orElse(null));
     }
 }

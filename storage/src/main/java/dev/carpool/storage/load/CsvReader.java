@@ -38,6 +38,7 @@ final class CsvReader {
     private final HeaderLine headerLine;
     private final List<Integer> fieldIndexes;
     private final List<Integer> omittedIndexes;
+    private final List<Integer> emptyFieldIndexes;
     private final RegionalDates dates;
     private final RegionalNumbers numbers;
     private boolean isScanned;
@@ -63,6 +64,7 @@ final class CsvReader {
         this.headerLine = findHeader();
         this.fieldIndexes = headerLine.header().getFieldIndexes(table);
         this.omittedIndexes = Header.getOmittedIndexes(fieldIndexes);
+        this.emptyFieldIndexes = headerLine.header().getEmptyFieldIndexes(table);
         this.dates = new RegionalDates(options, this::scanConventions);
         this.numbers = new RegionalNumbers(options, this::scanConventions, this::isPointDefault);
     }
@@ -80,19 +82,10 @@ final class CsvReader {
                 reader.readLine();
             }
             CSVParser records = createFormat(headerLine).parse(reader);
-            long nullRowLine = 0;
-            for (CSVRecord record : records) {
-                if (isBlankRow(record)) {
-                    nullRowLine = nullRowLine == 0 && isValidBlankRow(record) ? line : nullRowLine;
-                    // Editors leave final blank lines, and spreadsheets final separators. Programs export with commas.
-                    if (nullRowLine > 0 && record.size() > 1 && headerLine.separator() == ',') {
-                        throw createAmbiguousRowError(nullRowLine);
-                    }
-                } else {
-                    if (nullRowLine > 0) {
-                        throw createAmbiguousRowError(nullRowLine);
-                    }
+for (CSVRecord record : records) {
+if (!isBlankRow(record) || isNullRow(record)) {
                     checkFieldCount(record);
+checkUnnamedFields(record);
                     consumer.accept(record, line);
                 }
                 line = headerLine.line() + records.getCurrentLineNumber() + 1;
@@ -200,15 +193,22 @@ final class CsvReader {
                 && (!isValidBlankRow(record) || streamImportedIndexes().allMatch(index -> isBlankNull(record, index)));
     }
 
-    private static CarpoolException createAmbiguousRowError(long line) {
-        return new CarpoolException(
-                ErrorCode.BAD_COPY_FILE_FORMAT,
-                "line %d: the row is ambiguous: it may be empty, or a row of NULLs; delete it, or add a column such as a row number"
-                        .formatted(line));
+    /** COPY writes a row of NULLs exactly as editors and spreadsheets write an empty row, so only the operator can decide. */
+    private boolean isNullRow(CSVRecord blankRecord) {
+        if (!isValidBlankRow(blankRecord)) {
+            return false;
+        }
+        if (options.emptyRows() == null) {
+            throw new CarpoolException(
+                    ErrorCode.BAD_COPY_FILE_FORMAT,
+                    "the row is ambiguous: it may be empty, or a row of NULLs; set import.empty_rows to skip or keep");
+        }
+        return options.emptyRows() == CsvOptions.EmptyRows.KEEP;
     }
 
     private boolean isValidBlankRow(CSVRecord record) {
-        return streamImportedIndexes()
+        boolean isBlankLine = record.size() == 1 && headerLine.header().names().size() > 1;
+        return !isBlankLine && streamImportedIndexes()
                 .allMatch(index -> fieldIndexes.get(index) < record.size()
                         && (table.columns().get(index).isNullable() || !isBlankNull(record, index)));
     }
@@ -255,6 +255,17 @@ final class CsvReader {
                         ErrorCode.BAD_COPY_FILE_FORMAT,
                         "the row has %d fields, but the header has %d"
                                 .formatted(record.size(), header.names().size()));
+            }
+        }
+    }
+
+    private void checkUnnamedFields(CSVRecord record) {
+        for (int index : emptyFieldIndexes) {
+            String field = index < record.size() ? record.get(index) : null;
+            if (field != null && !field.isBlank()) {
+                throw new CarpoolException(
+                        ErrorCode.BAD_COPY_FILE_FORMAT,
+                        "field %d has a value, but no name in the header; name it, or quote the value that contains a separator".formatted(index + 1));
             }
         }
     }

@@ -131,6 +131,9 @@ public final class FileImporter implements TableLoader {
         if (files.size() == 1 && EXTENSIONS.stream().noneMatch(getLowerCaseName(files.getFirst())::endsWith)) {
             throw createFileError(files.getFirst(), "its extension is not one of " + EXTENSIONS);
         }
+        if (files.size() == 1 && Files.isDirectory(files.getFirst())) {
+            throw createFileError(files.getFirst(), "it is a directory; merge its parts into one file");
+        }
         return files.stream().findFirst();
     }
 

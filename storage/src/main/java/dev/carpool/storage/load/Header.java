@@ -59,6 +59,18 @@ record Header(List<String> names) {
                 .toList();
     }
 
+    /**
+     * Returns the unnamed fields that must be empty. A value after the last name may be shifted by an unquoted separator,
+     * and one between names may belong to an omitted column. Fields before the first name hold row labels.
+     */
+    List<Integer> getEmptyFieldIndexes(TableSchema table) {
+        List<Integer> namedIndexes = findIndexes(name -> !name.isBlank());
+        boolean omitsColumn = table.columns().stream()
+                .anyMatch(column -> !column.name().equals(table.siteColumn()) && findIndexes(column).isEmpty());
+        int startIndex = omitsColumn ? namedIndexes.getFirst() : namedIndexes.getLast();
+        return findIndexes(String::isBlank).stream().filter(index -> index > startIndex).toList();
+    }
+
     /** A file may predate an added column, unless it has a similar name. Otherwise a default applies only if no field could be the misspelled column. */
     private boolean isOptional(TableSchema table, ColumnSchema column) {
         boolean hasDefault = column.defaultValue() != null;

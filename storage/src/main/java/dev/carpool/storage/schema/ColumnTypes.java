@@ -40,6 +40,16 @@ final class ColumnTypes {
         }
     }
 
+    /** Reads what follows ALTER TYPE. */
+    void checkEnumAlteration(DdlCursor tokens) {
+        QualifiedName name = tokens.readQualifiedName();
+        if (findDeclared(enumLabels, name).isPresent() && tokens.isAtAny("add", "rename")) {
+            throw tokens.createError(
+                    ErrorCode.FEATURE_NOT_SUPPORTED,
+                    "ALTER TYPE cannot add or rename; declare enum \"%s\" in its final form".formatted(name));
+        }
+    }
+
     /** Reads what follows CREATE TYPE. */
     void readEnum(DdlCursor tokens) {
         QualifiedName name = tokens.readQualifiedName();

@@ -113,6 +113,13 @@ public final class SchemaParser {
             types.checkDomainAlteration(tokens);
         } else if (tokens.accept("create", "type")) {
             types.readEnum(tokens);
+        } else if (tokens.accept("alter", "type")) {
+            types.checkEnumAlteration(tokens);
+        } else if (tokens.accept("drop", "table")) {
+            readDropTable();
+        } else if (tokens.accept("create", "view") || tokens.accept("create", "or", "replace", "view") || tokens.accept("create", "foreign", "table")) {
+            tokens.accept("if", "not", "exists");
+            createdNames.add(tokens.readQualifiedName());
         } else if (!tokens.isAtAny(";") && SKIPPED_STATEMENTS.stream().noneMatch(tokens.peek()::is)) {
             throw tokens.createSyntaxError("a DDL statement");
         }
@@ -140,6 +147,20 @@ public final class SchemaParser {
         }
     }
 
+    private void readDropTable() {
+        tokens.accept("if", "exists");
+        do {
+            QualifiedName name = tokens.readQualifiedName();
+            tables.stream().filter(table -> table.name.matches(name)).forEach(TableDefinition::addDropProblem);
+        } while (tokens.accept(","));
+    }
+
+    /** Returns whether the action at the cursor adds an element, a default or NOT NULL. */
+    private boolean isAtAddition() {
+        int offset = tokens.peek(1).is("column") ? 3 : 2;
+        return tokens.isAtAny("add") || (tokens.isAtAny("alter") && tokens.peek(offset).is("set") && tokens.peek(offset + 1).isAnyOf("default", "not"));
+    }
+
     private void readAlterTable() {
         boolean mayBeAbsent = tokens.accept("if", "exists");
         tokens.accept("only");
@@ -148,7 +169,7 @@ public final class SchemaParser {
         Optional<TableDefinition> table = tables.stream()
                 .filter(candidate -> candidate.name.matches(name))
                 .findFirst();
-        if (tokens.isAtAny("add") && !mayBeAbsent && createdNames.stream().noneMatch(name::matches)) {
+        if (isAtAddition() && !mayBeAbsent && createdNames.stream().noneMatch(name::matches)) {
             throw tokens.createError(
                     ErrorCode.UNDEFINED_TABLE,
                     "ALTER TABLE names \"%s\", which the schema has not created".formatted(name));

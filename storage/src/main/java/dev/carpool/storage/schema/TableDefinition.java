@@ -61,6 +61,8 @@ final class TableDefinition {
             readElement();
         } else if (tokens.accept("alter")) {
             readAlterColumn();
+        } else if (tokens.isAtAny("inherit")) {
+            addProblem("INHERIT is not supported: table \"%s\"".formatted(name.name()));
         } else if (tokens.isAtAny("rename", "drop") || tokens.accept("set", "schema")) {
             addAlterProblem();
         }
@@ -95,8 +97,14 @@ final class TableDefinition {
 
     private void readAlterColumn() {
         tokens.accept("column");
-        ColumnDefinition column = columns.get(tokens.expectLabel());
+        String columnName = tokens.expectLabel();
+        ColumnDefinition column = columns.get(columnName);
         if (column == null) {
+            String fullName = name.name() + "." + columnName;
+            if (!isExcluded.test(fullName)) {
+                problems.add(tokens.createError(ErrorCode.UNDEFINED_COLUMN,
+                        "ALTER TABLE names column \"%s\", which the schema has not created".formatted(fullName)));
+            }
             return;
         }
         if (tokens.accept("set", "not", "null")) {
@@ -182,6 +190,10 @@ final class TableDefinition {
         if (objectName.startsWith("$") || objectName.equalsIgnoreCase("rowid")) {
             addProblem("the %s name \"%s\" is reserved".formatted(objectKind, objectName));
         }
+    }
+
+    void addDropProblem() {
+        addProblem("DROP TABLE cannot follow the CREATE TABLE of \"%s\"; remove both".formatted(name.name()));
     }
 
     private void addAlterProblem() {

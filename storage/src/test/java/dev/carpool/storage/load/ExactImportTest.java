@@ -24,6 +24,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.parquet.format.DecimalType;
@@ -39,7 +40,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Files whose values a reader could change without an error. */
 class ExactImportTest {
@@ -89,7 +89,7 @@ class ExactImportTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"id;v\n1;2\n;\n3;4\n", "id,v\n1,2\n,\n"})
+    @ValueSource(strings = {"id;v\n1;2\n;\n3;4\n", "id,v\n1,2\n,\n", "id;v\n1;2\n;\n", "id\tv\n1\t2\n\t\n"})
     void refusesRowThatMayBeEmptyOrNulls(String content) throws IOException {
         Files.writeString(importDirectory.resolve("t.csv"), content);
 
@@ -124,11 +124,42 @@ class ExactImportTest {
     }
 
     @Test
-    @ExpectedToFail(value = "csv_final_null_rows_are_dropped", withExceptions = AssertionError.class)
-    void keepsFinalNullOfAnExportWithOneColumn() throws IOException {
+    void refusesFinalBlankLineOfOneNullableColumn() throws IOException {
         Files.writeString(importDirectory.resolve("t.csv"), "v\n1\n\n");
 
-        assertThat(importValues("id int DEFAULT 0, v int")).hasSize(2);
+        assertThatThrownBy(() -> importValues("id int DEFAULT 0, v int")).hasMessageContainingAll("line 3", "import.empty_rows");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"skip, 1", "keep, 3"})
+    void treatsEmptyRowsAsDeclared(String setting, int expectedCount) throws IOException {
+        Files.writeString(importDirectory.resolve("t.csv"), "v\n\n1\n\n");
+
+        assertThat(importValues("id int DEFAULT 0, v int", new Settings(Map.of("import.empty_rows", setting))))
+                .hasSize(expectedCount).containsOnlyOnce("1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"id,v,\n1,1,50\n", "id,\n1,2\n", "id,,site_id\n1,2,7\n"})
+    void refusesValueUnderBlankName(String content) throws IOException {
+        Files.writeString(importDirectory.resolve("t.csv"), content);
+
+        assertThatThrownBy(() -> importValues("id int, v int DEFAULT 0")).hasMessageContainingAll("line 2", "no name in the header");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {",v\n0,2\n", "id,,v,\n1,note,2,\n\n"})
+    void ignoresUnnamedIndexAndNotes(String content) throws IOException {
+        Files.writeString(importDirectory.resolve("t.csv"), content);
+
+        assertThat(importValues("id int DEFAULT 0, v int")).containsExactly("2");
+    }
+
+    @Test
+    void refusesDirectoryOfParquetParts() throws IOException {
+        Files.createDirectory(importDirectory.resolve("t.parquet"));
+
+        assertThatThrownBy(() -> importValues("id int, v int")).hasMessageContaining("merge its parts into one file");
     }
 
     @Test
@@ -234,11 +265,15 @@ class ExactImportTest {
     }
 
     private List<String> importValues(String columnsSql) {
+        return importValues(columnsSql, Settings.EMPTY);
+    }
+
+    private List<String> importValues(String columnsSql, Settings settings) {
         StoreOptions options = StoreOptions.of(
                 directory,
                 7,
                 SchemaParser.parse("CREATE TABLE t (%s)".formatted(columnsSql), Set.of(), Settings.EMPTY));
-        try (VersionedStore store = VersionedStore.open(database, options, new FileImporter(importDirectory, options));
+        try (VersionedStore store = VersionedStore.open(database, options, new FileImporter(importDirectory, options, CsvOptions.of(settings, 7)));
                 StoreReader reader = store.openReader(1)) {
             return database.query(
                     "SELECT CAST(v AS VARCHAR) FROM %s ORDER BY id".formatted(reader.getSnapshotSql("t", 1)),

@@ -26,6 +26,26 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class SchemaParserTest {
     @Test
+    void skipsEarlyDropsAndAlterationsOfOtherObjects() {
+        List<TableSchema> tables = SchemaParser.parseTables("""
+                ALTER TABLE public.t ALTER COLUMN a DROP DEFAULT;
+                DROP TABLE public.t;
+                CREATE TYPE e AS ENUM ('a');
+                ALTER TYPE e OWNER TO postgres;
+                CREATE TABLE public.t (a int, b point);
+                ALTER TABLE t ALTER b SET DEFAULT '(0,0)';
+                CREATE OR REPLACE VIEW v AS SELECT a FROM t;
+                ALTER TABLE ONLY v ALTER COLUMN a SET DEFAULT 1;
+                CREATE FOREIGN TABLE f (a int) SERVER s;
+                ALTER TABLE f ALTER a SET DEFAULT 1;
+                CREATE MATERIALIZED VIEW m AS SELECT a FROM t;
+                ALTER TABLE m ALTER a SET STATISTICS 5;
+                """, new Settings(Map.of("schema.exclude", "t.b")));
+
+        assertThat(tables).extracting(TableSchema::name).containsExactly("t");
+    }
+
+    @Test
     void readsConstraintsCommentsAndQuotedNames() {
         Catalog catalog = SchemaParser.parse("""
                 /* outer /* nested; */ comment */
@@ -273,6 +293,12 @@ class SchemaParserTest {
             CREATE TABLE t (a text COLLATE pg_catalog."en-x-icu") | FEATURE_NOT_SUPPORTED | collation "en-x-icu"
             CREATE DOMAIN d text COLLATE "de_DE"; CREATE TABLE t (a d) | FEATURE_NOT_SUPPORTED | collation "de_DE"
             CREATE TABLE a.t (x int); CREATE TABLE b.t (x int) | SYNTAX_ERROR          | a.t and b.t
+            CREATE TYPE e AS ENUM ('a'); CREATE TABLE t (a e); ALTER TYPE e ADD VALUE 'b' | FEATURE_NOT_SUPPORTED | enum "e" in its final form
+            CREATE TYPE e AS ENUM ('a'); ALTER TYPE e RENAME VALUE 'a' TO 'b'; CREATE TABLE t (a e) | FEATURE_NOT_SUPPORTED | enum "e" in its final form
+            CREATE TABLE t (a int); DROP TABLE IF EXISTS u, t  | FEATURE_NOT_SUPPORTED | DROP TABLE
+            CREATE TABLE t (a int); ALTER TABLE t INHERIT u    | FEATURE_NOT_SUPPORTED | INHERIT
+            CREATE TABLE t (a int); ALTER TABLE t ALTER b SET DEFAULT 1 | UNDEFINED_COLUMN | "t.b"
+            CREATE TABLE t (a int); ALTER TABLE u ALTER a SET DEFAULT 1 | UNDEFINED_TABLE | "u"
             CREATE TABLE t (site_id text)                      | CONFIG_FILE_ERROR     | --set site_column.t=COLUMN
             """)
     void namesCauseOfError(String ddl, ErrorCode expectedCode, String expectedMessage) {

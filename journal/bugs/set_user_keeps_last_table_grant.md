@@ -1,0 +1,13 @@
+# set-user kept only the last grant on a table
+
+**Found by:** the operator tester, by reading.
+
+**Symptom:** `--table sales=a --table sales=b` granted only `b`.
+
+**Cause:** The option was a map, in which a repeated key replaces the value.
+
+**Fix:** The grants add up.
+
+**Cost:** None.
+
+**Test:** `UserCommandsTest.mergesGrantsOnOneTable`, which does not compile against the earlier code.
