@@ -10,8 +10,13 @@ import picocli.CommandLine;
 class UserCommandsTest {
     @Test
     void mergesGrantsOnOneTable() {
-        UserCommands.SetUser command = CommandLine.populateCommand(new UserCommands.SetUser(),
-                "--directory=cluster", "ann", "--table=sales=a,b", "--table=stock", "--table=sales=c");
+        UserCommands.SetUser command = CommandLine.populateCommand(
+                new UserCommands.SetUser(),
+                "--directory=cluster",
+                "ann",
+                "--table=sales=a,b",
+                "--table=stock",
+                "--table=sales=c");
 
         assertThat(command.mergeTableGrants()).isEqualTo(Map.of("sales", Set.of("a", "b", "c"), "stock", Set.of("*")));
     }

@@ -21,6 +21,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -64,7 +65,14 @@ class DifferentialIT {
         TestingGrammar grammar = new TestingGrammar("bodega.txt", random);
         try (TestingDatabases databases = TestingBodega.start()) {
             databases.executeOnPostgres(TestingGrammar.readResource("dense-rows.sql"));
-            checkRetained(databases, grammar, retained, List.of());
+            checkRetained(databases, grammar, retained, List.of(), cluster -> {
+                // A reference change forces a diff, and every random round may have one.
+                for (int index = 0; index < 3; index++) {
+                    cluster.commitDml("UPDATE sales SET quantity = %d WHERE site_id = 1".formatted(index));
+                    cluster.submitQuery("SELECT channel, count(*), sum(quantity) FROM sales GROUP BY 1");
+                    cluster.assertSameAnswers();
+                }
+            });
         }
     }
 
@@ -77,10 +85,7 @@ class DifferentialIT {
             List<String> fixedQueries = Stream.generate(() -> grammar.generateSql("shared_constant_query"))
                     .limit(BATCH_SIZE / 2)
                     .toList();
-            List<ExecutionPath> paths = checkRetained(databases, grammar, retained, fixedQueries);
-            if (retained == Retained.AGGREGATES) {
-                assertThat(paths).contains(ExecutionPath.LOG_REPLAY);
-            }
+            checkRetained(databases, grammar, retained, fixedQueries, _ -> {});
         }
     }
 
@@ -171,14 +176,19 @@ class DifferentialIT {
         }
     }
 
-    private List<ExecutionPath> checkRetained(
-            TestingDatabases databases, TestingGrammar grammar, Retained retained, List<String> fixedQueries)
+    private void checkRetained(
+            TestingDatabases databases,
+            TestingGrammar grammar,
+            Retained retained,
+            List<String> fixedQueries,
+            ThrowingConsumer<TestingMirroredCluster> finalRounds)
             throws Exception {
         try (TestingMirroredCluster cluster = startCluster(
                 databases,
                 SharingMode.FULL,
                 Map.of("retention.materialization", retained == Retained.COLUMNS ? "always" : "never"))) {
             runRounds(cluster, grammar, fixedQueries, () -> grammar.generateSql("query"), ROUND_COUNT);
+            finalRounds.accept(cluster);
             assertThat(cluster.readUsedPaths())
                     .contains(ExecutionPath.HUB_JAVA_SCAN)
                     .containsAll(
@@ -187,8 +197,8 @@ class DifferentialIT {
                                     : List.of(
                                             ExecutionPath.SITE_JAVA_SCAN,
                                             ExecutionPath.RETAINED_AGGREGATE,
-                                            ExecutionPath.AGGREGATE_DIFF));
-            return cluster.readUsedPaths();
+                                            ExecutionPath.AGGREGATE_DIFF,
+                                            ExecutionPath.LOG_REPLAY));
         }
     }
 

@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 public record CsvOptions(
         Charset encoding,
         @Nullable DecimalSeparator decimalSeparator,
-        @Nullable DateOrder dateOrder, @Nullable EmptyRows emptyRows) {
+        @Nullable DateOrder dateOrder,
+        @Nullable EmptyRows emptyRows) {
     public static final CsvOptions DEFAULT = of(Settings.EMPTY, 0);
 
     /** The character between a number's integer and fractional digits. The other one separates thousands. */
@@ -40,6 +41,8 @@ public record CsvOptions(
                 settings.findQualified(ClusterSettings.IMPORT_DATE_ORDER, siteId)
                         .map(DateOrder::valueOf)
                         .orElse(null),
-settings.findQualified(ClusterSettings.IMPORT_EMPTY_ROWS, siteId).map(EmptyRows::valueOf).orElse(null));
+                settings.findQualified(ClusterSettings.IMPORT_EMPTY_ROWS, siteId)
+                        .map(EmptyRows::valueOf)
+                        .orElse(null));
     }
 }

@@ -82,10 +82,10 @@ final class CsvReader {
                 reader.readLine();
             }
             CSVParser records = createFormat(headerLine).parse(reader);
-for (CSVRecord record : records) {
-if (!isBlankRow(record) || isNullRow(record)) {
+            for (CSVRecord record : records) {
+                if (!isBlankRow(record) || isNullRow(record)) {
                     checkFieldCount(record);
-checkUnnamedFields(record);
+                    checkUnnamedFields(record);
                     consumer.accept(record, line);
                 }
                 line = headerLine.line() + records.getCurrentLineNumber() + 1;
@@ -208,9 +208,10 @@ checkUnnamedFields(record);
 
     private boolean isValidBlankRow(CSVRecord record) {
         boolean isBlankLine = record.size() == 1 && headerLine.header().names().size() > 1;
-        return !isBlankLine && streamImportedIndexes()
-                .allMatch(index -> fieldIndexes.get(index) < record.size()
-                        && (table.columns().get(index).isNullable() || !isBlankNull(record, index)));
+        return !isBlankLine
+                && streamImportedIndexes()
+                        .allMatch(index -> fieldIndexes.get(index) < record.size()
+                                && (table.columns().get(index).isNullable() || !isBlankNull(record, index)));
     }
 
     /** Returns whether a blank field stands for NULL. */
@@ -265,7 +266,8 @@ checkUnnamedFields(record);
             if (field != null && !field.isBlank()) {
                 throw new CarpoolException(
                         ErrorCode.BAD_COPY_FILE_FORMAT,
-                        "field %d has a value, but no name in the header; name it, or quote the value that contains a separator".formatted(index + 1));
+                        "field %d has a value, but no name in the header; name it, or quote the value that contains a separator"
+                                .formatted(index + 1));
             }
         }
     }

@@ -66,9 +66,12 @@ record Header(List<String> names) {
     List<Integer> getEmptyFieldIndexes(TableSchema table) {
         List<Integer> namedIndexes = findIndexes(name -> !name.isBlank());
         boolean omitsColumn = table.columns().stream()
-                .anyMatch(column -> !column.name().equals(table.siteColumn()) && findIndexes(column).isEmpty());
+                .anyMatch(column -> !column.name().equals(table.siteColumn())
+                        && findIndexes(column).isEmpty());
         int startIndex = omitsColumn ? namedIndexes.getFirst() : namedIndexes.getLast();
-        return findIndexes(String::isBlank).stream().filter(index -> index > startIndex).toList();
+        return findIndexes(String::isBlank).stream()
+                .filter(index -> index > startIndex)
+                .toList();
     }
 
     /** A file may predate an added column, unless it has a similar name. Otherwise a default applies only if no field could be the misspelled column. */

@@ -117,7 +117,9 @@ public final class SchemaParser {
             types.checkEnumAlteration(tokens);
         } else if (tokens.accept("drop", "table")) {
             readDropTable();
-        } else if (tokens.accept("create", "view") || tokens.accept("create", "or", "replace", "view") || tokens.accept("create", "foreign", "table")) {
+        } else if (tokens.accept("create", "view")
+                || tokens.accept("create", "or", "replace", "view")
+                || tokens.accept("create", "foreign", "table")) {
             tokens.accept("if", "not", "exists");
             createdNames.add(tokens.readQualifiedName());
         } else if (!tokens.isAtAny(";") && SKIPPED_STATEMENTS.stream().noneMatch(tokens.peek()::is)) {
@@ -158,7 +160,10 @@ public final class SchemaParser {
     /** Returns whether the action at the cursor adds an element, a default or NOT NULL. */
     private boolean isAtAddition() {
         int offset = tokens.peek(1).is("column") ? 3 : 2;
-        return tokens.isAtAny("add") || (tokens.isAtAny("alter") && tokens.peek(offset).is("set") && tokens.peek(offset + 1).isAnyOf("default", "not"));
+        return tokens.isAtAny("add")
+                || (tokens.isAtAny("alter")
+                        && tokens.peek(offset).is("set")
+                        && tokens.peek(offset + 1).isAnyOf("default", "not"));
     }
 
     private void readAlterTable() {

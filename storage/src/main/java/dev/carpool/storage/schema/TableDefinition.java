@@ -102,7 +102,8 @@ final class TableDefinition {
         if (column == null) {
             String fullName = name.name() + "." + columnName;
             if (!isExcluded.test(fullName)) {
-                problems.add(tokens.createError(ErrorCode.UNDEFINED_COLUMN,
+                problems.add(tokens.createError(
+                        ErrorCode.UNDEFINED_COLUMN,
                         "ALTER TABLE names column \"%s\", which the schema has not created".formatted(fullName)));
             }
             return;

@@ -67,7 +67,7 @@ class ExactImportTest {
             id text, v text                     | "id","v"/"a","x"/"b",""/c,y             | [x, , y]
             id int, v text                      | "id","v"/"1","a/b"/"2",""//             | [a/b, null]
             id text NOT NULL, v text NOT NULL   | id,v/"",""/"!"," "/,/c,x                | [,  , x]
-            id int, v int                       | id;v/1;2/;//                            | [2]
+            id int NOT NULL, v int              | id;v/1;2/;//                            | [2]
             """)
     void readsCsvExactly(String columnsSql, String content, String expectedValues) throws IOException {
         Files.writeString(importDirectory.resolve("t.csv"), content.replace('/', '\n'));
@@ -127,7 +127,8 @@ class ExactImportTest {
     void refusesFinalBlankLineOfOneNullableColumn() throws IOException {
         Files.writeString(importDirectory.resolve("t.csv"), "v\n1\n\n");
 
-        assertThatThrownBy(() -> importValues("id int DEFAULT 0, v int")).hasMessageContainingAll("line 3", "import.empty_rows");
+        assertThatThrownBy(() -> importValues("id int DEFAULT 0, v int"))
+                .hasMessageContainingAll("line 3", "import.empty_rows");
     }
 
     @ParameterizedTest
@@ -136,7 +137,8 @@ class ExactImportTest {
         Files.writeString(importDirectory.resolve("t.csv"), "v\n\n1\n\n");
 
         assertThat(importValues("id int DEFAULT 0, v int", new Settings(Map.of("import.empty_rows", setting))))
-                .hasSize(expectedCount).containsOnlyOnce("1");
+                .hasSize(expectedCount)
+                .containsOnlyOnce("1");
     }
 
     @ParameterizedTest
@@ -144,7 +146,8 @@ class ExactImportTest {
     void refusesValueUnderBlankName(String content) throws IOException {
         Files.writeString(importDirectory.resolve("t.csv"), content);
 
-        assertThatThrownBy(() -> importValues("id int, v int DEFAULT 0")).hasMessageContainingAll("line 2", "no name in the header");
+        assertThatThrownBy(() -> importValues("id int, v int DEFAULT 0"))
+                .hasMessageContainingAll("line 2", "no name in the header");
     }
 
     @ParameterizedTest
@@ -273,7 +276,8 @@ class ExactImportTest {
                 directory,
                 7,
                 SchemaParser.parse("CREATE TABLE t (%s)".formatted(columnsSql), Set.of(), Settings.EMPTY));
-        try (VersionedStore store = VersionedStore.open(database, options, new FileImporter(importDirectory, options, CsvOptions.of(settings, 7)));
+        try (VersionedStore store = VersionedStore.open(
+                        database, options, new FileImporter(importDirectory, options, CsvOptions.of(settings, 7)));
                 StoreReader reader = store.openReader(1)) {
             return database.query(
                     "SELECT CAST(v AS VARCHAR) FROM %s ORDER BY id".formatted(reader.getSnapshotSql("t", 1)),
