@@ -10,6 +10,6 @@
 
 **What failed on the way:** Counting only finished heartbeats was undone: in its one run, the `congested-hub` case excluded the hub late, and its median wait doubled. So a burst that begins with the first heartbeat after a pause still excludes a hub for 10 s, and the test has one normal heartbeat between the two. A hub that its machine pauses twice within four heartbeats is still excluded, since that delays queries as a slow link does.
 
-**Cost:** Slow heartbeats that are not consecutive are detected at their end, not after 300 ms.
+**Cost:** Slow heartbeats that are not consecutive are detected at their end, not after 300 ms. In one pair of runs on a loaded machine, `slow-hub` held, and `congested-hub` missed its 10% both before and after the fix, with +39% and +20%.
 
 **Test:** `WindowSchedulerTest.keepsAHubThatIsBusyAfterOnePause` fails without the fix. `keepsASlowHubWhileTheOtherHubOfItsSitesIsExcluded` covers the bytes.
