@@ -1,5 +1,7 @@
 package dev.carpool.sql.write;
 
+import java.util.Deque;
+import java.util.ArrayDeque;
 import static java.util.Objects.requireNonNull;
 
 import dev.carpool.core.expression.Expression.Column;
@@ -23,15 +25,19 @@ import java.util.stream.IntStream;
 
 /**
  * DuckDB's filter pushdown visits the input of an aggregate twice, and cannot be interrupted, so the time to prepare a
- * statement doubles with each level. This moves deeply nested levels to materialized tables at the top of the statement.
+ * statement doubles with each level. This moves deeply nested levels to materialized tables, in the outermost scope
+ * that has the tables that they scan.
  */
 final class NestingLimiter {
     private static final int MAX_DEPTH = 12;
 
-    /** Each definition scans only earlier ones. */
-    private final Map<String, Relation> definitions = new LinkedHashMap<>();
+    /** The enclosing scopes, innermost first. */
+    private final Deque<TableScope> scopes = new ArrayDeque<>();
 
-    private final Set<String> localTableNames = new HashSet<>();
+    /** The tables of the statement, or of one With or Recursive. Each of the definitions scans only earlier ones. */
+    private record TableScope(Set<String> tableNames, Map<String, Nesting> definitions) {}
+
+    private int definitionCount;
 
     /** A relation with the greatest number of aggregates and windows on a path from its root. */
     private record Nesting(Relation relation, int depth) {}
@@ -40,42 +46,54 @@ final class NestingLimiter {
 
     /** The relation must be decorrelated. */
     static Relation limitNesting(Relation relation) {
-        NestingLimiter limiter = new NestingLimiter();
-        Relation result = limiter.rewrite(relation).relation();
-        for (String name : List.copyOf(limiter.definitions.keySet()).reversed()) {
-            result = new With(name, requireNonNull(limiter.definitions.get(name)), result);
+        return new NestingLimiter().rewriteScope(relation, Set.of()).relation();
+    }
+
+    private Nesting rewriteScope(Relation body, Set<String> tableNames) {
+        TableScope scope = new TableScope(new HashSet<>(tableNames), new LinkedHashMap<>());
+        scopes.push(scope);
+        Nesting result = rewrite(body);
+        scopes.pop();
+        for (String name : List.copyOf(scope.definitions().keySet()).reversed()) {
+            Nesting definition = requireNonNull(scope.definitions().get(name));
+            result = new Nesting(new With(name, definition.relation(), result.relation()), Math.max(definition.depth(), result.depth()));
         }
         return result;
     }
 
     private Nesting rewrite(Relation relation) {
-        if (relation instanceof With with) {
-            localTableNames.add(with.name());
-        } else if (relation instanceof Recursive recursive) {
-            localTableNames.add(recursive.name());
-        }
-        List<Integer> depths = new ArrayList<>(List.of(0));
+        List<Integer> depths = new ArrayList<>();
         Relation result = Relations.mapInputs(relation, input -> {
-            Nesting nesting = rewrite(input);
+            // Only the second input of a With or a Recursive can scan its table.
+            Nesting nesting = switch (relation) {
+                case With with when depths.size() == 1 -> rewriteScope(input, Set.of(with.name()));
+                case Recursive recursive when depths.size() == 1 -> rewriteScope(input, Set.of(recursive.name()));
+                default -> rewrite(input);
+            };
             depths.add(nesting.depth());
             return nesting.relation();
         });
         boolean addsLevel = relation instanceof Aggregate || relation instanceof Window;
-        int depth = Collections.max(depths) + (addsLevel ? 1 : 0);
+        int depth = depths.stream().reduce(0, Math::max) + (addsLevel ? 1 : 0);
         if (!addsLevel
                 || depth < MAX_DEPTH
-                || result.getOutput().isEmpty()
-                || !Collections.disjoint(Relations.getScannedNames(result), localTableNames)) {
+                || result.getOutput().isEmpty()) {
             return new Nesting(result, depth);
         }
 
         List<Column> columns = result.getOutput().stream().distinct().toList();
-        String name = "$nested" + definitions.size();
+        String name = "$nested" + definitionCount++;
         List<Column> storedColumns = IntStream.range(0, columns.size())
                 .mapToObj(index ->
                         new Column(name + "_" + index, columns.get(index).type()))
                 .toList();
-        definitions.put(name, new Project(result, Relations.toAssignments(storedColumns, columns)));
+        Set<String> scannedNames = Relations.getScannedNames(result);
+        TableScope scope = scopes.stream()
+                .filter(candidate -> !Collections.disjoint(candidate.tableNames(), scannedNames))
+                .findFirst()
+                .orElseGet(scopes::getLast);
+        scope.tableNames().add(name);
+        scope.definitions().put(name, new Nesting(new Project(result, Relations.toAssignments(storedColumns, columns)), depth));
         Scan scan = new Scan(
                 name,
                 columns.stream()
