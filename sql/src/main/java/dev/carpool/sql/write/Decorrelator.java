@@ -221,6 +221,11 @@ final class Decorrelator {
                 table -> combiner.apply(
                         new OuterRows(rows, identities, input.getOutput()),
                         new DomainPushdown(this, new Domain(outerColumns, table)).pushDomain(subquery)));
+        return shareRelation(input, createBody);
+    }
+
+    /** Calls createBody with a relation that has the rows of input, and that it may use several times. */
+    Relation shareRelation(Relation input, Function<Relation, Relation> createBody) {
         // Two evaluations of any other input can differ, as with random(), ties under a limit or sums of floats.
         return SelectBlock.of(input).base() instanceof Scan
                 ? createBody.apply(input)

@@ -1,7 +1,5 @@
 package dev.carpool.sql.write;
 
-import java.util.Deque;
-import java.util.ArrayDeque;
 import static java.util.Objects.requireNonNull;
 
 import dev.carpool.core.expression.Expression.Column;
@@ -14,8 +12,10 @@ import dev.carpool.sql.plan.Relation.ScanColumn;
 import dev.carpool.sql.plan.Relation.Window;
 import dev.carpool.sql.plan.Relation.With;
 import dev.carpool.sql.rewrite.Relations;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -56,7 +56,9 @@ final class NestingLimiter {
         scopes.pop();
         for (String name : List.copyOf(scope.definitions().keySet()).reversed()) {
             Nesting definition = requireNonNull(scope.definitions().get(name));
-            result = new Nesting(new With(name, definition.relation(), result.relation()), Math.max(definition.depth(), result.depth()));
+            result = new Nesting(
+                    new With(name, definition.relation(), result.relation()),
+                    Math.max(definition.depth(), result.depth()));
         }
         return result;
     }
@@ -75,9 +77,7 @@ final class NestingLimiter {
         });
         boolean addsLevel = relation instanceof Aggregate || relation instanceof Window;
         int depth = depths.stream().reduce(0, Math::max) + (addsLevel ? 1 : 0);
-        if (!addsLevel
-                || depth < MAX_DEPTH
-                || result.getOutput().isEmpty()) {
+        if (!addsLevel || depth < MAX_DEPTH || result.getOutput().isEmpty()) {
             return new Nesting(result, depth);
         }
 
@@ -93,7 +93,8 @@ final class NestingLimiter {
                 .findFirst()
                 .orElseGet(scopes::getLast);
         scope.tableNames().add(name);
-        scope.definitions().put(name, new Nesting(new Project(result, Relations.toAssignments(storedColumns, columns)), depth));
+        scope.definitions()
+                .put(name, new Nesting(new Project(result, Relations.toAssignments(storedColumns, columns)), depth));
         Scan scan = new Scan(
                 name,
                 columns.stream()

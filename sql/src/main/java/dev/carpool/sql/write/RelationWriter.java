@@ -69,12 +69,18 @@ public final class RelationWriter {
 
     /** Returns a SELECT of the values over the relation, in the order of the keys. */
     public String toQuerySql(Relation relation, List<Expression> values, List<SortKey> keys) {
-        return renderQuery(NestingLimiter.limitNesting(new Decorrelator().rewrite(relation)), values, keys);
+        return renderQuery(rewriteForDuckDb(relation), values, keys);
     }
 
     /** Returns a SELECT whose columns have the names that {@link #getColumnName} gives. */
     public String toSql(Relation relation) {
-        return renderRelation(NestingLimiter.limitNesting(new Decorrelator().rewrite(relation)));
+        return renderRelation(rewriteForDuckDb(relation));
+    }
+
+    private static Relation rewriteForDuckDb(Relation relation) {
+        Decorrelator decorrelator = new Decorrelator();
+        return NestingLimiter.limitNesting(
+                new JoinOperandExtractor(decorrelator).rewriteJoins(decorrelator.rewrite(relation)));
     }
 
     private String renderQuery(Relation relation, List<Expression> values, List<SortKey> keys) {

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.carpool.core.query.QueryContext;
 import dev.carpool.sql.bind.TestingEngines.Outcome;
 import java.sql.SQLException;
+import java.util.Iterator;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -82,10 +84,43 @@ final class BoundaryAgreementTest {
                 "UTC");
     }
 
+    /** The divisor is zero only for order 10, whose shop does not exist, and for the orders that a filter rejects. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "s.shop_id {{=;>}} 8 / (10 - o.order_id)",
+                "s.shop_id + 1 = 8 / (10 - o.order_id) {{;AND o.quantity < s.shop_id * 3}}",
+                "{{o.quantity <> 1;s.name = 'Empty'}} AND s.shop_id = 3 / (o.quantity - 1)",
+                "s.shop_id = 3 / (o.quantity - 1)"
+            })
+    void evaluatesJoinOperandsOnlyOnMatchingRows(String condition) {
+        String predicate = "s.shop_id = o.shop_id AND " + condition;
+        // PostgreSQL's hash join would evaluate the operands on all rows.
+        String expectedPredicate =
+                "s.shop_id = o.shop_id AND CASE WHEN s.shop_id = o.shop_id THEN " + condition + " END";
+        for (String template : List.of(
+                "SELECT order_id, name FROM {{orders o JOIN shops s;orders o LEFT JOIN shops s;shops s LEFT JOIN orders o;"
+                        + "orders o FULL JOIN (SELECT DISTINCT * FROM shops) s}} ON %s ORDER BY 1, s.shop_id",
+                "SELECT order_id, EXISTS (SELECT FROM shops s WHERE %s) FROM orders o ORDER BY 1")) {
+            assertAgreement(template.formatted(predicate), template.formatted(expectedPredicate), "UTC");
+        }
+    }
+
+    @Test
+    void answersNestedGroupingsOverASharedWithQuery() {
+        assertAgreement(PlanShapeTest.createNestedGroupings(14), "UTC");
+    }
+
     private static void assertAgreement(String template, String timeZone) {
+        assertAgreement(template, template, timeZone);
+    }
+
+    private static void assertAgreement(String template, String expectedTemplate, String timeZone) {
+        Iterator<String> expectedQueries =
+                TestingEngines.expandAlternatives(expectedTemplate).iterator();
         for (String sql : TestingEngines.expandAlternatives(template)) {
             Outcome actual = engines.runInDuckDb(sql, new QueryContext(0, timeZone, List.of()));
-            Outcome expected = engines.runInPostgres(sql, timeZone);
+            Outcome expected = engines.runInPostgres(expectedQueries.next(), timeZone);
             assertThat(expected.lines().getFirst()).as(expected.errorMessage()).doesNotStartWith("42");
             assertThat(actual.lines()).as("%s: %s", sql, actual.errorMessage()).isEqualTo(expected.lines());
         }

@@ -1,0 +1,68 @@
+package dev.carpool.sql.bind;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.carpool.core.query.QueryContext;
+import dev.carpool.sql.SqlCompiler;
+import dev.carpool.sql.function.PostgresFunctions;
+import dev.carpool.storage.Database;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Checks the generated SQL for forms that take DuckDB quadratic or exponential time. */
+final class PlanShapeTest {
+    private static final String LEFT_JOIN = "LEFT JOIN orders b ON b.shop_id = a.shop_id AND ";
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                LEFT_JOIN + "b.quantity = a.order_id + 1",
+                LEFT_JOIN + "b.quantity = a.kind::int",
+                LEFT_JOIN + "b.quantity > a.order_id + 1",
+                "WHERE EXISTS (SELECT FROM orders b WHERE b.shop_id = a.shop_id AND b.quantity = a.order_id + 1)"
+            })
+    void hashJoinUsesComputedOperands(String clause) {
+        assertUsesOnlyHashJoins(clause);
+    }
+
+    @Test
+    @ExpectedToFail(value = "outer_join_with_computed_range_is_quadratic", withExceptions = AssertionError.class)
+    void hashJoinUsesComputedRange() {
+        assertUsesOnlyHashJoins(LEFT_JOIN + "b.quantity BETWEEN a.order_id - 1 AND a.order_id + 1");
+    }
+
+    @Test
+    void materializesNestedGroupingsOverASharedWithQuery() {
+        String sql = compileSql(createNestedGroupings(40));
+        assertThat(Pattern.compile("nested\\d+\"\\(").matcher(sql).results()).hasSize(3);
+    }
+
+    static String createNestedGroupings(int levelCount) {
+        return "WITH w AS (SELECT shop_id a, rank() OVER (ORDER BY shop_id) b FROM orders)"
+                + " SELECT (SELECT count(*) FROM w), * FROM "
+                + "(SELECT a, max(b) b FROM ".repeat(levelCount) + "w" + " GROUP BY a) t".repeat(levelCount)
+                + " ORDER BY a";
+    }
+
+    private static void assertUsesOnlyHashJoins(String clause) {
+        try (Database database = Database.openInMemory()) {
+            database.run(PostgresFunctions::install);
+            database.execute(TestingEngines.readResource("fixture.sql"));
+            String sql = "EXPLAIN (FORMAT JSON) " + compileSql("SELECT count(*) FROM orders a " + clause);
+            assertThat(database.query(sql, row -> row.getString(2)).getFirst())
+                    .contains("HASH_JOIN")
+                    .doesNotContain("NL_JOIN", "NESTED_LOOP_JOIN");
+            assertThat(sql).as("SQL without guarded conjuncts").doesNotContain("IS false THEN false");
+        }
+    }
+
+    private static String compileSql(String sql) {
+        return new SqlCompiler(TestingEngines.loadCatalog("fixture.sql"))
+                .compile(sql, new QueryContext(0, "UTC", List.of()))
+                .residualSql();
+    }
+}
