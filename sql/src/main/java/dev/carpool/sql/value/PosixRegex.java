@@ -57,7 +57,7 @@ public final class PosixRegex {
     }
 
     public RegexMatcher createMatcher(String text) {
-        return new RegexMatcher(automaton, groupCount, ignoresCase, text);
+        return limitRecursion(() -> new RegexMatcher(automaton, groupCount, ignoresCase, text));
     }
 
     /** The depth of recursion grows with the pattern's groups. */

@@ -1,5 +1,6 @@
 package dev.carpool.sql.value;
 
+import java.util.Optional;
 import dev.carpool.sql.value.RegexFragment.Capture;
 import dev.carpool.sql.value.RegexFragment.Choice;
 import dev.carpool.sql.value.RegexFragment.Concatenation;
@@ -20,7 +21,7 @@ public final class RegexMatcher {
     private final RegexFragment root;
     private final RegexSimulator simulator;
     private final String text;
-    private final boolean ignoresCase;
+    private final BackReferenceFilter referenceFilter;
     private final @Nullable Span[] groups;
     private Span match = new Span(0, 0);
     private boolean hasCaptures;
@@ -30,7 +31,7 @@ public final class RegexMatcher {
         this.root = automaton.getRoot();
         this.simulator = new RegexSimulator(automaton, text);
         this.text = text;
-        this.ignoresCase = ignoresCase;
+        this.referenceFilter = new BackReferenceFilter(root, simulator, ignoresCase);
         this.groups = new Span[groupCount + 1];
     }
 
@@ -38,7 +39,8 @@ public final class RegexMatcher {
     public boolean findNext() {
         int firstIndex = searchIndex;
         while (searchIndex <= text.length()) {
-            Span candidate = simulator.findLeftmost(root, searchIndex, root.prefersShortest());
+            // With back references only the start counts, and the longest candidate often spans the whole text.
+            Span candidate = simulator.findLeftmost(root, searchIndex, root.prefersShortest() || root.traits().hasBackReference());
             if (candidate == null || (candidate.start() == text.length() && skipsEndOfText(firstIndex))) {
                 return false;
             }
@@ -94,7 +96,11 @@ public final class RegexMatcher {
     }
 
     private boolean verifyCandidate(int start) {
-        hasCaptures = findLength(simulator.findLengths(root, start, text.length(), true), root, length -> {
+        Optional<BitSet> possibleLengths = PosixRegex.limitRecursion(() -> referenceFilter.findLengths(start));
+        int maxEnd = possibleLengths.map(possible -> start + Math.max(0, possible.length() - 1)).orElse(text.length());
+        BitSet lengths = simulator.findLengths(root, start, maxEnd, true);
+        possibleLengths.ifPresent(lengths::and);
+        hasCaptures = findLength(lengths, root, length -> {
                     match = new Span(start, start + length);
                     return assignCaptures(match);
                 })
@@ -221,15 +227,7 @@ public final class RegexMatcher {
         if (count * length != end - start || count < reference.minCount() || count > reference.maxCount()) {
             return false;
         }
-        for (int index = start; index < end; index++) {
-            simulator.countSteps(1);
-            char expected = text.charAt(group.start() + (index - start) % length);
-            if (text.charAt(index) != expected
-                    && !(ignoresCase && text.charAt(index) == RegexClasses.swapCase(expected))) {
-                return false;
-            }
-        }
-        return true;
+        return referenceFilter.countCopies(group, start, count) == count;
     }
 
     private void restoreGroups(@Nullable Span[] savedGroups) {

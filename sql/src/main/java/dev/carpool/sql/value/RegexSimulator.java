@@ -32,6 +32,10 @@ final class RegexSimulator {
         return text;
     }
 
+    long getStepCount() {
+        return stepCount;
+    }
+
     void countSteps(int count) {
         stepCount += count;
         if (stepCount > nextCheckStep) {

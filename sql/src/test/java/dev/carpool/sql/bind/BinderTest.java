@@ -38,7 +38,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class BinderTest {
     private static final long NOW_MICROS = DateTimes.toEpochMicros(LocalDateTime.of(2026, 7, 1, 2, 0));
@@ -52,7 +51,6 @@ final class BinderTest {
     }
 
     @Test
-    @ExpectedToFail(value = "back_reference_regex_is_refused", withExceptions = CarpoolException.class)
     void removesRepeatedItemsWithABackReference() {
         String items =
                 IntStream.range(0, 4000).mapToObj(index -> "w" + index / 2).collect(Collectors.joining(","));
