@@ -9,7 +9,8 @@ import dev.carpool.storage.schema.SchemaParser;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The sites that a WITH query with several references reads. */
 final class SharedWithQueryTest {
@@ -24,15 +25,24 @@ final class SharedWithQueryTest {
     }
 
     @Test
-    @ExpectedToFail(value = "shared_with_query_reads_excluded_sites", withExceptions = AssertionError.class)
     void keepsTheSiteFiltersOfAFloatSum() {
         assertHasSiteFilters("sum(weight)");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"a.site_id = 1 AND b.site_id = a.site_id", "a.site_id = 1 AND a.total > 0 AND b.site_id IN (1, 2)"})
+    void keepsImpliedSiteFilters(String conditionSql) {
+        assertHasSiteFilters("sum(weight)", conditionSql);
+    }
+
     private static void assertHasSiteFilters(String aggregateSql) {
+        assertHasSiteFilters(aggregateSql, "a.site_id = 1 AND b.site_id = 2");
+    }
+
+    private static void assertHasSiteFilters(String aggregateSql, String conditionSql) {
         String sql = """
                 WITH totals AS (SELECT site_id, %s AS total FROM sales GROUP BY 1)
-                SELECT a.total - b.total FROM totals a, totals b WHERE a.site_id = 1 AND b.site_id = 2""".formatted(aggregateSql);
+                SELECT a.total - b.total FROM totals a, totals b WHERE %s""".formatted(aggregateSql, conditionSql);
 
         assertThat(new SqlCompiler(CATALOG)
                         .compile(sql, new QueryContext(0, "UTC", List.of()))

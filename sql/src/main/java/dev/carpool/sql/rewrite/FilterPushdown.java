@@ -1,5 +1,9 @@
 package dev.carpool.sql.rewrite;
 
+import dev.carpool.sql.plan.Relation.With;
+import dev.carpool.sql.plan.Relation.Scan;
+import java.util.stream.Stream;
+import java.util.HashSet;
 import static dev.carpool.sql.rewrite.Predicates.concat;
 import static dev.carpool.sql.rewrite.Predicates.extract;
 import static dev.carpool.sql.rewrite.Predicates.isSafeOver;
@@ -35,6 +39,9 @@ final class FilterPushdown {
     private final Catalog catalog;
     private final boolean addsImpliedConjuncts;
 
+    /** The names of the With operators whose definitions read a site table. */
+    private final Set<String> siteDerivedNames = new HashSet<>();
+
     /** If addsImpliedConjuncts is set, inputs also get the redundant conjuncts that follow from ORs and equalities. */
     FilterPushdown(Catalog catalog, boolean addsImpliedConjuncts) {
         this.catalog = catalog;
@@ -69,6 +76,7 @@ final class FilterPushdown {
             case Apply apply -> pushIntoApply(apply, conjuncts);
             case Aggregate aggregate -> pushIntoAggregate(aggregate, conjuncts);
             case SetOperation operation -> pushIntoSetOperation(operation, conjuncts);
+            case With with -> pushIntoWith(with, conjuncts);
             default -> Relations.mapInputs(relation, this::rewrite);
         };
         return Relations.createFilter(result, conjuncts);
@@ -135,11 +143,40 @@ final class FilterPushdown {
 
     /** Filters target by what is known of the values of source that the conjuncts equate with target's. */
     private Relation pushInferred(Relation target, Relation source, List<Expression> conjuncts) {
-        if (!addsImpliedConjuncts || !Relations.readsSiteTable(target, catalog)) {
+        if (!addsImpliedConjuncts || !readsSiteRows(target)) {
             return target;
         }
         List<Expression> inferred = new PredicateInference(catalog).infer(target, source, conjuncts);
         return inferred.isEmpty() ? target : push(target, inferred);
+    }
+
+    private boolean readsSiteRows(Relation relation) {
+        return Relations.readsSiteTable(relation, catalog)
+                || (!siteDerivedNames.isEmpty() && !Collections.disjoint(siteDerivedNames, Relations.getScannedNames(relation)));
+    }
+
+    /** The definition needs only the rows that pass the filter of some reference. Each reference keeps its own filter. */
+    private Relation pushIntoWith(With with, List<Expression> conjuncts) {
+        boolean filtersDefinition = addsImpliedConjuncts && readsSiteRows(with.definition());
+        if (filtersDefinition) {
+            siteDerivedNames.add(with.name());
+        }
+        Relation body = push(with.body(), extractPushable(conjuncts, Relations.getOutputSet(with)));
+        List<Expression> filters = filtersDefinition ? streamReferenceFilters(body, with.name()).distinct().toList() : List.of();
+        return new With(with.name(), push(with.definition(), filters.isEmpty() ? List.of() : List.of(ExpressionFactory.or(filters))), body);
+    }
+
+    /** Returns, for each scan of tableName, a predicate over the stored columns that holds for the rows that it keeps. */
+    private static Stream<Expression> streamReferenceFilters(Relation relation, String tableName) {
+        Relation input = relation instanceof Filter filter ? filter.input() : relation;
+        if (!(input instanceof Scan scan) || !scan.name().equals(tableName)) {
+            return Relations.getInputs(relation).stream().flatMap(child -> streamReferenceFilters(child, tableName));
+        }
+        List<Column> storedColumns = scan.columns().stream()
+                .map(column -> new Column(column.storedName(), column.output().type()))
+                .toList();
+        List<Expression> implied = Predicates.findImplied(Relations.streamExpressions(relation).toList(), term -> isSafeOver(term, scan.getOutput()));
+        return Stream.of(ExpressionFactory.and(Substitution.of(scan.getOutput(), storedColumns).applyAll(implied)));
     }
 
     private Relation pushIntoApply(Apply apply, List<Expression> conjuncts) {
