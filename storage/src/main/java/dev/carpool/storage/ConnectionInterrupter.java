@@ -1,5 +1,15 @@
 package dev.carpool.storage;
 
+import org.duckdb.DuckDBScalarFunctionBuilder;
+import org.duckdb.DuckDBFunctions;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.WeakHashMap;
+import java.util.Set;
+import java.util.Map;
+import java.util.Collections;
+import java.sql.SQLException;
+import java.sql.Connection;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.time.Duration;
@@ -14,12 +24,44 @@ import org.slf4j.LoggerFactory;
 public final class ConnectionInterrupter implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ConnectionInterrupter.class);
     private static final Duration INTERRUPT_INTERVAL = Duration.ofMillis(100);
+    private static final String DATABASE_KEY_FUNCTION = "carpool_database_key";
+    private static final int CONNECTION_ID_BITS = 40;
+    private static final AtomicLong DATABASE_COUNT = new AtomicLong();
+    private static final Map<DuckDBConnection, Long> CONNECTION_KEYS = Collections.synchronizedMap(new WeakHashMap<>());
+    private static final Set<ConnectionInterrupter> ACTIVE_INTERRUPTERS = ConcurrentHashMap.newKeySet();
 
     private final DuckDBConnection connection;
+
+    /** The database's key plus the connection's id, which is unique only within its database. */
+    private final long connectionKey;
+
     private boolean isClosed;
 
-    public ConnectionInterrupter(DuckDBConnection connection) {
+    public ConnectionInterrupter(DuckDBConnection connection) throws SQLException {
         this.connection = connection;
+        Long knownKey = CONNECTION_KEYS.get(connection);
+        connectionKey = knownKey != null ? knownKey : readLong(connection, DATABASE_KEY_FUNCTION + "() + current_connection_id()::BIGINT");
+        CONNECTION_KEYS.put(connection, connectionKey);
+    }
+
+    /** Gives the connection's database a key that is unique in this process. Call it once per database. */
+    static void assignDatabaseKey(Connection connection) throws SQLException {
+        long databaseKey = DATABASE_COUNT.incrementAndGet() << CONNECTION_ID_BITS;
+        try (DuckDBScalarFunctionBuilder builder = DuckDBFunctions.scalarFunction()) {
+            builder.withName(DATABASE_KEY_FUNCTION).withReturnType(Long.class).withFunction(() -> databaseKey).register(connection);
+        }
+    }
+
+    static long readDatabaseKey(Connection connection) throws SQLException {
+        return readLong(connection, DATABASE_KEY_FUNCTION + "()");
+    }
+
+    static boolean isInterrupted(long connectionKey) {
+        return !ACTIVE_INTERRUPTERS.isEmpty() && ACTIVE_INTERRUPTERS.stream().anyMatch(interrupter -> interrupter.connectionKey == connectionKey);
+    }
+
+    private static long readLong(Connection connection, String expression) throws SQLException {
+        return Database.query(connection, "SELECT " + expression, row -> row.getLong(1)).getFirst();
     }
 
     /** DuckDB ignores an interrupt that arrives before execution starts, so it is repeated. */
@@ -27,6 +69,7 @@ public final class ConnectionInterrupter implements AutoCloseable {
         if (isClosed) {
             return;
         }
+        ACTIVE_INTERRUPTERS.add(this);
         try {
             interruptConnection();
         } catch (ReflectiveOperationException e) {
@@ -43,6 +86,7 @@ public final class ConnectionInterrupter implements AutoCloseable {
     @Override
     public synchronized void close() {
         isClosed = true;
+        ACTIVE_INTERRUPTERS.remove(this);
     }
 
     /** Statement.cancel does nothing while a result streams, and the connection's method is not public. */

@@ -96,6 +96,7 @@ public final class Database implements AutoCloseable {
             DuckDBConnection connection = DuckDBConnection.newConnection(url, false, properties);
             DuckDbOptimizer.restrictPasses(connection);
             ChunkIo.install(connection);
+            ConnectionInterrupter.assignDatabaseKey(connection);
             return new Database(connection, options.memoryLimitMib());
         } catch (SQLException e) {
             throw DuckDbErrors.translate(e);

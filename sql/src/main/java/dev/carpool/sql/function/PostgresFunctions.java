@@ -27,7 +27,7 @@ public final class PostgresFunctions {
     private static final long MAX_VECTOR_LENGTH =
             Math.max(128 << 20, Runtime.getRuntime().maxMemory() / 4);
 
-    private static final Duration VECTOR_TIMEOUT = Duration.ofSeconds(20);
+    private static final Duration VALUE_TIMEOUT = Duration.ofSeconds(20);
 
     /** Results are passed to DuckDB in batches of about this many characters. */
     private static final int BATCH_LENGTH = 1 << 18;
@@ -52,7 +52,7 @@ public final class PostgresFunctions {
             return;
         }
         try {
-            EvaluationBudget.call(VECTOR_TIMEOUT, () -> {
+            EvaluationBudget.call(VALUE_TIMEOUT, () -> {
                 evaluateRows(input, output);
                 return output;
             });
@@ -109,7 +109,7 @@ public final class PostgresFunctions {
     }
 
     private static @Nullable String evaluateRow(JavaCall javaCall, List<@Nullable String> texts) {
-        EvaluationBudget.checkDeadline();
+        EvaluationBudget.restartTimeout();
         Object value = javaCall.evaluate(texts);
         return value == null ? null : Values.formatStored(value, javaCall.resultType());
     }

@@ -1,5 +1,10 @@
 package dev.carpool.sql.value;
 
+import dev.carpool.storage.InterruptibleFunctions;
+import dev.carpool.core.CarpoolException;
+import java.util.OptionalLong;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static dev.carpool.core.ErrorCode.QUERY_CANCELED;
 import static dev.carpool.core.ErrorCode.PROGRAM_LIMIT_EXCEEDED;
 import static dev.carpool.core.ErrorCode.STATEMENT_TOO_COMPLEX;
 import static dev.carpool.sql.value.SqlErrors.fail;
@@ -25,8 +30,15 @@ public final class EvaluationBudget {
     /** The objects of one parsed array element or JSON member. */
     private static final int BYTES_PER_ELEMENT = 128;
 
+    /** Reading the CPU clock takes longer than most calls. */
+    private static final long UNMEASURED_NANOS = Duration.ofMillis(10).toNanos();
+
+    private static final long LOCK_POLL_MILLIS = 50;
+
     private final Duration timeout;
-    private final long startCpuNanos = readCpuNanos();
+
+    /** Empty during the first {@link #UNMEASURED_NANOS} after a restart. */
+    private OptionalLong startCpuNanos = OptionalLong.of(readCpuNanos());
 
     /** The earliest wall-clock time at which the CPU time can be used up. */
     private long deadlineNanos;
@@ -45,15 +57,32 @@ public final class EvaluationBudget {
         }
     }
 
-    /** Each loop whose time is not linear in its input calls this. */
+    /** Gives the next value of the enclosing {@link #call} the whole timeout. */
+    public static void restartTimeout() {
+        checkInterrupt();
+        EvaluationBudget budget = CURRENT.get();
+        budget.startCpuNanos = OptionalLong.empty();
+        budget.deadlineNanos = System.nanoTime() + UNMEASURED_NANOS;
+    }
+
+    private static void checkInterrupt() {
+        if (InterruptibleFunctions.isInterrupted()) {
+            throw fail(QUERY_CANCELED, "the statement was interrupted");
+        }
+    }
+
+    /** Each loop whose time is not linear in its input calls this. It also fails once the statement is interrupted. */
     public static void checkDeadline() {
+        checkInterrupt();
         if (CURRENT.isBound() && System.nanoTime() - CURRENT.get().deadlineNanos > 0) {
             CURRENT.get().extendDeadline();
         }
     }
 
     private void extendDeadline() {
-        long remainingNanos = timeout.toNanos() - (readCpuNanos() - startCpuNanos);
+        long cpuNanos = readCpuNanos();
+        startCpuNanos = OptionalLong.of(startCpuNanos.orElse(cpuNanos));
+        long remainingNanos = timeout.toNanos() - (cpuNanos - startCpuNanos.orElseThrow());
         if (remainingNanos <= 0) {
             throw fail(STATEMENT_TOO_COMPLEX, "a function needs more than %d s for its arguments", timeout.toSeconds());
         }
@@ -95,7 +124,13 @@ public final class EvaluationBudget {
                     MAX_CALL_BYTES >> 20);
         }
         if (byteCount > MAX_CONCURRENT_CALL_BYTES && CURRENT.isBound() && !LARGE_CALL_LOCK.isHeldByCurrentThread()) {
-            LARGE_CALL_LOCK.lock();
+            try {
+                while (!LARGE_CALL_LOCK.tryLock(LOCK_POLL_MILLIS, MILLISECONDS)) {
+                    checkInterrupt();
+                }
+            } catch (InterruptedException e) {
+                throw CarpoolException.from(e);
+            }
         }
     }
 
