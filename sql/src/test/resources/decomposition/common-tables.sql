@@ -31,3 +31,22 @@ SELECT count(*) FROM priced WHERE price > 2;
 SELECT site_id, CASE WHEN site_id <> 1 THEN (SELECT sum(quantity / (s.site_id - 1)) FROM sales WHERE sales.site_id = s.site_id) END
 FROM sites s;
 SELECT sum(CASE WHEN quantity <> 0 THEN (SELECT max(site_id) FROM sites WHERE site_id <= net_amount / quantity) END) FROM sales;
+
+-- name: filters_of_the_references_of_a_float_sum
+WITH totals AS (SELECT site_id, product_id, sum(round(net_amount)::float8) AS total FROM sales GROUP BY 1, 2)
+SELECT product_id, a.total - b.total FROM totals a JOIN totals b USING (product_id) WHERE a.site_id = 1 AND b.site_id = 2 AND b.total > 3;
+
+-- name: one_reference_without_a_filter
+WITH totals AS (SELECT site_id, product_id, sum(round(net_amount)::float8) AS total FROM sales GROUP BY 1, 2)
+SELECT product_id, total - (SELECT max(total) FROM totals) FROM totals WHERE site_id = 1;
+
+-- name: filters_through_a_reference_table_and_an_outer_join
+WITH totals AS (SELECT site_id, product_id, sum(round(net_amount)::float8) AS total FROM sales GROUP BY 1, 2)
+SELECT s.site_id, a.total, b.total FROM sites s JOIN totals a USING (site_id)
+LEFT JOIN totals b ON b.site_id = 2 AND b.product_id = a.product_id WHERE s.region < 'O';
+
+-- name: filter_in_a_second_shared_query
+WITH totals AS (SELECT site_id, product_id, sum(round(net_amount)::float8) AS total FROM sales GROUP BY 1, 2),
+first_site AS (SELECT product_id, sum(total) AS total FROM totals WHERE site_id = 1 GROUP BY 1)
+SELECT product_id, total - (SELECT max(total) FROM first_site) FROM totals t
+WHERE site_id = 2 AND EXISTS (SELECT FROM first_site f WHERE f.product_id = t.product_id);

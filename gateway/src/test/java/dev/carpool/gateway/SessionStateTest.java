@@ -1,5 +1,6 @@
 package dev.carpool.gateway;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.carpool.gateway.TestingCoordinators.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -180,6 +181,34 @@ class SessionStateTest {
         execute("INSERT INTO prices VALUES (1.006, 1.006, 1.006, 1.006)");
 
         assertThat(queryRows(connection, "TABLE prices")).containsExactly("1.01|1.006|1.0|1.006");
+    }
+
+    @Test
+    void tableFromAQueryKeepsTheScaleOfConditionalsAndSubqueries() throws SQLException {
+        execute("""
+                CREATE TEMP TABLE prices (a, b, c, d, e, f, g) AS SELECT coalesce(price, price), nullif(price, 0), (SELECT price FROM items LIMIT 1),
+                    CASE WHEN id > 1 THEN price ELSE least(price, price) END, coalesce(price, 0), CASE WHEN id > 1 THEN price END,
+                    (SELECT max(price) FROM items)
+                FROM items LIMIT 0""");
+        execute("INSERT INTO prices VALUES (1.006, 1.006, 1.006, 1.006, 1.006, 1.006, 1.006)");
+
+        assertThat(queryRows(connection, "TABLE prices")).containsExactly("1.01|1.01|1.01|1.01|1.006|1.006|1.006");
+    }
+
+    @Test
+    @ExpectedToFail(value = "temporary_table_types_differ", withExceptions = AssertionError.class)
+    void tableFromAQueryKeepsTheModifiersOfTimestampsAndArrays() throws SQLException {
+        execute("CREATE TEMP TABLE rounded AS SELECT now()::timestamp(0) AS a, ARRAY[price] AS b FROM items LIMIT 0");
+        execute("INSERT INTO rounded VALUES ('2026-01-01 00:00:00.7', '{1.006}')");
+
+        assertThat(queryRows(connection, "TABLE rounded")).containsExactly("2026-01-01 00:00:01|{1.01}");
+    }
+
+    @Test
+    void insertResolvesACastToAnEnum() throws SQLException {
+        execute("CREATE TEMP TABLE tiers AS SELECT 'gold'::tier AS level; INSERT INTO tiers VALUES ('silver'::tier)");
+
+        assertThat(queryRows(connection, "SELECT * FROM tiers ORDER BY 1")).containsExactly("silver", "gold");
     }
 
     @Test

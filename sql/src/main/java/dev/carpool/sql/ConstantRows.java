@@ -1,5 +1,7 @@
 package dev.carpool.sql;
 
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.CarpoolException;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.query.QueryContext;
@@ -24,7 +26,7 @@ public final class ConstantRows {
     /** Returns the values of a select list in PostgreSQL's text format, unless a query must compute one of them. */
     public static Optional<List<@Nullable String>> evaluateRow(String selectList, QueryContext context) {
         boolean hasSubquery = Lexer.tokenize(selectList).stream().anyMatch(token -> token.isAnyOf("select", "table"));
-        if (hasSubquery || !(BINDER.bind("SELECT " + selectList, context).root() instanceof Relation.Project project)) {
+        if (hasSubquery || !(bindSelectList(selectList, context) instanceof Relation.Project project)) {
             return Optional.empty();
         }
         ZoneId zone = DateTimes.parseSessionZone(context.timeZone());
@@ -37,5 +39,17 @@ public final class ConstantRows {
             row.add(value == null ? null : Values.formatOutput(value, literal.type(), zone));
         }
         return Optional.of(row);
+    }
+
+    /** Returns null if selectList names a type that only the cluster's catalog can resolve. */
+    private static @Nullable Relation bindSelectList(String selectList, QueryContext context) {
+        try {
+            return BINDER.bind("SELECT " + selectList, context).root();
+        } catch (CarpoolException e) {
+            if (e.getCode() == ErrorCode.UNDEFINED_OBJECT) {
+                return null;
+            }
+            throw e;
+        }
     }
 }

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 
-/** The binder derives a precision and scale for every numeric expression. PostgreSQL keeps only those of a column or a cast. */
+/** The binder derives a precision and scale for every numeric expression. PostgreSQL keeps only those of a column or a cast, also through a conditional or a subquery. */
 final class DeclaredTypes {
     private final Relation root;
     private final BindingSession session;
@@ -60,7 +60,7 @@ final class DeclaredTypes {
     }
 
     private boolean isDeclared(Expression value) {
-        List<? extends Expression> sources = sourcesByColumn.get(value);
+        List<? extends Expression> sources = session.findScaleSources(value).orElse(sourcesByColumn.get(value));
         return session.findScaleDeclaration(value)
                 .orElseGet(() -> sources != null
                         && sources.stream()

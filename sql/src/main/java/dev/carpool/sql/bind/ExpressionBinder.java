@@ -1,5 +1,6 @@
 package dev.carpool.sql.bind;
 
+import dev.carpool.sql.function.BindingSession;
 import static dev.carpool.core.ErrorCode.DATATYPE_MISMATCH;
 import static dev.carpool.core.ErrorCode.GROUPING_ERROR;
 import static dev.carpool.core.ErrorCode.INDETERMINATE_DATATYPE;
@@ -244,7 +245,8 @@ record ExpressionBinder(
             arguments.add(stage.bindGuarded(
                     isReached, () -> isCondition ? bindPredicate(operand, "CASE/WHEN") : bind(operand)));
         }
-        return caseWhen(arguments);
+        return BindingSession.recordScaleSources(caseWhen(arguments), IntStream.range(0, arguments.size())
+                .filter(index -> index % 2 == 1 || index == arguments.size() - 1).mapToObj(arguments::get).toList());
     }
 
     static Expression createArray(List<Expression> elements) {
@@ -305,7 +307,11 @@ record ExpressionBinder(
                     "*, DISTINCT, ORDER BY or FILTER specified, but %s is not an aggregate function",
                     name);
         }
-        return result;
+        return switch (name) {
+            case "coalesce", "greatest", "least" -> BindingSession.recordScaleSources(result, arguments);
+            case "nullif" -> BindingSession.recordScaleSources(result, arguments.subList(0, 1));
+            default -> result;
+        };
     }
 
     private Expression bindTableFunction(String name, List<Expression> arguments) {

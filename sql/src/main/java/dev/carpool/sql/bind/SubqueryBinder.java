@@ -1,5 +1,6 @@
 package dev.carpool.sql.bind;
 
+import dev.carpool.sql.function.BindingSession;
 import static dev.carpool.core.ErrorCode.SYNTAX_ERROR;
 import static dev.carpool.core.ErrorCode.WRONG_OBJECT_TYPE;
 import static dev.carpool.sql.function.ExpressionFactory.and;
@@ -85,12 +86,12 @@ final class SubqueryBinder {
                         List.of(plan.names().get(columnIndex)),
                         List.of(plan.values().get(columnIndex)))
                 .materialize(context);
-        return binder.stage()
+        return BindingSession.recordScaleSources(binder.stage()
                 .addSubquery(
                         ApplyKind.SCALAR,
                         column.relation(),
                         null,
-                        context.createColumn(column.values().getFirst().type()));
+                        context.createColumn(column.values().getFirst().type())), column.values());
     }
 
     private Plan collectArray(Plan plan) {

@@ -36,6 +36,7 @@ public final class BindingSession {
     private final Map<Integer, SqlType> inferredParameterTypes = new HashMap<>();
     private final Set<Expression> namedValues = Collections.newSetFromMap(new IdentityHashMap<>());
     private final IdentityHashMap<Expression, Boolean> scaleDeclarations = new IdentityHashMap<>();
+    private final IdentityHashMap<Expression, List<Expression>> scaleSources = new IdentityHashMap<>();
     private ZoneId literalZone;
     private boolean dependsOnTime;
     private long foldedLength;
@@ -87,6 +88,18 @@ public final class BindingSession {
     public static <T extends Expression> T recordScale(T value, boolean isDeclared) {
         CURRENT.get().scaleDeclarations.merge(value, isDeclared, Boolean::logicalAnd);
         return value;
+    }
+
+    /** Records that value has a declared precision and scale if all of its sources have the same. */
+    public static Expression recordScaleSources(Expression value, List<Expression> sources) {
+        if (value.type().isExactNumber() && !sources.contains(value)) {
+            CURRENT.get().scaleSources.putIfAbsent(value, sources);
+        }
+        return value;
+    }
+
+    public Optional<List<? extends Expression>> findScaleSources(Expression value) {
+        return Optional.ofNullable(scaleSources.get(value));
     }
 
     public Optional<Boolean> findScaleDeclaration(Expression value) {

@@ -1,5 +1,6 @@
 package dev.carpool.sql.function;
 
+import dev.carpool.storage.InterruptibleFunctions;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.sql.value.EvaluationBudget;
@@ -41,9 +42,8 @@ public final class PostgresFunctions {
             builder.withName(JavaCall.SQL_FUNCTION_NAME)
                     .withParameter(text)
                     .withVarArgs(text)
-                    .withReturnType(text)
-                    .withVectorizedFunction(PostgresFunctions::evaluateChunk)
-                    .register(connection);
+                    .withReturnType(text);
+            InterruptibleFunctions.registerFunction(connection, builder, PostgresFunctions::evaluateChunk);
         }
     }
 

@@ -29,7 +29,11 @@ final class FloatText {
     private static BigDecimal findShortest(double value, boolean isReal) {
         BigDecimal shortest = new BigDecimal(isReal ? Float.toString((float) value) : Double.toString(value));
         double unit = isReal ? Math.ulp((float) value) : Math.ulp(value);
-        if (unit >= 1) {
+        if (Math.abs(value) < 100 * unit) {
+            // Java prints at least two digits, but one can identify a small denormal value.
+            BigDecimal digit = new BigDecimal(value).round(new MathContext(1, RoundingMode.HALF_EVEN));
+            shortest = (isReal ? digit.floatValue() : digit.doubleValue()) == value ? digit : shortest;
+        } else if (unit >= 1) {
             BigDecimal exact = new BigDecimal(value);
             BigDecimal halfUnit = new BigDecimal(unit / 2);
             int digitCount = shortest.stripTrailingZeros().precision();
