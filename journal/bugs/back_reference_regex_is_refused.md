@@ -1,15 +1,15 @@
-# A pattern with a back reference is refused on a short text
+# A pattern with a back reference was refused on a short text
 
 **Found by:** the hubs tester.
 
-**Symptom:** `regexp_replace(list, '([^,]+)(,\1)+', '\1', 'g')` on 400 items fails with 54001 after 17 s. Commit 9749675 answers in 0.2 s.
+**Symptom:** `regexp_replace(list, '([^,]+)(,\1)+', '\1', 'g')` on 400 items failed with 54001 after 17 s. Commit 9749675 answers in 0.2 s.
 
-**Cause:** The matcher that gives PostgreSQL's matches replaces a reference by its group's pattern, so nearly every range is a candidate. It simulates its automaton for each one before it compares the referenced text.
+**Cause:** The matcher replaces a reference by its group's pattern, so nearly every range was a candidate. It simulated its automaton for each one before it compared the referenced text.
 
-**Fix:** None has been completed, so the bug is open. Comparing the referenced text first should discard most candidates. The matcher stays, since Java's matches were wrong answers and this is an explicit error.
+**Fix:** `BackReferenceFilter` first follows the pattern from left to right and compares the referenced text. Only the remaining lengths are divided by PostgreSQL's rules. If the filter exceeds its own step limit, the matcher tries all lengths as before.
 
 **What failed on the way:** Nothing.
 
-**Cost:** None.
+**Cost:** One more pass for each start of a pattern with a back reference.
 
-**Test:** `BinderTest.removesRepeatedItemsWithABackReference` is expected to fail. Its list has 4,000 items, so that a fast machine also reaches the limit.
+**Test:** `BinderTest.removesRepeatedItemsWithABackReference`, which fails on the earlier code. `PatternAgreementTest.randomBackReferencesAgree` passed with 6,000 patterns.

@@ -12,4 +12,4 @@
 
 **Cost:** One more log append for each commit of views.
 
-**Test:** `SessionOutageTest.acknowledgedQueryOutlastsTheOutageThatRollsBackACommit`.
+**Test:** `SessionOutageTest.acknowledgedQueryOutlastsTheOutageThatRollsBackACommit`, and `UnknownCommitOutcomeTest` for the disconnect.
