@@ -12,4 +12,4 @@
 
 **Cost:** None.
 
-**Test:** `SessionStateTest.tableFromAQueryKeepsTheScaleOfConditionalsAndSubqueries` and `insertResolvesACastToAnEnum`. `tableFromAQueryKeepsTheModifiersOfTimestampsAndArrays` is expected to fail.
+**Test:** `SessionStateTest.tableFromAQueryKeepsTheScaleOfConditionalsAndSubqueries` and `ConstantRowsTest`. `SessionStateTest.tableFromAQueryKeepsTheModifiersOfTimestampsAndArrays` is expected to fail.

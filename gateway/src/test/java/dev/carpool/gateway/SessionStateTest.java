@@ -1,6 +1,5 @@
 package dev.carpool.gateway;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.carpool.gateway.TestingCoordinators.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -26,6 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
 
@@ -202,13 +202,6 @@ class SessionStateTest {
         execute("INSERT INTO rounded VALUES ('2026-01-01 00:00:00.7', '{1.006}')");
 
         assertThat(queryRows(connection, "TABLE rounded")).containsExactly("2026-01-01 00:00:01|{1.01}");
-    }
-
-    @Test
-    void insertResolvesACastToAnEnum() throws SQLException {
-        execute("CREATE TEMP TABLE tiers AS SELECT 'gold'::tier AS level; INSERT INTO tiers VALUES ('silver'::tier)");
-
-        assertThat(queryRows(connection, "SELECT * FROM tiers ORDER BY 1")).containsExactly("silver", "gold");
     }
 
     @Test

@@ -25,12 +25,14 @@ final class UnknownCommitOutcomeTest {
             }
             return false;
         });
-        try (TestingCoordinators cluster = new TestingCoordinators(directory, 2, Map.of("raft.election_timeout_ms", "600"));
+        try (TestingCoordinators cluster =
+                        new TestingCoordinators(directory, 2, Map.of("raft.election_timeout_ms", "600"));
                 Connection connection = cluster.connect(cluster.getLeaderIndex(0), "")) {
             connection.createStatement().execute("BEGIN; CREATE VIEW " + VIEW_NAME + " AS SELECT 1");
 
             assertThatThrownBy(() -> connection.createStatement().execute("COMMIT"))
-                    .isInstanceOfSatisfying(SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("08007"));
+                    .isInstanceOfSatisfying(
+                            SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("08007"));
             assertThat(connection.isValid(0)).isFalse();
         } finally {
             CodeInjectionForTesting.remove(INJECTION_POINT);

@@ -1,7 +1,7 @@
 package dev.carpool.sql;
 
-import dev.carpool.core.ErrorCode;
 import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.query.QueryContext;

@@ -27,17 +27,24 @@ final class FunctionCancellationTest {
         String sql = compileQuery("strpos(repeat('a', 7000000 + n), repeat('a', 3000000) || 'b')");
         try (Database database = openDatabase()) {
             long startNanos = System.nanoTime();
-            assertThatThrownBy(() -> CancellationScope.call(FunctionCancellationTest::isSearchRunning,
-                            () -> CancellationScope.callDatabase(database, connection -> Database.query(connection, sql, row -> row.getLong(1)))))
-                    .isInstanceOfSatisfying(CarpoolException.class, error -> assertThat(error.getCode()).isEqualTo(ErrorCode.QUERY_CANCELED));
-            assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).as("the function's own timeout").isLessThan(Duration.ofSeconds(20));
+            assertThatThrownBy(() -> CancellationScope.call(
+                            FunctionCancellationTest::isSearchRunning,
+                            () -> CancellationScope.callDatabase(
+                                    database, connection -> Database.query(connection, sql, row -> row.getLong(1)))))
+                    .isInstanceOfSatisfying(
+                            CarpoolException.class,
+                            error -> assertThat(error.getCode()).isEqualTo(ErrorCode.QUERY_CANCELED));
+            assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+                    .as("the function's own timeout")
+                    .isLessThan(Duration.ofSeconds(20));
         }
     }
 
     @Test
     void interruptAffectsNoOtherConnectionOrDatabase() {
         String sql = compileQuery("length(to_char(n, 'FM000'))");
-        try (Database database = openDatabase(); Database otherDatabase = openDatabase()) {
+        try (Database database = openDatabase();
+                Database otherDatabase = openDatabase()) {
             database.run(connection -> {
                 try (ConnectionInterrupter interrupter = new ConnectionInterrupter(connection)) {
                     interrupter.interruptUntilClosed();
@@ -54,7 +61,8 @@ final class FunctionCancellationTest {
             for (int row = 0; row < 20; row++) {
                 evaluateValue(Duration.ofMillis(20));
             }
-            return assertThatThrownBy(() -> evaluateValue(Duration.ofSeconds(2))).hasMessageContaining("needs more than");
+            return assertThatThrownBy(() -> evaluateValue(Duration.ofSeconds(2)))
+                    .hasMessageContaining("needs more than");
         });
     }
 
@@ -67,7 +75,9 @@ final class FunctionCancellationTest {
     }
 
     private static boolean isSearchRunning() {
-        return Thread.getAllStackTraces().values().stream().flatMap(Arrays::stream).anyMatch(frame -> frame.getClassName().endsWith(".TextSearch"));
+        return Thread.getAllStackTraces().values().stream()
+                .flatMap(Arrays::stream)
+                .anyMatch(frame -> frame.getClassName().endsWith(".TextSearch"));
     }
 
     private static Database openDatabase() {
@@ -78,7 +88,9 @@ final class FunctionCancellationTest {
 
     private static String compileQuery(String expression) {
         return new SqlCompiler(SchemaParser.parse("CREATE TABLE sales (id int PRIMARY KEY)", Set.of(), Settings.EMPTY))
-                .compile("SELECT " + expression + " FROM generate_series(1, 1) t(n)", new QueryContext(0, "UTC", List.of()))
+                .compile(
+                        "SELECT " + expression + " FROM generate_series(1, 1) t(n)",
+                        new QueryContext(0, "UTC", List.of()))
                 .residualSql();
     }
 }

@@ -30,7 +30,11 @@ final class SharedWithQueryTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"a.site_id = 1 AND b.site_id = a.site_id", "a.site_id = 1 AND a.total > 0 AND b.site_id IN (1, 2)"})
+    @ValueSource(
+            strings = {
+                "a.site_id = 1 AND b.site_id = a.site_id",
+                "a.site_id = 1 AND a.total > 0 AND b.site_id IN (1, 2)"
+            })
     void keepsImpliedSiteFilters(String conditionSql) {
         assertHasSiteFilters("sum(weight)", conditionSql);
     }

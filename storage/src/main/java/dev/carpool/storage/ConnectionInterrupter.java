@@ -1,22 +1,22 @@
 package dev.carpool.storage;
 
-import org.duckdb.DuckDBScalarFunctionBuilder;
-import org.duckdb.DuckDBFunctions;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.WeakHashMap;
-import java.util.Set;
-import java.util.Map;
-import java.util.Collections;
-import java.sql.SQLException;
-import java.sql.Connection;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Map;
+import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import org.duckdb.DuckDBConnection;
+import org.duckdb.DuckDBFunctions;
+import org.duckdb.DuckDBScalarFunctionBuilder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,7 +40,9 @@ public final class ConnectionInterrupter implements AutoCloseable {
     public ConnectionInterrupter(DuckDBConnection connection) throws SQLException {
         this.connection = connection;
         Long knownKey = CONNECTION_KEYS.get(connection);
-        connectionKey = knownKey != null ? knownKey : readLong(connection, DATABASE_KEY_FUNCTION + "() + current_connection_id()::BIGINT");
+        connectionKey = knownKey != null
+                ? knownKey
+                : readLong(connection, DATABASE_KEY_FUNCTION + "() + current_connection_id()::BIGINT");
         CONNECTION_KEYS.put(connection, connectionKey);
     }
 
@@ -48,7 +50,10 @@ public final class ConnectionInterrupter implements AutoCloseable {
     static void assignDatabaseKey(Connection connection) throws SQLException {
         long databaseKey = DATABASE_COUNT.incrementAndGet() << CONNECTION_ID_BITS;
         try (DuckDBScalarFunctionBuilder builder = DuckDBFunctions.scalarFunction()) {
-            builder.withName(DATABASE_KEY_FUNCTION).withReturnType(Long.class).withFunction(() -> databaseKey).register(connection);
+            builder.withName(DATABASE_KEY_FUNCTION)
+                    .withReturnType(Long.class)
+                    .withFunction(() -> databaseKey)
+                    .register(connection);
         }
     }
 
@@ -57,11 +62,13 @@ public final class ConnectionInterrupter implements AutoCloseable {
     }
 
     static boolean isInterrupted(long connectionKey) {
-        return !ACTIVE_INTERRUPTERS.isEmpty() && ACTIVE_INTERRUPTERS.stream().anyMatch(interrupter -> interrupter.connectionKey == connectionKey);
+        return !ACTIVE_INTERRUPTERS.isEmpty()
+                && ACTIVE_INTERRUPTERS.stream().anyMatch(interrupter -> interrupter.connectionKey == connectionKey);
     }
 
     private static long readLong(Connection connection, String expression) throws SQLException {
-        return Database.query(connection, "SELECT " + expression, row -> row.getLong(1)).getFirst();
+        return Database.query(connection, "SELECT " + expression, row -> row.getLong(1))
+                .getFirst();
     }
 
     /** DuckDB ignores an interrupt that arrives before execution starts, so it is repeated. */

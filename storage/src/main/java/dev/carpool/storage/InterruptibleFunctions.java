@@ -37,7 +37,8 @@ public final class InterruptibleFunctions {
     private final MethodHandle setState = createDowncall("scalar_function_init_set_state", TERNARY);
     private final MethodHandle getState = createDowncall("scalar_function_get_state", GETTER);
     private final MethodHandle setError = createDowncall("scalar_function_set_error", BINARY);
-    private final long errorText = Arena.global().allocateFrom("XX000: cannot call a Java function").address();
+    private final long errorText =
+            Arena.global().allocateFrom("XX000: cannot call a Java function").address();
     private final long databaseKey;
     private final MethodHandle driverCallback;
 
@@ -47,21 +48,31 @@ public final class InterruptibleFunctions {
     }
 
     /** Registers the function that {@code builder} describes. Its {@code implementation} can call {@link #isInterrupted}. */
-    public static void registerFunction(Connection connection, DuckDBScalarFunctionBuilder builder, DuckDBScalarFunction implementation)
+    public static void registerFunction(
+            Connection connection, DuckDBScalarFunctionBuilder builder, DuckDBScalarFunction implementation)
             throws SQLException {
         long databaseKey = ConnectionInterrupter.readDatabaseKey(connection);
         builder.withVectorizedFunction(implementation);
         try {
             MethodHandles.Lookup driver = MethodHandles.privateLookupIn(builder.getClass(), MethodHandles.lookup());
             Class<?> wrapperClass = driver.findClass("org.duckdb.DuckDBScalarFunctionWrapper");
-            Object wrapper = driver.findConstructor(wrapperClass, MethodType.methodType(void.class, DuckDBScalarFunction.class))
+            Object wrapper = driver.findConstructor(
+                            wrapperClass, MethodType.methodType(void.class, DuckDBScalarFunction.class))
                     .invoke(implementation);
-            InterruptibleFunctions callbacks = new InterruptibleFunctions(databaseKey,
-                    driver.bind(wrapper, "execute", MethodType.methodType(void.class, ByteBuffer.class, ByteBuffer.class, ByteBuffer.class)));
-            ByteBuffer reference = (ByteBuffer) driver.findGetter(builder.getClass(), "scalarFunctionRef", ByteBuffer.class).invoke(builder);
+            InterruptibleFunctions callbacks = new InterruptibleFunctions(
+                    databaseKey,
+                    driver.bind(
+                            wrapper,
+                            "execute",
+                            MethodType.methodType(void.class, ByteBuffer.class, ByteBuffer.class, ByteBuffer.class)));
+            ByteBuffer reference =
+                    (ByteBuffer) driver.findGetter(builder.getClass(), "scalarFunctionRef", ByteBuffer.class)
+                            .invoke(builder);
             long function = MemorySegment.ofBuffer(reference).address();
-            createDowncall("scalar_function_set_init", BINARY).invokeExact(function, callbacks.createUpcall("initializeState", UNARY));
-            createDowncall("scalar_function_set_function", BINARY).invokeExact(function, callbacks.createUpcall("evaluateChunk", TERNARY));
+            createDowncall("scalar_function_set_init", BINARY)
+                    .invokeExact(function, callbacks.createUpcall("initializeState", UNARY));
+            createDowncall("scalar_function_set_function", BINARY)
+                    .invokeExact(function, callbacks.createUpcall("evaluateChunk", TERNARY));
         } catch (Throwable e) {
             throw new IllegalStateException("Cannot set the callbacks of a DuckDB function", e);
         }
@@ -100,10 +111,13 @@ public final class InterruptibleFunctions {
 
     private long createUpcall(String methodName, FunctionDescriptor descriptor) throws ReflectiveOperationException {
         MethodHandle method = MethodHandles.lookup().bind(this, methodName, descriptor.toMethodType());
-        return Linker.nativeLinker().upcallStub(method, descriptor, Arena.global()).address();
+        return Linker.nativeLinker()
+                .upcallStub(method, descriptor, Arena.global())
+                .address();
     }
 
     private static MethodHandle createDowncall(String name, FunctionDescriptor descriptor) {
-        return Linker.nativeLinker().downcallHandle(SymbolLookup.loaderLookup().findOrThrow("duckdb_" + name), descriptor);
+        return Linker.nativeLinker()
+                .downcallHandle(SymbolLookup.loaderLookup().findOrThrow("duckdb_" + name), descriptor);
     }
 }

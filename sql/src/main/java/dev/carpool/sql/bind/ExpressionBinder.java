@@ -1,6 +1,5 @@
 package dev.carpool.sql.bind;
 
-import dev.carpool.sql.function.BindingSession;
 import static dev.carpool.core.ErrorCode.DATATYPE_MISMATCH;
 import static dev.carpool.core.ErrorCode.GROUPING_ERROR;
 import static dev.carpool.core.ErrorCode.INDETERMINATE_DATATYPE;
@@ -21,6 +20,7 @@ import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Literal;
 import dev.carpool.sql.function.AggregateExpander;
+import dev.carpool.sql.function.BindingSession;
 import dev.carpool.sql.function.Casts;
 import dev.carpool.sql.function.Comparisons;
 import dev.carpool.sql.function.Conditionals;
@@ -245,8 +245,12 @@ record ExpressionBinder(
             arguments.add(stage.bindGuarded(
                     isReached, () -> isCondition ? bindPredicate(operand, "CASE/WHEN") : bind(operand)));
         }
-        return BindingSession.recordScaleSources(caseWhen(arguments), IntStream.range(0, arguments.size())
-                .filter(index -> index % 2 == 1 || index == arguments.size() - 1).mapToObj(arguments::get).toList());
+        return BindingSession.recordScaleSources(
+                caseWhen(arguments),
+                IntStream.range(0, arguments.size())
+                        .filter(index -> index % 2 == 1 || index == arguments.size() - 1)
+                        .mapToObj(arguments::get)
+                        .toList());
     }
 
     static Expression createArray(List<Expression> elements) {

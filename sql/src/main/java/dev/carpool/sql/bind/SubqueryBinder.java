@@ -1,6 +1,5 @@
 package dev.carpool.sql.bind;
 
-import dev.carpool.sql.function.BindingSession;
 import static dev.carpool.core.ErrorCode.SYNTAX_ERROR;
 import static dev.carpool.core.ErrorCode.WRONG_OBJECT_TYPE;
 import static dev.carpool.sql.function.ExpressionFactory.and;
@@ -20,6 +19,7 @@ import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.sql.function.AggregateExpander;
+import dev.carpool.sql.function.BindingSession;
 import dev.carpool.sql.function.Casts;
 import dev.carpool.sql.function.Comparisons;
 import dev.carpool.sql.function.ExpressionFactory;
@@ -86,12 +86,14 @@ final class SubqueryBinder {
                         List.of(plan.names().get(columnIndex)),
                         List.of(plan.values().get(columnIndex)))
                 .materialize(context);
-        return BindingSession.recordScaleSources(binder.stage()
-                .addSubquery(
-                        ApplyKind.SCALAR,
-                        column.relation(),
-                        null,
-                        context.createColumn(column.values().getFirst().type())), column.values());
+        return BindingSession.recordScaleSources(
+                binder.stage()
+                        .addSubquery(
+                                ApplyKind.SCALAR,
+                                column.relation(),
+                                null,
+                                context.createColumn(column.values().getFirst().type())),
+                column.values());
     }
 
     private Plan collectArray(Plan plan) {

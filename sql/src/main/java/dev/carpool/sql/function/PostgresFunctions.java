@@ -1,10 +1,10 @@
 package dev.carpool.sql.function;
 
-import dev.carpool.storage.InterruptibleFunctions;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.sql.value.EvaluationBudget;
 import dev.carpool.sql.value.Values;
+import dev.carpool.storage.InterruptibleFunctions;
 import dev.carpool.storage.TextLengths;
 import java.sql.Connection;
 import java.sql.SQLException;

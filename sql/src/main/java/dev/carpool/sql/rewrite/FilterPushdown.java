@@ -1,9 +1,5 @@
 package dev.carpool.sql.rewrite;
 
-import dev.carpool.sql.plan.Relation.With;
-import dev.carpool.sql.plan.Relation.Scan;
-import java.util.stream.Stream;
-import java.util.HashSet;
 import static dev.carpool.sql.rewrite.Predicates.concat;
 import static dev.carpool.sql.rewrite.Predicates.extract;
 import static dev.carpool.sql.rewrite.Predicates.isSafeOver;
@@ -22,14 +18,18 @@ import dev.carpool.sql.plan.Relation.Filter;
 import dev.carpool.sql.plan.Relation.Join;
 import dev.carpool.sql.plan.Relation.JoinKind;
 import dev.carpool.sql.plan.Relation.Project;
+import dev.carpool.sql.plan.Relation.Scan;
 import dev.carpool.sql.plan.Relation.SetKind;
 import dev.carpool.sql.plan.Relation.SetOperation;
 import dev.carpool.sql.plan.Relation.Sort;
+import dev.carpool.sql.plan.Relation.With;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Moves conjuncts towards the scans, and simplifies the outer joins and subqueries that they pass. A conjunct that can
@@ -152,7 +152,8 @@ final class FilterPushdown {
 
     private boolean readsSiteRows(Relation relation) {
         return Relations.readsSiteTable(relation, catalog)
-                || (!siteDerivedNames.isEmpty() && !Collections.disjoint(siteDerivedNames, Relations.getScannedNames(relation)));
+                || (!siteDerivedNames.isEmpty()
+                        && !Collections.disjoint(siteDerivedNames, Relations.getScannedNames(relation)));
     }
 
     /** The definition needs only the rows that pass the filter of some reference. Each reference keeps its own filter. */
@@ -162,8 +163,13 @@ final class FilterPushdown {
             siteDerivedNames.add(with.name());
         }
         Relation body = push(with.body(), extractPushable(conjuncts, Relations.getOutputSet(with)));
-        List<Expression> filters = filtersDefinition ? streamReferenceFilters(body, with.name()).distinct().toList() : List.of();
-        return new With(with.name(), push(with.definition(), filters.isEmpty() ? List.of() : List.of(ExpressionFactory.or(filters))), body);
+        List<Expression> filters = filtersDefinition
+                ? streamReferenceFilters(body, with.name()).distinct().toList()
+                : List.of();
+        return new With(
+                with.name(),
+                push(with.definition(), filters.isEmpty() ? List.of() : List.of(ExpressionFactory.or(filters))),
+                body);
     }
 
     /** Returns, for each scan of tableName, a predicate over the stored columns that holds for the rows that it keeps. */
@@ -175,8 +181,10 @@ final class FilterPushdown {
         List<Column> storedColumns = scan.columns().stream()
                 .map(column -> new Column(column.storedName(), column.output().type()))
                 .toList();
-        List<Expression> implied = Predicates.findImplied(Relations.streamExpressions(relation).toList(), term -> isSafeOver(term, scan.getOutput()));
-        return Stream.of(ExpressionFactory.and(Substitution.of(scan.getOutput(), storedColumns).applyAll(implied)));
+        List<Expression> implied = Predicates.findImplied(
+                Relations.streamExpressions(relation).toList(), term -> isSafeOver(term, scan.getOutput()));
+        return Stream.of(ExpressionFactory.and(
+                Substitution.of(scan.getOutput(), storedColumns).applyAll(implied)));
     }
 
     private Relation pushIntoApply(Apply apply, List<Expression> conjuncts) {

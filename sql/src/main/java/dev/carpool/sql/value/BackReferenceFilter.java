@@ -11,8 +11,8 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Discards the candidate matches whose back references differ from their groups. It follows all divisions of the text from
@@ -96,8 +96,9 @@ final class BackReferenceFilter {
     private void addSuccessors(RegexFragment fragment, State state, Set<State> successors) {
         boolean usesGroups = fragment.traits().hasCapture() || fragment.traits().hasBackReference();
         switch (usesGroups ? fragment.structure() : new Leaf()) {
-            case Leaf _ -> simulator.findLengths(fragment, state.index, text.length(), true).stream()
-                    .forEach(length -> addState(successors, state.index + length, state.groups));
+            case Leaf _ ->
+                simulator.findLengths(fragment, state.index, text.length(), true).stream()
+                        .forEach(length -> addState(successors, state.index + length, state.groups));
             case Capture(int number, RegexFragment body) -> {
                 for (State end : advanceStates(body, Set.of(state))) {
                     Map<Integer, Span> groups = end.groups;
@@ -109,7 +110,8 @@ final class BackReferenceFilter {
                     addState(successors, end.index, Map.copyOf(groups));
                 }
             }
-            case Choice choice -> choice.branches().forEach(branch -> successors.addAll(advanceStates(branch, Set.of(state))));
+            case Choice choice ->
+                choice.branches().forEach(branch -> successors.addAll(advanceStates(branch, Set.of(state))));
             case Concatenation(RegexFragment left, RegexFragment right) ->
                 successors.addAll(advanceStates(right, advanceStates(left, Set.of(state))));
             case Iteration iteration -> successors.addAll(advanceIteration(iteration, state));

@@ -1,16 +1,16 @@
 package dev.carpool.sql.value;
 
-import dev.carpool.storage.InterruptibleFunctions;
-import dev.carpool.core.CarpoolException;
-import java.util.OptionalLong;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static dev.carpool.core.ErrorCode.QUERY_CANCELED;
 import static dev.carpool.core.ErrorCode.PROGRAM_LIMIT_EXCEEDED;
+import static dev.carpool.core.ErrorCode.QUERY_CANCELED;
 import static dev.carpool.core.ErrorCode.STATEMENT_TOO_COMPLEX;
 import static dev.carpool.sql.value.SqlErrors.fail;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.carpool.core.CarpoolException;
+import dev.carpool.storage.InterruptibleFunctions;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 

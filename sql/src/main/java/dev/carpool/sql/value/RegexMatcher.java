@@ -1,6 +1,5 @@
 package dev.carpool.sql.value;
 
-import java.util.Optional;
 import dev.carpool.sql.value.RegexFragment.Capture;
 import dev.carpool.sql.value.RegexFragment.Choice;
 import dev.carpool.sql.value.RegexFragment.Concatenation;
@@ -10,6 +9,7 @@ import dev.carpool.sql.value.RegexFragment.Reference;
 import dev.carpool.sql.value.RegexSimulator.Span;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Optional;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +40,8 @@ public final class RegexMatcher {
         int firstIndex = searchIndex;
         while (searchIndex <= text.length()) {
             // With back references only the start counts, and the longest candidate often spans the whole text.
-            Span candidate = simulator.findLeftmost(root, searchIndex, root.prefersShortest() || root.traits().hasBackReference());
+            Span candidate = simulator.findLeftmost(
+                    root, searchIndex, root.prefersShortest() || root.traits().hasBackReference());
             if (candidate == null || (candidate.start() == text.length() && skipsEndOfText(firstIndex))) {
                 return false;
             }
@@ -97,7 +98,9 @@ public final class RegexMatcher {
 
     private boolean verifyCandidate(int start) {
         Optional<BitSet> possibleLengths = PosixRegex.limitRecursion(() -> referenceFilter.findLengths(start));
-        int maxEnd = possibleLengths.map(possible -> start + Math.max(0, possible.length() - 1)).orElse(text.length());
+        int maxEnd = possibleLengths
+                .map(possible -> start + Math.max(0, possible.length() - 1))
+                .orElse(text.length());
         BitSet lengths = simulator.findLengths(root, start, maxEnd, true);
         possibleLengths.ifPresent(lengths::and);
         hasCaptures = findLength(lengths, root, length -> {
