@@ -17,6 +17,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Random queries under random faults. {@code -Dsimulation.seed=N} replays one seed, and {@code -Dsimulation.count=N}
@@ -48,6 +49,12 @@ class SchedulerSimulationTest {
         assertThat(simulation.hubs.hubs.values())
                 .allSatisfy(hub -> assertThat(hub.windows).isEmpty());
         assertThat(simulation.scheduler.getBlockedQueryCount()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/unrelated_crashes_fail_query.md", withExceptions = AssertionError.class)
+    void answersAQueryAfterThreeUnrelatedCrashes() {
+        LongStream.of(173, 414, 464, 540).forEach(this::endsEveryQueryWithItsOwnAnswerAndReleasesEveryWindow);
     }
 
     @Test
