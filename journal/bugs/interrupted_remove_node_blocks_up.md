@@ -8,7 +8,7 @@
 
 **Fix:** It compares them, also after a stalled start, and names the command that completes the removal. It does not remove the node itself, since a restored log gives the same difference, and there the node must return.
 
-**What failed on the way:** Nothing.
+**What failed on the way:** At first, a stalled start named the node only in its progress lines. The error then depended on whether the removed site still counted as healthy.
 
 **Cost:** The error comes after the 30 s that any stalled start takes.
 

@@ -116,7 +116,7 @@ public final class LocalCluster {
             startNodes(cluster.nodes());
         } catch (CarpoolException e) {
             if (e.getCode() == ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE) {
-                reportNonmembers(cluster, e);
+                throw addNonmembers(cluster, e);
             }
             throw e;
         }
@@ -135,14 +135,17 @@ public final class LocalCluster {
     }
 
     /** A removed node never becomes healthy, and does not know the cause. */
-    private void reportNonmembers(ClusterFile cluster, CarpoolException stall)
+    private static CarpoolException addNonmembers(ClusterFile cluster, CarpoolException stall)
             throws IOException, InterruptedException {
+        StringBuilder message = new StringBuilder().append(stall.getMessage());
         try (ClusterClient client = new ClusterClient(cluster)) {
-            ClusterUpdate.findNonmembers(cluster, client.getMembership())
-                    .forEach(node -> progress.accept(node.toString()));
+            for (Pending node : ClusterUpdate.findNonmembers(cluster, client.getMembership())) {
+                message.append('\n').append(node);
+            }
         } catch (CarpoolException e) {
             stall.addSuppressed(e);
         }
+        return new CarpoolException(stall.getCode(), message.toString(), stall);
     }
 
     /** Returns when the nodes are healthy. If one exits, it stops those that it started and throws CANNOT_CONNECT_NOW. */
