@@ -13,14 +13,13 @@ import dev.carpool.core.config.Settings;
 import dev.carpool.core.config.Topology;
 import dev.carpool.core.config.User;
 import dev.carpool.core.config.User.UserRole;
+import dev.carpool.core.testing.TestingPorts;
 import dev.carpool.protocol.HubWitness;
 import dev.carpool.transport.rpc.RpcHandlers;
 import dev.carpool.transport.security.CertificateAuthority;
 import dev.carpool.transport.security.Credentials;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -35,11 +34,9 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Random;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -75,11 +72,15 @@ final class TestingCoordinators implements AutoCloseable {
 
     /** Returns once every node is healthy. */
     TestingCoordinators(Path directory, int nodeCount, Map<String, String> settings) throws IOException {
-        Iterator<Integer> ports = findFreePorts(4 * nodeCount).iterator();
-        List<NodeAddress> addresses = IntStream.range(0, nodeCount)
-                .mapToObj(index ->
-                        new NodeAddress("coordinator-" + index, "127.0.0.1", ports.next(), ports.next(), "main"))
-                .toList();
+        List<NodeAddress> addresses = new ArrayList<>();
+        for (int index = 0; index < nodeCount; index++) {
+            addresses.add(new NodeAddress(
+                    "coordinator-" + index,
+                    "127.0.0.1",
+                    TestingPorts.reservePort(),
+                    TestingPorts.reservePort(),
+                    "main"));
+        }
         CertificateAuthority authority = CertificateAuthority.loadOrCreate(directory.resolve("authority"));
         List<User> users = Map.of(
                         "ann",
@@ -102,8 +103,8 @@ final class TestingCoordinators implements AutoCloseable {
                     Role.COORDINATOR,
                     0,
                     "127.0.0.1",
-                    ports.next(),
-                    ports.next(),
+                    TestingPorts.reservePort(),
+                    TestingPorts.reservePort(),
                     home.resolve("data"),
                     null,
                     home.resolve("marker"),
@@ -275,24 +276,5 @@ final class TestingCoordinators implements AutoCloseable {
         witnessesByHub.values().forEach(HubWitness::close);
         scheduler.close();
         httpClient.shutdownNow();
-    }
-
-    /** Looks below the ephemeral range, so that no outgoing connection takes the port of a stopped node. */
-    private static List<Integer> findFreePorts(int count) {
-        return new Random()
-                .ints(10_000, 20_000)
-                .distinct()
-                .filter(TestingCoordinators::isFree)
-                .limit(count)
-                .boxed()
-                .toList();
-    }
-
-    private static boolean isFree(int port) {
-        try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-            return socket.isBound();
-        } catch (IOException e) {
-            return false;
-        }
     }
 }

@@ -11,11 +11,10 @@ import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.Role;
 import dev.carpool.core.config.Settings;
 import dev.carpool.core.config.Topology;
+import dev.carpool.core.testing.TestingPorts;
 import dev.carpool.transport.security.CertificateAuthority;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -172,13 +171,10 @@ class RaftTransportTest {
     }
 
     private static Topology createTopology() throws IOException {
-        try (ServerSocket leaderSocket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
-                ServerSocket followerSocket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            List<NodeAddress> coordinators = List.of(
-                    new NodeAddress("leader", "127.0.0.1", 0, leaderSocket.getLocalPort(), "main"),
-                    new NodeAddress("follower", "127.0.0.1", 0, followerSocket.getLocalPort(), "main"));
-            return new Topology(coordinators, List.of(), List.of(), 1000);
-        }
+        List<NodeAddress> coordinators = List.of(
+                new NodeAddress("leader", "127.0.0.1", 0, TestingPorts.reservePort(), "main"),
+                new NodeAddress("follower", "127.0.0.1", 0, TestingPorts.reservePort(), "main"));
+        return new Topology(coordinators, List.of(), List.of(), 1000);
     }
 
     private NodeConfig createConfig(String name, Topology topology) throws IOException {

@@ -2,8 +2,6 @@ package dev.carpool.core.testing;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -53,7 +51,7 @@ public final class TestingPostgres implements AutoCloseable {
             Path directory = Files.createTempDirectory("carpool-postgres");
             // PostgreSQL refuses to run as root, so the directory must be writable by the user "nobody".
             Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxrwxrwx"));
-            TestingPostgres server = new TestingPostgres(binaryDirectory, directory, findFreePort());
+            TestingPostgres server = new TestingPostgres(binaryDirectory, directory, TestingPorts.reservePort());
             server.runProgram("initdb", "-U", USER, "-A", "trust", "-E", "UTF8", "--locale=C", "--no-sync");
             List<String> configuration = new ArrayList<>(List.of(
                     "port=" + server.port,
@@ -160,11 +158,5 @@ public final class TestingPostgres implements AutoCloseable {
             }
         }
         return Path.of(runCommand(new ProcessBuilder("pg_config", "--bindir")).strip());
-    }
-
-    private static int findFreePort() throws IOException {
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return socket.getLocalPort();
-        }
     }
 }

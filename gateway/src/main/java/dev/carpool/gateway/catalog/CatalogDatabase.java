@@ -23,6 +23,7 @@ import dev.carpool.storage.Database;
 import dev.carpool.storage.DuckDbThreads;
 import dev.carpool.storage.NativeMemoryGuard;
 import dev.carpool.transport.codec.ColumnVector;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -31,7 +32,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -50,7 +50,7 @@ public final class CatalogDatabase implements AutoCloseable {
     private static final int THREAD_COUNT = 2;
     private static final int MAX_DATABASE_COUNT = 16;
     private static final int MEMORY_LIMIT_MIB = 256;
-    private static final int TIMEOUT_SECONDS = 10;
+    private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
     private static final int BATCH_ROW_COUNT = 1024;
     private static final int MAX_RESULT_LENGTH = 16 << 20;
 
@@ -79,6 +79,7 @@ public final class CatalogDatabase implements AutoCloseable {
             .<Contents, Database>removalListener((_, database, _) -> closeDatabase(Objects.requireNonNull(database)))
             .build(this::openDatabase);
     private final SqlCompiler compiler = new SqlCompiler(Catalog.of(CatalogSchema.TABLES), CatalogSchema.OBJECTS);
+    private final Duration timeout;
 
     /** The result of a catalog query, in PostgreSQL's text format. */
     public record Answer(List<Field> fields, List<List<@Nullable String>> rows) {}
@@ -87,6 +88,14 @@ public final class CatalogDatabase implements AutoCloseable {
     public record Description(List<WireType> parameterTypes, List<Field> fields) {}
 
     private record Contents(VisibleSchema schema, boolean hasViewColumns) {}
+
+    public CatalogDatabase() {
+        this(DEFAULT_TIMEOUT);
+    }
+
+    CatalogDatabase(Duration timeout) {
+        this.timeout = timeout;
+    }
 
     /**
      * Returns whether a query reads a catalog relation, or calls a session function and names none of the user's
@@ -160,7 +169,7 @@ public final class CatalogDatabase implements AutoCloseable {
             closeLock.readLock().lock();
             try {
                 Database database = databases.get(new Contents(query.schema(), hasViewColumns));
-                long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(TIMEOUT_SECONDS);
+                long deadlineNanos = System.nanoTime() + timeout.toNanos();
                 return new Answer(
                         createFields(query, compiled.columns()),
                         CancellationScope.call(

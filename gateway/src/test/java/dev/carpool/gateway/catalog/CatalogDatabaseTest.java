@@ -12,6 +12,7 @@ import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.query.ResultColumn;
 import dev.carpool.core.query.View;
 import dev.carpool.gateway.types.WireType;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -24,7 +25,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CatalogDatabaseTest {
-    private static final CatalogDatabase CATALOG = new CatalogDatabase();
+    /** On a busy machine, the default timeout can come before a size limit. */
+    private static final CatalogDatabase CATALOG = new CatalogDatabase(Duration.ofMinutes(10));
+
     private static final VisibleSchema SCHEMA =
             new VisibleSchema(List.of(createTable("sales")), List.of(), List.of(createTable("Notes")));
 
@@ -68,6 +71,21 @@ class CatalogDatabaseTest {
                         CarpoolException.class,
                         error -> assertThat(error.getCode())
                                 .isIn(ErrorCode.PROGRAM_LIMIT_EXCEEDED, ErrorCode.OUT_OF_MEMORY));
+    }
+
+    @Test
+    @Timeout(value = 2, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void endlessQueryIsCancelledAtTheTimeout() {
+        CatalogQuery query = createQuery(
+                "SELECT max(a + b + c), current_user FROM generate_series(1, 100000) a, generate_series(1, 100000) b, generate_series(1, 100000) c",
+                SCHEMA);
+
+        try (CatalogDatabase catalog = new CatalogDatabase(Duration.ZERO)) {
+            assertThatThrownBy(() -> catalog.executeQuery(query))
+                    .isInstanceOfSatisfying(
+                            CarpoolException.class,
+                            error -> assertThat(error.getCode()).isEqualTo(ErrorCode.QUERY_CANCELED));
+        }
     }
 
     @Test
