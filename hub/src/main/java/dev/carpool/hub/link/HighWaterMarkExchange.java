@@ -30,6 +30,8 @@ final class HighWaterMarkExchange {
             new RpcMethod<>(MethodId.LINK_GET_HIGH_WATER_MARKS, MarkRequest.class, MarkList.class, Priority.CONTROL);
 
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
+    /** The transport requires a timeout. The call is cancelled long before, after {@link #TIMEOUT}. */
+    private static final Duration CALL_TIMEOUT = Duration.ofMinutes(1);
     /** A site dials its further hubs only after failures, so those rarely have a mark. */
     private static final int MAX_ASKED_HUB_COUNT = 4;
 
@@ -128,7 +130,8 @@ final class HighWaterMarkExchange {
 
     private CompletableFuture<MarkList> requestMarks(String hub, MarkRequest request) {
         try {
-            return clock.callWithTimeout(timeout -> hubByName.apply(hub).call(GET_MARKS, request, timeout), TIMEOUT);
+            CompletableFuture<MarkList> call = hubByName.apply(hub).call(GET_MARKS, request, CALL_TIMEOUT);
+            return clock.addTimeout(call.copy(), TIMEOUT).whenComplete((_, _) -> call.cancel(false));
         } catch (CarpoolException e) {
             return CompletableFuture.failedFuture(e);
         }

@@ -42,7 +42,7 @@ public final class SiteLinks implements AutoCloseable {
             MemoryPool memory,
             RpcHandlers handlers,
             Function<String, ? extends RpcCaller> hubByName) {
-        this(config, topology, database, memory, handlers, hubByName, new TimeoutClock());
+        this(config, topology, database, memory, handlers, hubByName, new TimeoutClock(System::nanoTime));
     }
 
     SiteLinks(

@@ -3,21 +3,35 @@ package dev.carpool.hub.link;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
+import java.util.concurrent.TimeoutException;
+import java.util.function.LongSupplier;
 
 /** Measures the timeouts after which a site or another hub counts as unreachable. Freshness never depends on it. */
-class TimeoutClock {
-    long getNanos() {
-        return System.nanoTime();
+final class TimeoutClock {
+    private final LongSupplier nanoSource;
+
+    /** {@code nanoSource} must not run faster than {@link System#nanoTime}. */
+    TimeoutClock(LongSupplier nanoSource) {
+        this.nanoSource = nanoSource;
     }
 
-    /** Starts {@code call}, which enforces the timeout that it is given. */
-    <T> CompletableFuture<T> callWithTimeout(Function<Duration, CompletableFuture<T>> call, Duration timeout) {
-        return call.apply(timeout);
+    long getNanos() {
+        return nanoSource.getAsLong();
     }
 
     /** Returns {@code future}, which fails with a TimeoutException after {@code timeout}. */
     <T> CompletableFuture<T> addTimeout(CompletableFuture<T> future, Duration timeout) {
-        return future.orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
+        enforceDeadline(future, getNanos() + timeout.toNanos());
+        return future;
+    }
+
+    private void enforceDeadline(CompletableFuture<?> future, long deadlineNanos) {
+        long remainingNanos = deadlineNanos - getNanos();
+        if (remainingNanos <= 0) {
+            future.completeExceptionally(new TimeoutException());
+        } else if (!future.isDone()) {
+            CompletableFuture.delayedExecutor(remainingNanos, TimeUnit.NANOSECONDS, Thread::startVirtualThread)
+                    .execute(() -> enforceDeadline(future, deadlineNanos));
+        }
     }
 }

@@ -313,8 +313,8 @@ class ReferenceStoreTest {
                         error -> assertThat(error.getReadableVersion()).isEqualTo(version));
 
         cluster.getProxy(0, 0).resume();
-        // Requests fail until the site's first reply.
-        waitUntil(() -> cluster.getGateway(0).getConnectedSites().contains(0));
+        // Requests fail until the site's first reply, which must arrive within the store's own update timeout.
+        cluster.waitUntil(() -> cluster.getGateway(0).getConnectedSites().contains(0), Duration.ofSeconds(5));
         assertThat(readRows(0, "products", laterVersion)).hasSize(PRODUCT_COUNT);
         assertThat(open(0, laterVersion).getFreshness().unreachableSites()).isEqualTo(IntRanges.EMPTY);
     }

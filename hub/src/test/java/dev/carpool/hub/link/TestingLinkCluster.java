@@ -41,6 +41,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -129,7 +130,7 @@ final class TestingLinkCluster implements AutoCloseable {
                 new MemoryPool(1 << 30),
                 handlers,
                 peer -> getPeerClient(config, peer),
-                clock);
+                new TimeoutClock(clock::getNanos));
         ValueReporter<Boolean> useReporter = ReportHubUse.createReporter(handlers);
         RpcServer server = RpcServer.start("127.0.0.1", 0, RpcOptions.of(config), handlers);
         hubs.put(hubIndex, new Hub(database, links, server, useReporter));
@@ -196,10 +197,18 @@ final class TestingLinkCluster implements AutoCloseable {
     }
 
     static void waitUntil(BooleanSupplier condition) {
-        Duration timeout = Duration.ofSeconds(60);
-        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        waitUntil(condition, Duration.ofSeconds(60), System::nanoTime);
+    }
+
+    /** Measures {@code timeout} on the clock of the hubs' own timeouts. */
+    void waitUntil(BooleanSupplier condition, Duration timeout) {
+        waitUntil(condition, timeout, clock::getNanos);
+    }
+
+    private static void waitUntil(BooleanSupplier condition, Duration timeout, LongSupplier nanoSource) {
+        long deadlineNanos = nanoSource.getAsLong() + timeout.toNanos();
         while (!condition.getAsBoolean()) {
-            if (System.nanoTime() - deadlineNanos > 0) {
+            if (nanoSource.getAsLong() - deadlineNanos > 0) {
                 throw new AssertionError("The condition did not hold within timeout=" + timeout);
             }
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));

@@ -1,60 +1,41 @@
 package dev.carpool.hub.link;
 
-import java.time.Duration;
-import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 
-/** Runs at the real rate during an injected fault and stops otherwise, so that a slow machine causes no timeout. */
-final class TestingTimeoutClock extends TimeoutClock implements AutoCloseable {
-    private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+/**
+ * A source of time that always runs, and equals the real clock on a machine with a free core. While no fault is injected,
+ * it omits the intervals in which its own busy thread was descheduled, so that an overloaded machine causes no timeout.
+ */
+final class TestingTimeoutClock implements AutoCloseable {
+    /** A longer interval between two readings of the real clock means that the thread was descheduled. */
+    private static final long MAX_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private final AtomicLong nanos = new AtomicLong();
-    private final Queue<Deadline> deadlines = new ConcurrentLinkedQueue<>();
-    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
-
-    private record Deadline(CompletableFuture<?> future, long nanos) {}
+    private final Thread thread;
 
     TestingTimeoutClock(BooleanSupplier hasFault) {
-        var _ = timer.scheduleAtFixedRate(
-                () -> advanceTime(hasFault.getAsBoolean() ? TICK_NANOS : 0), 0, TICK_NANOS, TimeUnit.NANOSECONDS);
+        thread = Thread.ofPlatform().daemon().start(() -> advanceTime(hasFault));
     }
 
-    @Override
     long getNanos() {
         return nanos.get();
     }
 
     @Override
-    <T> CompletableFuture<T> callWithTimeout(Function<Duration, CompletableFuture<T>> call, Duration timeout) {
-        return addTimeout(call.apply(Duration.ofMinutes(1)), timeout);
-    }
-
-    @Override
-    <T> CompletableFuture<T> addTimeout(CompletableFuture<T> future, Duration timeout) {
-        deadlines.add(new Deadline(future, getNanos() + timeout.toNanos()));
-        return future;
-    }
-
-    @Override
     public void close() {
-        timer.shutdownNow();
+        thread.interrupt();
     }
 
-    private void advanceTime(long elapsedNanos) {
-        long nowNanos = nanos.addAndGet(elapsedNanos);
-        deadlines.removeIf(deadline -> deadline.future.isDone());
-        deadlines.forEach(deadline -> {
-            if (nowNanos >= deadline.nanos) {
-                deadline.future.completeExceptionally(new TimeoutException());
+    private void advanceTime(BooleanSupplier hasFault) {
+        long previousNanos = System.nanoTime();
+        while (!Thread.currentThread().isInterrupted()) {
+            long stepNanos = System.nanoTime() - previousNanos;
+            previousNanos += stepNanos;
+            if (stepNanos <= MAX_STEP_NANOS || hasFault.getAsBoolean()) {
+                nanos.addAndGet(stepNanos);
             }
-        });
+        }
     }
 }

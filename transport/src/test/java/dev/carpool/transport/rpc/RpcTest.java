@@ -187,9 +187,11 @@ final class RpcTest {
         waitUntil(() -> proxy.clientBytes.get() > 100_000);
         long startBytes = proxy.clientBytes.get();
         CompletableFuture<Payload> delta = client.call(ECHO, new Payload("delta", List.of()), TIMEOUT);
-        proxy.maxClientBytes = startBytes + 390_000;
-        delta.join();
-        assertThat(proxy.clientBytes.get() - startBytes).isLessThan(400_000);
+        // The proxy passes the limit by less than one read.
+        proxy.maxClientBytes = startBytes + 400_000 - TestingProxy.BUFFER_BYTES;
+        assertThat(delta)
+                .as("A delta behind fewer than 400,000 bytes of bulk data")
+                .succeedsWithin(TIMEOUT);
         assertThat(bulk.cancel(false)).isTrue();
         proxy.maxClientBytes = Long.MAX_VALUE;
         client.call(ECHO, new Payload("delta", List.of()), TIMEOUT).join();

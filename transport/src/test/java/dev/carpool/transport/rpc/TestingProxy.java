@@ -11,6 +11,8 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** A loopback TCP proxy that counts bytes, and can throttle or drop what clients send. */
 final class TestingProxy implements AutoCloseable {
+    static final int BUFFER_BYTES = 8192;
+
     final AtomicLong clientBytes = new AtomicLong();
     final AtomicLong serverBytes = new AtomicLong();
     volatile boolean dropping;
@@ -44,7 +46,7 @@ final class TestingProxy implements AutoCloseable {
     }
 
     private void copyBytes(Socket source, Socket target, boolean fromClient) {
-        byte[] buffer = new byte[8192];
+        byte[] buffer = new byte[BUFFER_BYTES];
         try (source;
                 target) {
             target.setTcpNoDelay(true);
