@@ -8,7 +8,7 @@
 
 **Fix:** The site's topology is [signed by a hub](site_claims_are_unsigned.md), so any site with a later one is added, together with the minimum date of its certificate. A starting coordinator completes no query until one restarted hub has listened for 4 s, which exceeds a site's backoff.
 
-**What failed on the way:** Nothing. A site that is offline, or whose hubs start later, is still missing until it connects or `cluster apply` runs. The test also passed once without the wait of 4 s, which closes a race.
+**What failed on the way:** Nothing. An offline site needed [another fix](restore_omits_offline_site.md). The test also passed once without the wait of 4 s, which closes a race.
 
 **Cost:** After a restart of all coordinators and hubs, the first answer takes up to 4 s longer.
 

@@ -1,5 +1,6 @@
 package dev.carpool.protocol;
 
+import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.config.LiveTopology;
@@ -47,6 +48,7 @@ public final class HubWitness implements ConnectionListener, AutoCloseable {
     private final LiveTopology topology;
     private final Catalog catalog;
     private final TlsFiles tls;
+    private final SiteListRelay siteLists;
     private final CompletableFuture<Boolean> sitesConnected = new CompletableFuture<>();
     private final AtomicReference<Marks> highestMark;
     private final Map<Integer, UnlistedSite> unlistedSites = new ConcurrentHashMap<>();
@@ -66,12 +68,22 @@ public final class HubWitness implements ConnectionListener, AutoCloseable {
         }
     }
 
-    /** The leader's marks, or {@link Marks#NONE} from another coordinator, and the versions that the caller has. */
-    public record Request(Marks marks, long topologyVersion, long catalogVersion) {}
+    /**
+     * The leader's marks, or {@link Marks#NONE} from another coordinator, and the versions that the caller has.
+     *
+     * @param countedSites the sites that snapshots cover at topologyVersion; empty if the caller's log has another version
+     */
+    public record Request(Marks marks, long topologyVersion, long catalogVersion, IntRanges countedSites) {
+        public Request(Marks marks, long topologyVersion, long catalogVersion) {
+            this(marks, topologyVersion, catalogVersion, IntRanges.EMPTY);
+        }
+    }
 
     /**
      * The hub's marks, and its topology and catalog if they are newer than the caller's.
      *
+     * @param uncountedSites set if a site has a list of the snapshots' sites that is newer than the caller's topology. It has
+     *     that list's version, and those of its sites that the caller does not count.
      * @param isAwaitingSites whether the hub has restarted so recently that a running site may not have connected yet
      */
     public record Reply(
@@ -79,6 +91,7 @@ public final class HubWitness implements ConnectionListener, AutoCloseable {
             LiveTopology.@Nullable Versioned newerTopology,
             @Nullable CatalogSnapshot newerCatalog,
             List<UnlistedSite> unlistedSites,
+            LiveTopology.@Nullable Versioned uncountedSites,
             boolean isAwaitingSites) {}
 
     /** A running site that the hub does not list, although the site belongs to a later topology than the hub's. */
@@ -89,6 +102,7 @@ public final class HubWitness implements ConnectionListener, AutoCloseable {
         this.topology = topology;
         catalog = config.catalog();
         tls = config.tls();
+        siteLists = new SiteListRelay(topology, tls);
         if (topology.getVersioned().version() == 0) {
             // A hub that has received no topology was not restored.
             sitesConnected.complete(true);
@@ -108,6 +122,9 @@ public final class HubWitness implements ConnectionListener, AutoCloseable {
     public Reply exchangeMark(Request request) {
         LiveTopology.Versioned ownTopology = topology.getVersioned();
         CatalogSnapshot ownCatalog = catalog.getSnapshot();
+        // Read first, so that a reply which ends the wait has everything that the sites reported during it.
+        boolean isAwaitingSites = !sitesConnected.isDone();
+        siteLists.publishList(request.topologyVersion(), request.countedSites());
         return new Reply(
                 highestMark.accumulateAndGet(request.marks(), Marks::max),
                 ownTopology.version() > request.topologyVersion() ? ownTopology : null,
@@ -115,7 +132,10 @@ public final class HubWitness implements ConnectionListener, AutoCloseable {
                 unlistedSites.values().stream()
                         .filter(site -> site.topologyVersion() > request.topologyVersion())
                         .toList(),
-                !sitesConnected.isDone());
+                siteLists
+                        .findNewerList(request.topologyVersion(), request.countedSites())
+                        .orElse(null),
+                isAwaitingSites);
     }
 
     /** A removed site has an older topology than the hub. One with a later topology was added after the hub's backup. */
@@ -124,6 +144,7 @@ public final class HubWitness implements ConnectionListener, AutoCloseable {
         var _ = sitesConnected.completeOnTimeout(true, SITE_CONNECTION_PERIOD.toMillis(), TimeUnit.MILLISECONDS);
         if (SiteLink.findSiteId(connection.getPeerName()).stream()
                 .anyMatch(topology.get().getSiteIds()::contains)) {
+            siteLists.addSite(connection);
             var _ = SignedState.CATALOG
                     .findNewerValue(connection, tls, catalog.getSnapshot().version())
                     .thenAccept(newer -> newerSiteCatalogs.compute(
@@ -148,6 +169,7 @@ public final class HubWitness implements ConnectionListener, AutoCloseable {
     @Override
     public void onDisconnected(RpcConnection connection) {
         newerSiteCatalogs.remove(connection);
+        siteLists.removeSite(connection);
     }
 
     @Override

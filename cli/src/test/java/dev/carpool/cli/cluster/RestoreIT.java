@@ -8,6 +8,7 @@ import dev.carpool.core.config.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Backups and restores of a cluster of real processes, as docs/recovery.md describes them. */
 @Timeout(300)
@@ -198,6 +200,61 @@ class RestoreIT {
         assertThat(testing.querySum()).isEqualTo(3);
     }
 
+    @Test
+    void otherSitesTellRestoredCoordinatorsAndHubsOfAnOfflineSite() throws Exception {
+        restoreWithOfflineAddedSite(List.of("hub-1", COORDINATOR));
+
+        String path = "/v1/queries/" + submitQuery("SELECT sum(amount) FROM sales");
+        while (!testing.send(getNode(COORDINATOR), path + "/awaited_sites", null)
+                .toString()
+                .contains("[2]")) {
+            assertThat(testing.send(getNode(COORDINATOR), path + "?wait_ms=100", null)
+                            .get("state")
+                            .asText())
+                    .isIn("queued", "running");
+        }
+
+        startNode("site-2");
+
+        assertThat(testing.send(getNode(COORDINATOR), path + "?wait_ms=120000", null)
+                        .at("/rows/0/0")
+                        .asText())
+                .isEqualTo("3");
+    }
+
+    @Test
+    @ExpectedToFail(value = "restore_omits_offline_site", withExceptions = AssertionError.class)
+    void restoreOfEveryRunningNodeKeepsAnOfflineSite() throws Exception {
+        restoreWithOfflineAddedSite(List.of("hub-1", COORDINATOR, "site-1", "site-0"));
+
+        assertThat(testing.getMembership().membership().getSites().contains(2)).isTrue();
+    }
+
+    /** Adds site 2 after a backup, stops it, restores the named nodes, and returns after the first answer. */
+    private void restoreWithOfflineAddedSite(List<String> names) throws Exception {
+        testing.cluster.stop();
+        for (String name : names) {
+            copyDirectory(testing.clusterDirectory.getNodeDirectory(name), directory.resolve("backup-" + name));
+        }
+        testing.cluster.start();
+        testing.membership.addSite(2, testing.writeSite(2, 2), null);
+        String version = Long.toString(testing.getMembership().membership().version());
+        Path siteList =
+                testing.clusterDirectory.getNodeDirectory("site-1").resolve("bootstrap.marker.signed-sites.json");
+        while (!Files.exists(siteList) || !Files.readString(siteList).contains(version)) {
+            Thread.sleep(100);
+        }
+        testing.cluster.stop();
+        for (String name : names) {
+            restoreNode(name);
+        }
+        testing.cluster.startNodes(
+                List.of(getNode("site-0"), getNode("site-1"), getNode("hub-1"), getNode(COORDINATOR)));
+        try (Connection connection = testing.connect()) {
+            TestingCluster.queryLong(connection, "SELECT sum(amount) FROM sales WHERE site_id = 1");
+        }
+    }
+
     private void addColumns(String schemaSql, String columns) throws Exception {
         Path file = Files.writeString(
                 directory.resolve("next.sql"), schemaSql.replace("amount bigint,", "amount bigint, " + columns + ","));
@@ -223,7 +280,11 @@ class RestoreIT {
     }
 
     private String submitQuery() throws Exception {
-        return testing.send(getNode(COORDINATOR), "/v1/queries", Map.of("sql", "SELECT 1"))
+        return submitQuery("SELECT 1");
+    }
+
+    private String submitQuery(String sql) throws Exception {
+        return testing.send(getNode(COORDINATOR), "/v1/queries", Map.of("sql", sql))
                 .get("query_id")
                 .asText();
     }

@@ -11,7 +11,6 @@ import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.Membership;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
-import dev.carpool.core.config.SiteLink;
 import dev.carpool.core.config.Topology;
 import dev.carpool.protocol.HubCaller;
 import dev.carpool.protocol.HubWitness;
@@ -20,16 +19,12 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,7 +46,7 @@ public final class MembershipService implements AutoCloseable {
     private final InstantSource clock;
     private final Thread thread =
             Thread.ofPlatform().daemon().name("membership").unstarted(this::runSteps);
-    private final Map<Integer, HubWitness.UnlistedSite> unlistedSites = new ConcurrentHashMap<>();
+    private final LostSites lostSites = new LostSites();
     private volatile boolean hasHubReplied;
     private volatile boolean hasHubAwaitedSites;
     private CompletableFuture<?> pendingChange = CompletableFuture.completedFuture(true);
@@ -80,14 +75,20 @@ public final class MembershipService implements AutoCloseable {
     }
 
     public HubWitness.Request createHubRequest(HubWitness.Marks marks) {
-        return new HubWitness.Request(marks, topology.getVersioned().version(), catalog.getNewestVersion());
+        long version = topology.getVersioned().version();
+        IntRanges countedSites = log.getTable()
+                .findMembership()
+                .filter(logged -> logged.version() == version)
+                .map(Membership::getSites)
+                .orElse(IntRanges.EMPTY);
+        return new HubWitness.Request(marks, version, catalog.getNewestVersion(), countedSites);
     }
 
     /** Records a hub's newer topology and catalog. If the log lacks them, it was lost or restored, and the leader adds them. */
     public void addHubReply(HubWitness.Reply reply) {
         Optional.ofNullable(reply.newerTopology()).ifPresent(topology::update);
         Optional.ofNullable(reply.newerCatalog()).ifPresent(catalog::addHubCatalog);
-        reply.unlistedSites().forEach(site -> unlistedSites.put(site.link().siteId(), site));
+        lostSites.addHubReply(reply);
         hasHubReplied = true;
         if (!reply.isAwaitingSites()) {
             hasHubAwaitedSites = true;
@@ -102,7 +103,7 @@ public final class MembershipService implements AutoCloseable {
                         .findMembership()
                         .filter(logged ->
                                 logged.version() >= topology.getVersioned().version())
-                        .filter(logged -> findLostSites(logged).isEmpty())
+                        .filter(logged -> lostSites.findChange(logged).isEmpty())
                         .isPresent();
     }
 
@@ -164,7 +165,9 @@ public final class MembershipService implements AutoCloseable {
     }
 
     private Command createChange(Membership current, Topology next, List<NodeAddress> leaving, IntRanges sites) {
-        return new Command.ChangeMembership(current.version(), getNowMicros(), next, leaving, sites);
+        // The change must rank above the sites' signed versions even if the clock is behind them.
+        long minVersion = Math.max(getNowMicros(), lostSites.getNewestVersion() + 1);
+        return new Command.ChangeMembership(current.version(), minVersion, next, leaving, sites);
     }
 
     private long getNowMicros() {
@@ -195,7 +198,8 @@ public final class MembershipService implements AutoCloseable {
             if (isLeader && pendingChange.isDone() && hasHubReplied) {
                 pendingChange = log.append(new Command.ChangeMembership(
                         current == null ? 0 : current.version(),
-                        Math.max(getNowMicros(), newest.version() + 1),
+                        // A restored hub's version must stay below those that the sites have signed since.
+                        newest.version() > 0 ? newest.version() + 1 : getNowMicros(),
                         newest.topology(),
                         List.of(),
                         newest.topology().getSiteIds()));
@@ -212,11 +216,11 @@ public final class MembershipService implements AutoCloseable {
                 new LiveTopology.Versioned(current.version(), current.getConnectedTopology());
         topology.update(versioned);
         publisher.publish(versioned);
-        if (isLeader && pendingChange.isDone()) {
-            addLostSites(current);
-        }
-        if (isLeader && pendingChange.isDone()) {
-            completeChange(current);
+        // A completed change outranks every signed version, so the sites must have reported theirs before it.
+        if (isLeader && pendingChange.isDone() && hasHubAwaitedSites) {
+            lostSites
+                    .findChange(current)
+                    .ifPresentOrElse(change -> addLostSites(current, change), () -> completeChange(current));
         }
         if (isLeader && pendingVoterChange.isDone()) {
             findNextVoters(current.topology().coordinators(), log.getVoters(), getReachableNodes(current))
@@ -224,49 +228,11 @@ public final class MembershipService implements AutoCloseable {
         }
     }
 
-    /**
-     * Returns the running sites that were added after the log's and the hubs' backup. The signed topology of a removed site is
-     * older than its removal.
-     */
-    private List<SiteLink> findLostSites(Membership current) {
-        List<String> hubNames =
-                current.topology().hubs().stream().map(NodeAddress::name).toList();
-        return unlistedSites.values().stream()
-                .filter(site -> site.topologyVersion() > current.version())
-                .map(HubWitness.UnlistedSite::link)
-                .filter(link -> !current.topology().getSiteIds().contains(link.siteId()))
-                .map(link ->
-                        link.withHubs(Stream.concat(link.hubs().stream().filter(hubNames::contains), hubNames.stream())
-                                .distinct()
-                                .toList()))
-                .toList();
-    }
-
-    /** The version advances by 1 only, so that it stays below that of the lost sites which have not connected yet. */
-    private void addLostSites(Membership current) {
-        List<SiteLink> lostSites = findLostSites(current);
-        if (!lostSites.isEmpty()) {
-            IntRanges siteIds = IntRanges.from(lostSites.stream().mapToInt(SiteLink::siteId));
-            LOG.warn(
-                    "Adding the running sites that the restored query log lacks: site_ids={}",
-                    siteIds.stream().boxed().toList());
-            Map<String, Long> minNotBefore = new HashMap<>(current.topology().minNotBeforeByName());
-            unlistedSites
-                    .values()
-                    .forEach(site -> site.minNotBeforeByName()
-                            .forEach((name, seconds) -> minNotBefore.merge(name, seconds, Math::max)));
-            Topology next = current.topology()
-                    .withMinNotBefore(minNotBefore)
-                    .withSites(Stream.concat(current.topology().sites().stream(), lostSites.stream())
-                            .sorted(Comparator.comparingInt(SiteLink::siteId))
-                            .toList());
-            pendingChange = log.append(new Command.ChangeMembership(
-                    current.version(),
-                    0,
-                    next,
-                    current.leavingCoordinators(),
-                    current.getSites().union(siteIds)));
-        }
+    private void addLostSites(Membership current, Command.ChangeMembership change) {
+        LOG.warn(
+                "Adding the sites that the restored query log lacks: site_ids={}",
+                change.sites().subtract(current.getSites()).stream().boxed().toList());
+        pendingChange = log.append(change);
     }
 
     private void completeChange(Membership current) {

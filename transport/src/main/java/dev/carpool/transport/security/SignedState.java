@@ -47,6 +47,10 @@ public final class SignedState<T> {
     public static final SignedState<CatalogSnapshot> CATALOG =
             new SignedState<>("catalog", CatalogSnapshot.class, CatalogSnapshot::version);
 
+    /** The sites that snapshots cover. A site has no other copy of it, so the hub sends the value with its signature. */
+    public static final SignedState<LiveTopology.Versioned> SITES =
+            new SignedState<>("sites", LiveTopology.Versioned.class, LiveTopology.Versioned::version);
+
     private static final Logger LOG = LoggerFactory.getLogger(SignedState.class);
     private static final RpcMethod<ReadRequest, ReadReply> READ =
             new RpcMethod<>(MethodId.READ_SIGNED_STATE, ReadRequest.class, ReadReply.class, Priority.DELTA);
@@ -65,7 +69,9 @@ public final class SignedState<T> {
     /** The site's signed version, or 0, and its document if that version is above the request's. */
     record ReadReply(long version, @Nullable Document document) {}
 
-    record SignRequest(String kind, NodeSignature signature) {}
+    /** {@code json} is null if the signature is for the site's current value. */
+    record SignRequest(
+            String kind, NodeSignature signature, @Nullable String json) {}
 
     private SignedState(String kind, Class<T> type, ToLongFunction<T> versionFunction) {
         this.kind = kind;
@@ -80,12 +86,13 @@ public final class SignedState<T> {
         copiesByKind.put(TOPOLOGY.kind, TOPOLOGY.new SiteCopy(config, topology::getVersioned));
         copiesByKind.put(USERS.kind, USERS.new SiteCopy(config, users::get));
         copiesByKind.put(CATALOG.kind, CATALOG.new SiteCopy(config, catalog::getSnapshot));
+        copiesByKind.put(SITES.kind, SITES.new SiteCopy(config, null));
         handlers.register(
                         READ,
                         (request, _) -> Objects.requireNonNull(copiesByKind.get(request.kind()))
                                 .readDocument(request.version()))
                 .register(SIGN, (request, _) -> {
-                    Objects.requireNonNull(copiesByKind.get(request.kind())).storeSignature(request.signature());
+                    Objects.requireNonNull(copiesByKind.get(request.kind())).storeSignature(request);
                     return Empty.INSTANCE;
                 });
     }
@@ -103,17 +110,16 @@ public final class SignedState<T> {
                 .thenComposeAsync(
                         reply -> reply.version() >= version
                                 ? CompletableFuture.completedFuture(decodeReply(site, tls, reply, version))
-                                : site.call(
-                                                SIGN,
-                                                new SignRequest(kind, signValue(site.getPeerName(), tls, value)),
-                                                TIMEOUT)
+                                : site.call(SIGN, createSignRequest(site.getPeerName(), tls, value), TIMEOUT)
                                         .thenApply(_ -> Optional.<T>empty()),
                         EventLoops.VIRTUAL_THREADS);
     }
 
-    private NodeSignature signValue(String siteName, TlsFiles tls, T value) {
+    private SignRequest createSignRequest(String siteName, TlsFiles tls, T value) {
+        String json = encodeValue(value);
         try {
-            return NodeSignature.signContent(tls, createContent(siteName, encodeValue(value)));
+            return new SignRequest(
+                    kind, NodeSignature.signContent(tls, createContent(siteName, json)), equals(SITES) ? json : null);
         } catch (GeneralSecurityException e) {
             throw new CarpoolException(
                     ErrorCode.CONFIG_FILE_ERROR, "Cannot sign with %s: %s".formatted(tls.keyFile(), e), e);
@@ -154,10 +160,10 @@ public final class SignedState<T> {
 
     private final class SiteCopy {
         private final NodeConfig config;
-        private final Supplier<T> currentValue;
+        private final @Nullable Supplier<T> currentValue;
         private final NodeStateFile<Document> file;
 
-        SiteCopy(NodeConfig config, Supplier<T> currentValue) {
+        SiteCopy(NodeConfig config, @Nullable Supplier<T> currentValue) {
             this.config = config;
             this.currentValue = currentValue;
             file = new NodeStateFile<>(config, "signed-" + kind, Document.class);
@@ -174,10 +180,15 @@ public final class SignedState<T> {
         }
 
         /** Ignores the signature of a value that another hub has replaced meanwhile. */
-        synchronized void storeSignature(NodeSignature signature) {
-            Document document = new Document(encodeValue(currentValue.get()), signature);
+        synchronized void storeSignature(SignRequest request) {
+            Document document = new Document(
+                    currentValue == null ? Objects.requireNonNull(request.json()) : encodeValue(currentValue.get()),
+                    request.signature());
             try {
-                if (verifyDocument(config.name(), config.tls(), document).isPresent()) {
+                if (verifyDocument(config.name(), config.tls(), document)
+                        .filter(value -> versionFunction.applyAsLong(value)
+                                > readDocument(0).version())
+                        .isPresent()) {
                     file.write(document);
                 }
             } catch (IOException e) {

@@ -1,0 +1,83 @@
+package dev.carpool.coordinator.membership;
+
+import dev.carpool.coordinator.log.Command;
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.config.LiveTopology;
+import dev.carpool.core.config.Membership;
+import dev.carpool.core.config.NodeAddress;
+import dev.carpool.core.config.SiteLink;
+import dev.carpool.core.config.Topology;
+import dev.carpool.protocol.HubWitness;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * Finds the sites that were added after the backup of the log and the hubs. The evidence is a signed version above the
+ * log's: a running site's own topology, or any site's list of all sites. That of a removed site precedes its removal.
+ */
+final class LostSites {
+    private final Map<Integer, HubWitness.UnlistedSite> unlistedSites = new HashMap<>();
+
+    /** Only the newest list counts, since a site of an older one may have been removed again. */
+    private LiveTopology.Versioned uncountedSites =
+            new LiveTopology.Versioned(0, new Topology(List.of(), List.of(), List.of(), 0));
+
+    synchronized void addHubReply(HubWitness.Reply reply) {
+        reply.unlistedSites().forEach(site -> unlistedSites.put(site.link().siteId(), site));
+        if (reply.uncountedSites() != null && reply.uncountedSites().version() >= uncountedSites.version()) {
+            uncountedSites = reply.uncountedSites();
+        }
+    }
+
+    synchronized long getNewestVersion() {
+        return unlistedSites.values().stream()
+                .mapToLong(HubWitness.UnlistedSite::topologyVersion)
+                .reduce(uncountedSites.version(), Math::max);
+    }
+
+    /**
+     * Returns the change that counts the lost sites, if there are any. It advances the version by 1 only, which thus stays
+     * below that of the evidence which has not been reported yet.
+     */
+    synchronized Optional<Command.ChangeMembership> findChange(Membership current) {
+        List<HubWitness.UnlistedSite> lostSites = Stream.concat(
+                        unlistedSites.values().stream(),
+                        uncountedSites.topology().sites().stream()
+                                .map(link -> new HubWitness.UnlistedSite(
+                                        uncountedSites.version(),
+                                        link,
+                                        uncountedSites.topology().minNotBeforeByName())))
+                .filter(site -> site.topologyVersion() > current.version()
+                        && !current.getSites().contains(site.link().siteId()))
+                .toList();
+        if (lostSites.isEmpty()) {
+            return Optional.empty();
+        }
+        Topology topology = current.topology();
+        List<String> hubNames = topology.hubs().stream().map(NodeAddress::name).toList();
+        Map<Integer, SiteLink> linksById = new TreeMap<>();
+        topology.sites().forEach(link -> linksById.put(link.siteId(), link));
+        Map<String, Long> minNotBefore = new HashMap<>(topology.minNotBeforeByName());
+        for (HubWitness.UnlistedSite site : lostSites) {
+            SiteLink link = site.link();
+            linksById.putIfAbsent(
+                    link.siteId(),
+                    link.withHubs(Stream.concat(link.hubs().stream().filter(hubNames::contains), hubNames.stream())
+                            .distinct()
+                            .toList()));
+            site.minNotBeforeByName().forEach((name, seconds) -> minNotBefore.merge(name, seconds, Math::max));
+        }
+        return Optional.of(new Command.ChangeMembership(
+                current.version(),
+                0,
+                topology.withMinNotBefore(minNotBefore).withSites(List.copyOf(linksById.values())),
+                current.leavingCoordinators(),
+                current.getSites()
+                        .union(IntRanges.from(
+                                lostSites.stream().mapToInt(site -> site.link().siteId())))));
+    }
+}
