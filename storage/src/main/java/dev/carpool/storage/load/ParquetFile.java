@@ -19,7 +19,9 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import org.apache.commons.io.IOUtils;
 import org.apache.parquet.format.DecimalType;
@@ -36,14 +38,17 @@ import org.jspecify.annotations.Nullable;
  * nanoseconds, and lets a column hide its row numbers. For such a file, it reads a copy whose footer declares plainer types.
  */
 final class ParquetFile implements AutoCloseable {
+    static final int MAGIC_BYTES = 4;
+
     private static final String ROW_NUMBER = "file_row_number";
     private static final byte[] MAGIC = "PAR1".getBytes(StandardCharsets.US_ASCII);
-    private static final int TRAILER_BYTES = Integer.BYTES + MAGIC.length;
+    private static final int TRAILER_BYTES = Integer.BYTES + MAGIC_BYTES;
     private static final int INT96_BYTES = 12;
 
     private final Path copy;
     private final List<Column> columns = new ArrayList<>();
     private final Set<Integer> retypedLeafIndexes = new HashSet<>();
+    private final Map<String, String> timeZones;
     private final Path readPath;
     private int leafCount;
     private boolean isAltered;
@@ -63,6 +68,8 @@ final class ParquetFile implements AutoCloseable {
             long footerOffset = findFooterOffset(input);
             FileMetaData footer = Util.readFileMetaData(
                     new BufferedInputStream(Channels.newInputStream(input.position(footerOffset))));
+            ParquetChecksums.verifyPages(input, footer);
+            timeZones = ArrowSchema.readTimeZones(footer);
             Iterator<SchemaElement> elements = footer.getSchemaIterator();
             for (int remaining = elements.next().getNum_children(); remaining > 0; remaining--) {
                 SchemaElement element = elements.next();
@@ -82,6 +89,11 @@ final class ParquetFile implements AutoCloseable {
     /** Returns the columns in the order of {@link #getScanSql}. */
     List<Column> getColumns() {
         return columns;
+    }
+
+    /** Returns the zone in which the writer shows a column's timestamps. The file holds them in UTC. */
+    Optional<String> findTimeZone(Column column) {
+        return Optional.ofNullable(timeZones.get(column.name()));
     }
 
     String getScanSql() {
@@ -162,7 +174,7 @@ final class ParquetFile implements AutoCloseable {
         ByteBuffer trailer = ByteBuffer.allocate(TRAILER_BYTES).order(ByteOrder.LITTLE_ENDIAN);
         input.read(trailer, Math.max(0, input.size() - TRAILER_BYTES));
         long offset = input.size() - TRAILER_BYTES - Integer.toUnsignedLong(trailer.getInt(0));
-        if (offset < MAGIC.length || !trailer.position(Integer.BYTES).equals(ByteBuffer.wrap(MAGIC))) {
+        if (offset < MAGIC_BYTES || !trailer.position(Integer.BYTES).equals(ByteBuffer.wrap(MAGIC))) {
             throw new CarpoolException(
                     ErrorCode.BAD_COPY_FILE_FORMAT,
                     "it does not end with a Parquet footer, so it is incomplete, encrypted or in another format");

@@ -35,6 +35,8 @@ final class ParquetReader {
             Pattern.compile("U?(TINYINT|SMALLINT|INTEGER|BIGINT)|FLOAT|DOUBLE|DECIMAL\\([0-9,]+\\)");
     private static final Pattern DATE_TYPE = Pattern.compile("DATE|TIMESTAMP(_S|_MS|_NS| WITH TIME ZONE)?");
     private static final Pattern NON_SCALAR_TYPE = Pattern.compile("BLOB|.*]|(STRUCT|MAP|UNION)\\(.*");
+    private static final Pattern UTC_ZONE =
+            Pattern.compile("(?i)(Etc/)?(UTC|UCT|GMT([+-]?0)?|Greenwich|Universal|Zulu)|Z|[+-]00(:?00)?");
     private static final int ROWS_PER_TEXT_BATCH = 20_000;
     private static final long MAX_TEXT_BATCH_BYTES = 16 << 20;
     private static final int UNIX_EPOCH_JULIAN_DAY = 2_440_588;
@@ -79,11 +81,23 @@ final class ParquetReader {
                 continue;
             }
             int index = indexes.get(fields.size());
+            file.findTimeZone(file.getColumns().get(index)).ifPresent(zone -> checkTimeZone(zone, column));
             fields.add(createField(
                     "f." + quoteIdentifier(typesByName.get(index).getKey()),
                     typesByName.get(index).getValue(),
                     file.getColumns().get(index),
                     column));
+        }
+    }
+
+    /** A type without a zone would get the time in UTC, which is not the one that the writer shows. */
+    private static void checkTimeZone(String zone, ColumnSchema column) {
+        SqlType type = column.type().isArray() ? column.type().toElementType() : column.type();
+        if (isDate(type) && type.kind() != SqlType.Kind.TIMESTAMPTZ && !UTC_ZONE.matcher(zone).matches()) {
+            throw new CarpoolException(
+                    ErrorCode.DATATYPE_MISMATCH,
+                    "column \"%s\" has the time zone %s, but the table has %s; declare it as timestamptz, or export it without a zone"
+                            .formatted(column.declaredName(), ValueParser.quote(zone), type.getPostgresName()));
         }
     }
 
@@ -153,7 +167,7 @@ final class ParquetReader {
 
     /** Validates the rows, and returns their relation. */
     String read(StagingTable staging) throws SQLException {
-        if (fields.stream().anyMatch(field -> field.sourceType().endsWith("TIME ZONE"))) {
+        if (fields.stream().anyMatch(field -> field.sourceType().contains("TIME ZONE"))) {
             Database.execute(connection, "SET TimeZone = 'UTC'; SET Calendar = 'gregorian'");
         }
         if (fields.stream().allMatch(ParquetReader::isDirect)) {

@@ -23,6 +23,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.nio.charset.StandardCharsets;
+import java.util.Base64;
+import java.util.zip.CRC32;
+import org.apache.commons.io.function.IOBiConsumer;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.PageHeader;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -43,6 +49,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Files whose values a reader could change without an error. */
 class ExactImportTest {
+    /** What pyarrow writes for the columns {@code id} and {@code v: timestamp[ns, tz=UTC]}. */
+    private static final String ARROW_SCHEMA = "/////7gAAAAQAAAAAAAKAAwABgAFAAgACgAAAAABBAAMAAAACAAIAAAABAAIAAAABAAAAAIAAABUAAAABAAAAMT///"
+ + "8AAAEKEAAAABwAAAAEAAAAAAAAAAEAAAB2AAAACAAMAAYACAAIAAAAAAADAAQAAAADAAAAVVRDABAAFAAIAAYABwAM"
+ + "AAAAEAAQAAAAAAABAhAAAAAcAAAABAAAAAAAAAACAAAAaWQAAAgADAAIAAcACAAAAAAAAAEgAAAA";
+
     @TempDir
     Path directory;
 
@@ -201,6 +212,49 @@ class ExactImportTest {
     }
 
     @Test
+    void readsArrayOfZonedTimestampsInUtcAndTheGregorianCalendar() {
+        writeParquet("SELECT 1 AS id, [TIMESTAMPTZ '2026-03-01 00:00:00+00'] AS v");
+        database.execute("SET GLOBAL Calendar = 'persian'; SET GLOBAL TimeZone = 'Asia/Tokyo'");
+
+        assertThat(importValues("id int, v timestamptz[]")).containsExactly("{\"2026-03-01 00:00:00.000000\"}");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"timestamp", "date"})
+    void refusesToDropAZoneOtherThanUtc(String type) {
+        writeZonedTimestamp("CET");
+        assertThatThrownBy(() -> importValues("id int, v " + type))
+                .hasMessageContaining("column \"v\" has the time zone \"CET\"");
+
+        writeZonedTimestamp("UTC");
+        assertThat(importValues("id int, v " + type)).singleElement().asString().startsWith("2026-03-01");
+    }
+
+    @Test
+    void readsTimestampOfAnyZoneAsItsInstant() {
+        writeZonedTimestamp("CET");
+
+        assertThat(importValues("id int, v timestamptz")).containsExactly("2026-03-01 00:00:00");
+    }
+
+    @Test
+    void ignoresMalformedArrowSchema() {
+        writeParquet("SELECT 1 AS id, 2 AS v", "KV_METADATA {'ARROW:schema': '%s'}".formatted(ARROW_SCHEMA.substring(0, 40)));
+
+        assertThat(importValues("id int, v int")).containsExactly("2");
+    }
+
+    @Test
+    void refusesPageThatDiffersFromItsChecksum() throws IOException {
+        writePageWithChecksum(1);
+        assertThatThrownBy(() -> importValues("id int, v int"))
+                .hasMessageContaining("rows 1 to 1: column \"v\": a page is corrupt");
+
+        writePageWithChecksum(0);
+        assertThat(importValues("id int, v int")).containsExactly("2");
+    }
+
+    @Test
     void splitsLongValuesIntoBatchesOfBoundedSize() throws IOException, SQLException {
         writeParquet("SELECT i AS id, '\"' || repeat('x', 1000000) || '\"' AS v FROM range(40) t(i)");
         TableSchema table = SchemaParser.parseTables("CREATE TABLE t (id int, v json)", Settings.EMPTY)
@@ -240,31 +294,69 @@ class ExactImportTest {
         }
     }
 
+    private void writeZonedTimestamp(String threeLetterZone) {
+        byte[] schema = new String(Base64.getDecoder().decode(ARROW_SCHEMA), StandardCharsets.ISO_8859_1)
+                .replace("UTC", threeLetterZone)
+                .getBytes(StandardCharsets.ISO_8859_1);
+        writeParquet(
+                "SELECT 1 AS id, TIMESTAMPTZ '2026-03-01 00:00:00+00' AS v",
+                "KV_METADATA {'ARROW:schema': '%s'}".formatted(Base64.getEncoder().encodeToString(schema)));
+    }
+
+    /** DuckDB writes no checksums, so the last column's page is appended again with one, and then gets {@code flippedBits}. */
+    private void writePageWithChecksum(int flippedBits) throws IOException {
+        writeParquet("SELECT 1 AS id, 2 AS v", "COMPRESSION uncompressed, DICTIONARY_SIZE_LIMIT 0");
+        alterFile((footer, output) -> {
+            ColumnMetaData chunk = footer.getRow_groups().getFirst().getColumns().getLast().getMeta_data();
+            ByteArrayInputStream input = new ByteArrayInputStream(output.toByteArray());
+            input.skipNBytes(chunk.getData_page_offset());
+            PageHeader header = Util.readPageHeader(input);
+            byte[] page = input.readNBytes(header.getCompressed_page_size());
+            CRC32 checksum = new CRC32();
+            checksum.update(page);
+            page[page.length - 1] ^= (byte) flippedBits;
+            chunk.setData_page_offset(output.size());
+            Util.writePageHeader(header.setCrc((int) checksum.getValue()), output);
+            output.write(page);
+            chunk.setTotal_compressed_size(output.size() - chunk.getData_page_offset());
+        });
+    }
+
     private void alterLastLeaf(Consumer<SchemaElement> alteration) throws IOException {
+        alterFile((footer, _) -> alteration.accept(footer.getSchema().getLast()));
+    }
+
+    /** {@code alteration} gets the footer, and the bytes before it. */
+    private void alterFile(IOBiConsumer<FileMetaData, ByteArrayOutputStream> alteration) throws IOException {
         Path file = importDirectory.resolve("t.parquet");
         byte[] bytes = Files.readAllBytes(file);
         int offset = bytes.length
                 - 8
                 - ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getInt(bytes.length - 8);
         FileMetaData footer = Util.readFileMetaData(new ByteArrayInputStream(bytes, offset, bytes.length - offset));
-        alteration.accept(footer.getSchema().getLast());
         ByteArrayOutputStream output = new ByteArrayOutputStream();
         output.write(bytes, 0, offset);
+        alteration.accept(footer, output);
+        int footerOffset = output.size();
         Util.writeFileMetaData(footer, output);
         output.write(ByteBuffer.allocate(8)
                 .order(ByteOrder.LITTLE_ENDIAN)
-                .putInt(output.size() - offset)
+                .putInt(output.size() - footerOffset)
                 .put(bytes, bytes.length - 4, 4)
                 .array());
         Files.write(file, output.toByteArray());
     }
 
     private void writeParquet(String selectSql) {
-        database.execute("COPY (%s) TO %s (USE_TMP_FILE false)"
+        writeParquet(selectSql, "FORMAT parquet");
+    }
+
+    private void writeParquet(String selectSql, String optionsSql) {
+        database.execute("COPY (%s) TO %s (USE_TMP_FILE false, %s)"
                 .formatted(
                         selectSql,
                         SqlText.quoteLiteral(
-                                importDirectory.resolve("t.parquet").toString())));
+                                importDirectory.resolve("t.parquet").toString()), optionsSql));
     }
 
     private List<String> importValues(String columnsSql) {
