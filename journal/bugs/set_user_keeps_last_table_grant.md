@@ -10,4 +10,4 @@
 
 **Cost:** None.
 
-**Test:** `UserCommandsTest.mergesGrantsOnOneTable`, which does not compile against the earlier code.
+**Test:** `UserCommandsTest.mergesGrantsOnOneTable`, which fails if a grant replaces the earlier one.

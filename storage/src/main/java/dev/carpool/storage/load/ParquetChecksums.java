@@ -34,7 +34,8 @@ final class ParquetChecksums {
                                     .formatted(
                                             firstRow,
                                             firstRow + group.getNum_rows() - 1,
-                                            String.join(".", chunk.getMeta_data().getPath_in_schema())));
+                                            String.join(
+                                                    ".", chunk.getMeta_data().getPath_in_schema())));
                 }
             }
             firstRow += group.getNum_rows();
@@ -78,6 +79,8 @@ final class ParquetChecksums {
         if (header.isSetData_page_header()) {
             return header.getData_page_header().getNum_values();
         }
-        return header.isSetData_page_header_v2() ? header.getData_page_header_v2().getNum_values() : 0;
+        return header.isSetData_page_header_v2()
+                ? header.getData_page_header_v2().getNum_values()
+                : 0;
     }
 }

@@ -93,7 +93,9 @@ final class ParquetReader {
     /** A type without a zone would get the time in UTC, which is not the one that the writer shows. */
     private static void checkTimeZone(String zone, ColumnSchema column) {
         SqlType type = column.type().isArray() ? column.type().toElementType() : column.type();
-        if (isDate(type) && type.kind() != SqlType.Kind.TIMESTAMPTZ && !UTC_ZONE.matcher(zone).matches()) {
+        if (isDate(type)
+                && type.kind() != SqlType.Kind.TIMESTAMPTZ
+                && !UTC_ZONE.matcher(zone).matches()) {
             throw new CarpoolException(
                     ErrorCode.DATATYPE_MISMATCH,
                     "column \"%s\" has the time zone %s, but the table has %s; declare it as timestamptz, or export it without a zone"

@@ -19,23 +19,23 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.nio.charset.StandardCharsets;
 import java.util.Base64;
-import java.util.zip.CRC32;
-import org.apache.commons.io.function.IOBiConsumer;
-import org.apache.parquet.format.ColumnMetaData;
-import org.apache.parquet.format.PageHeader;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.zip.CRC32;
+import org.apache.commons.io.function.IOBiConsumer;
+import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.DecimalType;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.LogicalType;
+import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Type;
 import org.apache.parquet.format.Util;
@@ -50,9 +50,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Files whose values a reader could change without an error. */
 class ExactImportTest {
     /** What pyarrow writes for the columns {@code id} and {@code v: timestamp[ns, tz=UTC]}. */
-    private static final String ARROW_SCHEMA = "/////7gAAAAQAAAAAAAKAAwABgAFAAgACgAAAAABBAAMAAAACAAIAAAABAAIAAAABAAAAAIAAABUAAAABAAAAMT///"
- + "8AAAEKEAAAABwAAAAEAAAAAAAAAAEAAAB2AAAACAAMAAYACAAIAAAAAAADAAQAAAADAAAAVVRDABAAFAAIAAYABwAM"
- + "AAAAEAAQAAAAAAABAhAAAAAcAAAABAAAAAAAAAACAAAAaWQAAAgADAAIAAcACAAAAAAAAAEgAAAA";
+    private static final String ARROW_SCHEMA =
+            "/////7gAAAAQAAAAAAAKAAwABgAFAAgACgAAAAABBAAMAAAACAAIAAAABAAIAAAABAAAAAIAAABUAAAABAAAAMT///"
+                    + "8AAAEKEAAAABwAAAAEAAAAAAAAAAEAAAB2AAAACAAMAAYACAAIAAAAAAADAAQAAAADAAAAVVRDABAAFAAIAAYABwAM"
+                    + "AAAAEAAQAAAAAAABAhAAAAAcAAAABAAAAAAAAAACAAAAaWQAAAgADAAIAAcACAAAAAAAAAEgAAAA";
 
     @TempDir
     Path directory;
@@ -239,7 +240,9 @@ class ExactImportTest {
 
     @Test
     void ignoresMalformedArrowSchema() {
-        writeParquet("SELECT 1 AS id, 2 AS v", "KV_METADATA {'ARROW:schema': '%s'}".formatted(ARROW_SCHEMA.substring(0, 40)));
+        writeParquet(
+                "SELECT 1 AS id, 2 AS v",
+                "KV_METADATA {'ARROW:schema': '%s'}".formatted(ARROW_SCHEMA.substring(0, 40)));
 
         assertThat(importValues("id int, v int")).containsExactly("2");
     }
@@ -300,14 +303,16 @@ class ExactImportTest {
                 .getBytes(StandardCharsets.ISO_8859_1);
         writeParquet(
                 "SELECT 1 AS id, TIMESTAMPTZ '2026-03-01 00:00:00+00' AS v",
-                "KV_METADATA {'ARROW:schema': '%s'}".formatted(Base64.getEncoder().encodeToString(schema)));
+                "KV_METADATA {'ARROW:schema': '%s'}"
+                        .formatted(Base64.getEncoder().encodeToString(schema)));
     }
 
     /** DuckDB writes no checksums, so the last column's page is appended again with one, and then gets {@code flippedBits}. */
     private void writePageWithChecksum(int flippedBits) throws IOException {
         writeParquet("SELECT 1 AS id, 2 AS v", "COMPRESSION uncompressed, DICTIONARY_SIZE_LIMIT 0");
         alterFile((footer, output) -> {
-            ColumnMetaData chunk = footer.getRow_groups().getFirst().getColumns().getLast().getMeta_data();
+            ColumnMetaData chunk =
+                    footer.getRow_groups().getFirst().getColumns().getLast().getMeta_data();
             ByteArrayInputStream input = new ByteArrayInputStream(output.toByteArray());
             input.skipNBytes(chunk.getData_page_offset());
             PageHeader header = Util.readPageHeader(input);
@@ -356,7 +361,8 @@ class ExactImportTest {
                 .formatted(
                         selectSql,
                         SqlText.quoteLiteral(
-                                importDirectory.resolve("t.parquet").toString()), optionsSql));
+                                importDirectory.resolve("t.parquet").toString()),
+                        optionsSql));
     }
 
     private List<String> importValues(String columnsSql) {
