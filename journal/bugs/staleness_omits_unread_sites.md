@@ -5,15 +5,24 @@
 **Symptom:** With one site's clock 3 minutes ahead, a snapshot omitted a commit of that site which was older than the
 answer's `staleness_ms`. The query did not read the site, so its rows were right.
 
-**Cause:** Such a commit gets a version in the future. A snapshot includes it only once the leader has heard of it, and
+**Cause:** Such a commit gets a version in the future. A snapshot included it only once the leader had heard of it, and
 only the sites that a query reads confirm its age.
 
-**Fix:** None; the bug is open. For a connected site the omission lasts until its commit is reported. For an offline
-site no fix exists: the leader cannot tell whether it has committed, so it would have to count the whole outage as the
-age of every answer. That would break the promise that queries which do not read an offline site stay fresh.
+**Fix:** A site reports its clock in the handshake, with each commit report, and within 250 ms of a step. Hubs extrapolate it,
+also while the site is offline, and the leader takes no version below it. So a snapshot includes the commits from before it was
+chosen, up to the time that a report is in transit.
 
-**What failed on the way:** Choosing versions from each site's last known clock offset was considered, and not built. It misses a clock that jumps while the site is offline, as in the test. That run and one in which the site commits nothing give the leader the same messages, so any rule reports the same age for both.
+The bug stays open for a clock that no hub knows: one that jumps while its site is offline, or whose hubs all restart then.
+That run and one in which the site commits nothing give the leader the same messages, so any rule at the leader reports the same
+age for both. Counting each outage as the age would break the promise that other queries stay fresh. Versions also do not
+follow a clock that is more than `query.max_clock_skew_s` ahead, since other nodes would refuse them.
 
-**Cost:** none.
+**What failed on the way:** Extrapolating from commit versions alone was rejected. Sites number their commits above each closed
+version, so versions would never return to the real time.
 
-**Test:** `NodeFaultTest.stalenessCoversAnOfflineSiteThatTheQueryDoesNotRead`, which is expected to fail.
+**Cost:** A commit report has one more number, and the link protocol is at version 7. A fast clock now moves the versions ahead
+even if its site commits nothing.
+
+**Test:** `NodeFaultTest.versionsIncludeTheCommitsOfAnUnreadSiteWhoseClockIsAhead`, `SiteClocksTest`, `HistoryExchangeTest` and
+`SiteClockTest.hubKeepsTheClockOfAnOfflineSite`. `NodeFaultTest.stalenessCoversAnOfflineSiteThatTheQueryDoesNotRead` has the jump
+during an outage, and is expected to fail.

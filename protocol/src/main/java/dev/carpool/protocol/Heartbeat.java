@@ -40,6 +40,7 @@ public record Heartbeat(
      * @param futureCommitVersions by site id, the latest commits that are implausibly far ahead of the hub's clock
      * @param recoveryCount grows when a site gets a new incarnation
      * @param epochMicros the hub's clock
+     * @param siteEpochMicros the latest plausible clock of the hub's sites, also of the offline ones; 0 if unknown
      * @param reachedVersion the last announced version for which no site is still awaited
      * @param unreachableHubs the other hubs to which it has no connection
      * @param handlingNanos the time from the arrival of the request until this reply
@@ -52,6 +53,7 @@ public record Heartbeat(
             Map<Integer, Long> futureCommitVersions,
             long recoveryCount,
             long epochMicros,
+            long siteEpochMicros,
             long reachedVersion,
             List<String> unreachableHubs,
             long handlingNanos,

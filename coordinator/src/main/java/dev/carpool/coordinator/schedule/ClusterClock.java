@@ -22,7 +22,7 @@ final class ClusterClock {
     private final Map<String, Report> reportsByHub = new HashMap<>();
     private long siteCount;
 
-    private record Report(long epochMicros, long receivedAtNanos, Map<Integer, Long> futureCommitVersions) {}
+    private record Report(long epochMicros, long siteEpochMicros, long receivedAtNanos, Map<Integer, Long> futureCommitVersions) {}
 
     ClusterClock(EventLoop loop, Duration maxSkew) {
         this.loop = loop;
@@ -31,7 +31,7 @@ final class ClusterClock {
 
     void addReport(String hub, Heartbeat.Reply reply, long newSiteCount) {
         siteCount = newSiteCount;
-        reportsByHub.put(hub, new Report(reply.epochMicros(), loop.getNanos(), reply.futureCommitVersions()));
+        reportsByHub.put(hub, new Report(reply.epochMicros(), reply.siteEpochMicros(), loop.getNanos(), reply.futureCommitVersions()));
     }
 
     void removeHub(String hub) {
@@ -45,6 +45,19 @@ final class ClusterClock {
         return reportsByHub.size() >= MIN_WITNESS_COUNT && ownMicros - hubMicros > maxSkewMicros
                 ? hubMicros
                 : ownMicros;
+    }
+
+    /**
+     * Returns the time for a new version. A site numbers its commits by its own clock, so a version below that clock would
+     * omit commits from before it was chosen.
+     */
+    long getVersionMicros() {
+        long ownMicros = getEpochMicros();
+        long maxMicros = Math.max(ownMicros, getLatestHubMicros()) + maxSkewMicros;
+        return reportsByHub.values().stream()
+                .mapToLong(report -> report.siteEpochMicros() + getAgeMicros(report))
+                .filter(micros -> micros <= maxMicros)
+                .reduce(ownMicros, Math::max);
     }
 
     /** Returns whether versions may follow a commit. It may be a little ahead of the leader, of a hub, or of most sites. */
@@ -76,9 +89,12 @@ final class ClusterClock {
 
     private long getLatestHubMicros() {
         return reportsByHub.values().stream()
-                .mapToLong(report -> report.epochMicros()
-                        + TimeUnit.NANOSECONDS.toMicros(loop.getNanos() - report.receivedAtNanos()))
+                .mapToLong(report -> report.epochMicros() + getAgeMicros(report))
                 .max()
                 .orElse(0);
+    }
+
+    private long getAgeMicros(Report report) {
+        return TimeUnit.NANOSECONDS.toMicros(loop.getNanos() - report.receivedAtNanos());
     }
 }

@@ -81,6 +81,7 @@ final class SchedulerWarmUp implements HubCaller {
                         Map.of(),
                         0,
                         TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()),
+                        0,
                         heartbeat.announcedVersion(),
                         List.of(),
                         0,

@@ -1,5 +1,6 @@
 package dev.carpool.coordinator.schedule;
 
+import dev.carpool.coordinator.schedule.QueryScheduler.QueryOutcome;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.InstanceOfAssertFactories.list;
 
@@ -108,6 +109,36 @@ class NodeFaultTest {
 
         assertThat(after.outcome.resultNow().snapshotVersion())
                 .isGreaterThan(before.outcome.resultNow().snapshotVersion());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void versionsIncludeTheCommitsOfAnUnreadSiteWhoseClockIsAhead(boolean isOffline) {
+        int unreadSiteId = TestingHubs.SITE_COUNT;
+        simulation.hubs.siteClockOffsets.put(unreadSiteId, Duration.ofMinutes(3));
+        simulation.hubs.sitesWithReportedClock = IntRanges.of(unreadSiteId);
+        simulation.runFor(SECOND);
+        simulation.hubs.setSiteOffline(unreadSiteId, isOffline);
+
+        for (int index = 0; index < 30; index++) {
+            Submission submission = simulation.submit("SELECT " + index, Sites.NONE);
+            simulation.runFor(SECOND.multipliedBy(7));
+
+            QueryOutcome outcome = submission.outcome.resultNow();
+            long omittedNanos = submission.completedAtNanos
+                    - simulation.hubs.getFirstOmittedCommitNanos(unreadSiteId, outcome.snapshotVersion());
+            // A report is older than the hubs know by its time in transit.
+            assertThat(outcome.stalenessMs()).isBetween(TimeUnit.NANOSECONDS.toMillis(omittedNanos) - 100, 15_000L);
+        }
+    }
+
+    @Test
+    void versionsIgnoreAReportedClockFarAhead() {
+        simulation.hubs.siteClockOffsets.put(2, DAY);
+        simulation.hubs.sitesWithReportedClock = IntRanges.of(2);
+        simulation.runFor(SECOND);
+
+        assertThat(getVersionOffsetMicros(runQuery())).isLessThan(MINUTE_MICROS);
     }
 
     @Test

@@ -86,6 +86,9 @@ final class TestingHubs implements HubCaller {
     final Map<String, String> literalsByResultId = new HashMap<>();
 
     final Map<Integer, Duration> siteClockOffsets = new HashMap<>();
+    /** The sites whose offset in {@link #siteClockOffsets} the hubs know. */
+    IntRanges sitesWithReportedClock = IntRanges.EMPTY;
+
     double lossProbability;
     Duration transferTime = Duration.ofMillis(40);
     int violationCount;
@@ -300,6 +303,10 @@ final class TestingHubs implements HubCaller {
                         futureCommitVersions,
                         recoveryCount,
                         loop.getTrueEpochMicros() + hub.clockOffset.toNanos() / 1000,
+                        sitesWithReportedClock.stream()
+                                .mapToLong(siteId -> loop.getTrueEpochMicros()
+                                        + siteClockOffsets.getOrDefault(siteId, Duration.ZERO).toNanos() / 1000)
+                                .reduce(0, Math::max),
                         hub.reachedVersion,
                         hub.unreachableHubs,
                         hub.isBusy ? 2 * hub.linkDelay.toNanos() : 0,

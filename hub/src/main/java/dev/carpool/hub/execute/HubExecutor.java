@@ -1,5 +1,6 @@
 package dev.carpool.hub.execute;
 
+import dev.carpool.core.IntRanges;
 import com.sun.management.OperatingSystemMXBean;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.config.ClusterSettings;
@@ -227,6 +228,7 @@ public final class HubExecutor implements AutoCloseable {
                 gateway.getFutureCommitVersions(),
                 gateway.countRecoveries(),
                 ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()),
+                gateway.getSiteClockMicros(IntRanges.from(request.outageNanosBySite().keySet().stream().mapToInt(Integer::intValue))),
                 versions.getReachedVersion(),
                 peers.getUnreachableHubs(),
                 call.getElapsedNanos(),

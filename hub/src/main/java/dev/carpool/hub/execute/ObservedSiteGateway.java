@@ -98,6 +98,11 @@ public final class ObservedSiteGateway implements SiteGateway {
     }
 
     @Override
+    public long getSiteClockMicros(IntRanges offlineSites) {
+        return delegate.getSiteClockMicros(offlineSites);
+    }
+
+    @Override
     public Map<Integer, Long> getFutureCommitVersions() {
         return delegate.getFutureCommitVersions();
     }

@@ -73,6 +73,11 @@ final class RemoteSiteGateway implements SiteGateway {
     }
 
     @Override
+    public long getSiteClockMicros(IntRanges offlineSites) {
+        return sites.getClocks().getLatestMicros(getConnectedSites().union(offlineSites), getMaxPlausibleVersion());
+    }
+
+    @Override
     public Map<Integer, Long> getFutureCommitVersions() {
         long maxVersion = getMaxPlausibleVersion();
         return sites.getLatestCommitVersion() <= maxVersion

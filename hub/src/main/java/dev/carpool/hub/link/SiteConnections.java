@@ -70,6 +70,7 @@ final class SiteConnections implements ConnectionListener {
     private final LiveTopology topology;
     private final TlsFiles tls;
     private final SourceHealthReports sourceHealth = new SourceHealthReports();
+    private final SiteClocks clocks = new SiteClocks(System::nanoTime);
     private final IntFunction<SiteChannel> createChannel;
     private final Map<Integer, StatisticsRequest> statisticsRequests = new ConcurrentHashMap<>();
     private volatile Map<Integer, Map<String, TableStatistics>> statistics = Map.of();
@@ -123,6 +124,10 @@ final class SiteConnections implements ConnectionListener {
 
     SourceHealthReports getSourceHealth() {
         return sourceHealth;
+    }
+
+    SiteClocks getClocks() {
+        return clocks;
     }
 
     boolean isSiteName(String peerName) {
@@ -202,6 +207,7 @@ final class SiteConnections implements ConnectionListener {
 
     private void observeCommit(int siteId, CommitReport report) {
         observeMark(siteId, new HighWaterMark(report.incarnation(), report.commitVersion(), 0));
+        clocks.addReport(siteId, report.epochMicros());
     }
 
     private void observeMark(int siteId, HighWaterMark mark) {

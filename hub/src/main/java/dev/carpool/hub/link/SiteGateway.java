@@ -120,6 +120,14 @@ public interface SiteGateway {
         return Map.of();
     }
 
+    /**
+     * Returns the latest plausible wall clock among the connected sites and {@code offlineSites}, extrapolated from their
+     * last reports, in microseconds since the Unix epoch; 0 if unknown.
+     */
+    default long getSiteClockMicros(IntRanges offlineSites) {
+        return 0;
+    }
+
     /** Returns the latest incarnation of a site that this hub or the site's other hubs have seen; 0 if unknown. */
     default long getIncarnation(int siteId) {
         return 0;

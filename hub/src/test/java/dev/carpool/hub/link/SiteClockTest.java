@@ -1,5 +1,6 @@
 package dev.carpool.hub.link;
 
+import dev.carpool.core.IntRanges;
 import static dev.carpool.hub.link.TestingLinkCluster.upsert;
 import static dev.carpool.hub.link.TestingLinkCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -60,6 +61,18 @@ class SiteClockTest {
 
         assertThat(cluster.getGateway(0).getLatestCommitVersion()).isEqualTo(version);
         assertThat(cluster.getGateway(0).getFutureCommitVersions()).isEqualTo(Map.of(1, futureVersion));
+    }
+
+    @Test
+    void hubKeepsTheClockOfAnOfflineSite() {
+        long startMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
+        closeVersion(1, cluster.commit(1, List.of(upsert("stock", 1, 1, 5))));
+        cluster.stopSite(0);
+        cluster.stopSite(1);
+
+        waitUntil(() -> cluster.getGateway(0).getSiteClockMicros(IntRanges.of(1)) > startMicros);
+        assertThat(cluster.getGateway(0).getSiteClockMicros(IntRanges.of(1)))
+                .isLessThan(TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis() + 1000));
     }
 
     private void closeVersion(int siteId, long version) {

@@ -1,5 +1,7 @@
 package dev.carpool.site.transfer;
 
+import java.time.temporal.ChronoUnit;
+import java.time.Instant;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.storage.version.HistoryVerifier;
@@ -21,6 +23,9 @@ import java.util.concurrent.TimeUnit;
 /** Checks a site's history against what its hubs remember, and tells them of each commit. It is thread-safe. */
 final class HistoryExchange implements ConnectionListener {
     private static final Duration REPORT_INTERVAL = Duration.ofSeconds(1);
+
+    /** The hubs extrapolate the reported clock, so a larger step of it is reported at once. */
+    private static final long MAX_CLOCK_STEP_MICROS = 100_000;
     /** A hub that is connected but does not send its marks keeps the writers waiting for at most this long. */
     private static final Duration MAX_VERIFICATION_WAIT = Duration.ofSeconds(60);
 
@@ -30,7 +35,18 @@ final class HistoryExchange implements ConnectionListener {
     private final Set<RpcConnection> refusedConnections = ConcurrentHashMap.newKeySet();
     private final Map<RpcConnection, SentReport> lastReports = new ConcurrentHashMap<>();
 
-    private record SentReport(CommitReport report, long sentAtNanos) {}
+    record SentReport(CommitReport report, long createdAtNanos, long nextCommitReportNanos) {
+        /** Returns whether {@code current}, which was created at {@code nowNanos}, is due. */
+        boolean isSupersededBy(CommitReport current, long nowNanos) {
+            long clockStepMicros = current.epochMicros()
+                    - report.epochMicros()
+                    - TimeUnit.NANOSECONDS.toMicros(nowNanos - createdAtNanos);
+            return current.incarnation() == report.incarnation()
+                    && (Math.abs(clockStepMicros) > MAX_CLOCK_STEP_MICROS
+                            || (current.commitVersion() > report.commitVersion()
+                                    && nowNanos - nextCommitReportNanos >= 0));
+        }
+    }
 
     HistoryExchange(VersionedStore store) {
         this.store = store;
@@ -84,14 +100,15 @@ final class HistoryExchange implements ConnectionListener {
         firstVerification.complete(true);
         store.findUnavailableReason().ifPresent(reason -> refuseHub(connection, reason));
         CommitReport report = createReport();
-        lastReports.put(connection, new SentReport(report, System.nanoTime() - REPORT_INTERVAL.toNanos()));
+        long nowNanos = System.nanoTime();
+        lastReports.put(connection, new SentReport(report, nowNanos, nowNanos));
         if (!connection.isOpen()) {
             onDisconnected(connection);
         }
         return new HandshakeReply(report, store.getVerifier().getImportSummary());
     }
 
-    /** Sends a new commit to the hubs that have verified this incarnation. The owner calls it periodically. */
+    /** Sends a new commit or a step of the clock to the hubs that have verified this incarnation. The owner calls it periodically. */
     void reportCommits() {
         if (store.findUnavailableReason().isPresent()
                 || store.getWriteTracker().findStall().isPresent()) {
@@ -101,11 +118,10 @@ final class HistoryExchange implements ConnectionListener {
         refusedConnections.forEach(RpcConnection::close);
         refusedConnections.clear();
         CommitReport report = createReport();
+        long nowNanos = System.nanoTime();
         lastReports.forEach((connection, last) -> {
-            if (report.incarnation() == last.report.incarnation()
-                    && report.commitVersion() > last.report.commitVersion()
-                    && System.nanoTime() - last.sentAtNanos >= REPORT_INTERVAL.toNanos()) {
-                lastReports.replace(connection, new SentReport(report, System.nanoTime()));
+            if (last.isSupersededBy(report, nowNanos)) {
+                lastReports.replace(connection, new SentReport(report, nowNanos, nowNanos + REPORT_INTERVAL.toNanos()));
                 var _ = connection.send(LinkProtocol.REPORT_COMMIT, report, CallOptions.of(MAX_VERIFICATION_WAIT));
             }
         });
@@ -126,7 +142,7 @@ final class HistoryExchange implements ConnectionListener {
     /** The version is read first, so that it is never that of a later incarnation. */
     private CommitReport createReport() {
         long commitVersion = store.getLatestCommitVersion();
-        return new CommitReport(store.getIncarnation(), commitVersion);
+        return new CommitReport(store.getIncarnation(), commitVersion, ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
     }
 
     private void refuseHub(RpcConnection connection, String reason) {

@@ -14,7 +14,7 @@ import java.util.List;
 
 /** The calls on the connection that a site dials to a hub. docs/internals/transfers.md describes the protocol. */
 public final class LinkProtocol {
-    public static final int VERSION = 6;
+    public static final int VERSION = 7;
 
     /** A hub refuses further requests to a site that has this many unanswered ones. */
     public static final int MAX_PENDING_REQUESTS = 20_000;
@@ -29,7 +29,7 @@ public final class LinkProtocol {
     public static final RpcMethod<Handshake, HandshakeReply> HANDSHAKE =
             new RpcMethod<>(MethodId.LINK_HANDSHAKE, Handshake.class, HandshakeReply.class, Priority.CONTROL);
 
-    /** Site to hub, after the handshake and without a reply: the site's latest commit. */
+    /** Site to hub, after the handshake and without a reply: after a commit, and after a step of the site's clock. */
     public static final RpcMethod<CommitReport, Empty> REPORT_COMMIT =
             new RpcMethod<>(MethodId.LINK_REPORT_COMMIT, CommitReport.class, Empty.class, Priority.CONTROL);
 
@@ -98,9 +98,9 @@ public final class LinkProtocol {
     /** The site's history. */
     public record HandshakeReply(CommitReport latestCommit, ImportSummary importSummary) {}
 
-    /** A history of a site, and its last commit. */
+    /** A history of a site, its last commit, and its wall clock in microseconds since the Unix epoch. */
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-    public record CommitReport(long incarnation, long commitVersion) {}
+    public record CommitReport(long incarnation, long commitVersion, long epochMicros) {}
 
     /**
      * What one hub has seen of a history of a site.

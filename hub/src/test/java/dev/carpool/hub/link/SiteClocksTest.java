@@ -1,0 +1,34 @@
+package dev.carpool.hub.link;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.carpool.core.IntRanges;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+class SiteClocksTest {
+    private final AtomicLong nanos = new AtomicLong();
+    private final SiteClocks clocks = new SiteClocks(nanos::get);
+
+    @Test
+    void followsTheLatestReportOfEachSiteUpToTheLimit() {
+        clocks.addReport(1, 900);
+        clocks.addReport(1, 100);
+        clocks.addReport(2, 5000);
+        nanos.addAndGet(7000);
+
+        assertThat(clocks.getLatestMicros(IntRanges.ALL, 1000)).isEqualTo(107);
+        assertThat(clocks.getLatestMicros(IntRanges.ALL, 10_000)).isEqualTo(5007);
+    }
+
+    @Test
+    void ignoresASiteThatUsesOtherHubs() {
+        clocks.addReport(1, 100);
+        clocks.addReport(2, 5000);
+        nanos.addAndGet(SiteClocks.EXPIRY.toNanos());
+
+        assertThat(clocks.getLatestMicros(IntRanges.of(1), Long.MAX_VALUE))
+                .isEqualTo(100 + TimeUnit.MICROSECONDS.convert(SiteClocks.EXPIRY));
+    }
+}
