@@ -4,12 +4,12 @@
 
 **Symptom:** A query with two aggregates was answered. One of them was then read at six later versions, and the site went offline. Each aggregate alone was answered, but the query failed with 08006.
 
-**Cause:** A hub keeps four revisions of an aggregate, and dropped the oldest first. The change log leads back to earlier versions, but it starts only at an aggregate's second revision.
+**Cause:** A hub kept four revisions of an aggregate, and only the newest on disk and at the standby. The change log restores only sums and counts. Cells that a query had read unchanged from an earlier revision also lost that version at the next change. Two date ranges of one aggregate had the same problem.
 
-**Fix:** An additive aggregate keeps its first revision. The bug stays open for aggregates that the log cannot restore, such as `max`, and for versions between the first revision and the start of a trimmed log.
+**Fix:** The hub finds the aggregates that one query reads, also in several stages, and pins their cells at its version (`ReadGroups`, `PinnedRevisions`). The next read of that group releases them. Pins are saved, and copied to the standby. An additive aggregate also keeps its first revision.
 
-**What failed on the way:** Keeping every revision at which another aggregate ends was rejected: almost every version is the last of some aggregate that was read once, so it has no bound. Retained columns serve every version, and do not have the problem.
+**What failed on the way:** Keeping every revision at which another aggregate ends was rejected, since almost every version is the last of some aggregate that was read once.
 
-**Cost:** An additive aggregate has three recent revisions instead of four.
+**Cost:** An aggregate has up to 16 more revisions, and each pin writes a small description. If it is pinned at more versions, by different queries, the oldest is dropped like evicted data.
 
-**Test:** `OfflineReadTest.sumStaysReadableAtTheVersionOfAnotherAggregate` fails without the fix, and the tester's script passes. `maximumStaysReadableAtTheVersionOfAnotherAggregate` is expected to fail.
+**Test:** In `OfflineReadTest`, `maximumStaysReadableAtTheVersionOfAnotherAggregate`, `aggregatesOfOneQueryKeepTheirVersionOnDiskAndAtTheStandby`, `unchangedAggregateKeepsTheVersionOfItsLastQuery` and `partitionsOfOneAggregateKeepACommonVersion`.

@@ -22,7 +22,8 @@ final class ClusterClock {
     private final Map<String, Report> reportsByHub = new HashMap<>();
     private long siteCount;
 
-    private record Report(long epochMicros, long siteEpochMicros, long receivedAtNanos, Map<Integer, Long> futureCommitVersions) {}
+    private record Report(
+            long epochMicros, long siteEpochMicros, long receivedAtNanos, Map<Integer, Long> futureCommitVersions) {}
 
     ClusterClock(EventLoop loop, Duration maxSkew) {
         this.loop = loop;
@@ -31,7 +32,10 @@ final class ClusterClock {
 
     void addReport(String hub, Heartbeat.Reply reply, long newSiteCount) {
         siteCount = newSiteCount;
-        reportsByHub.put(hub, new Report(reply.epochMicros(), reply.siteEpochMicros(), loop.getNanos(), reply.futureCommitVersions()));
+        reportsByHub.put(
+                hub,
+                new Report(
+                        reply.epochMicros(), reply.siteEpochMicros(), loop.getNanos(), reply.futureCommitVersions()));
     }
 
     void removeHub(String hub) {

@@ -115,7 +115,8 @@ final class VersionSequence {
         long advanced = newest == null
                 ? 1
                 : newest.getKey() + 1 + TimeUnit.NANOSECONDS.toMicros(nowNanos - newest.getValue()) / 2;
-        long version = Math.max(Math.max(clock.getVersionMicros(), advanced), Math.max(latestCommitVersion, minVersion));
+        long version =
+                Math.max(Math.max(clock.getVersionMicros(), advanced), Math.max(latestCommitVersion, minVersion));
         chosenAtNanos.put(version, nowNanos);
         if (chosenAtNanos.size() > MAX_REMEMBERED_VERSIONS) {
             chosenAtNanos.pollFirstEntry();

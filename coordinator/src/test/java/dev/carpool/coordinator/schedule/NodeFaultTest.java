@@ -1,9 +1,9 @@
 package dev.carpool.coordinator.schedule;
 
-import dev.carpool.coordinator.schedule.QueryScheduler.QueryOutcome;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.InstanceOfAssertFactories.list;
 
+import dev.carpool.coordinator.schedule.QueryScheduler.QueryOutcome;
 import dev.carpool.coordinator.schedule.TestingSimulation.Sites;
 import dev.carpool.coordinator.schedule.TestingSimulation.Submission;
 import dev.carpool.core.IntRanges;

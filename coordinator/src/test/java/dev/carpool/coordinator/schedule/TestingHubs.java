@@ -305,7 +305,10 @@ final class TestingHubs implements HubCaller {
                         loop.getTrueEpochMicros() + hub.clockOffset.toNanos() / 1000,
                         sitesWithReportedClock.stream()
                                 .mapToLong(siteId -> loop.getTrueEpochMicros()
-                                        + siteClockOffsets.getOrDefault(siteId, Duration.ZERO).toNanos() / 1000)
+                                        + siteClockOffsets
+                                                        .getOrDefault(siteId, Duration.ZERO)
+                                                        .toNanos()
+                                                / 1000)
                                 .reduce(0, Math::max),
                         hub.reachedVersion,
                         hub.unreachableHubs,

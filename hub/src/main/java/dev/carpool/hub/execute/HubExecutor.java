@@ -1,7 +1,7 @@
 package dev.carpool.hub.execute;
 
-import dev.carpool.core.IntRanges;
 import com.sun.management.OperatingSystemMXBean;
+import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.LiveTopology;
@@ -228,7 +228,8 @@ public final class HubExecutor implements AutoCloseable {
                 gateway.getFutureCommitVersions(),
                 gateway.countRecoveries(),
                 ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()),
-                gateway.getSiteClockMicros(IntRanges.from(request.outageNanosBySite().keySet().stream().mapToInt(Integer::intValue))),
+                gateway.getSiteClockMicros(IntRanges.from(
+                        request.outageNanosBySite().keySet().stream().mapToInt(Integer::intValue))),
                 versions.getReachedVersion(),
                 peers.getUnreachableHubs(),
                 call.getElapsedNanos(),

@@ -6,6 +6,8 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.hub.store.disk.JsonSegments;
 import dev.carpool.storage.segment.Segment;
+import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,17 +29,22 @@ final class AggregateRevision {
      * What the cells are.
      *
      * @param servedDates the dates of the reads that the cells were fetched for, of which columns supplied the others
+     * @param pin null unless the revision is one of {@link PinnedRevisions}
      */
     record Description(
             AggregateDefinition definition,
             IntRanges dates,
             IntRanges servedDates,
             long version,
-            ReferenceVersion references) {
+            ReferenceVersion references,
+            @Nullable Pin pin) {
         Description {
             definition = internDefinition(definition);
         }
     }
+
+    /** The dates on which pinned cells hold for their version, and the {@link ReadGroups} that need them. */
+    record Pin(IntRanges dates, Set<Integer> groupIds) {}
 
     /** Site 0's incarnation, and the last version that changed a reference column of a definition. */
     record ReferenceVersion(long incarnation, long lastChangeVersion) {
@@ -61,6 +68,26 @@ final class AggregateRevision {
 
     long getVersion() {
         return description.version();
+    }
+
+    /** Returns the same cells, pinned at a version for which they hold on the pin's dates. */
+    AggregateRevision withPin(long version, Pin pin) {
+        return version == getVersion() && pin.equals(description.pin())
+                ? this
+                : new AggregateRevision(
+                        new Description(
+                                description.definition(),
+                                description.dates(),
+                                description.servedDates(),
+                                version,
+                                description.references(),
+                                pin),
+                        base,
+                        changes);
+    }
+
+    boolean hasSameCells(AggregateRevision other) {
+        return base.equals(other.base) && Objects.equals(changes, other.changes);
     }
 
     synchronized Segment getStoredDescription() {

@@ -196,7 +196,7 @@ final class AggregateUpdater {
     }
 
     private Description describeUpdate(AggregateUpdate update) {
-        return new Description(definition, update.dates, update.servedDates, update.version, referenceVersion);
+        return new Description(definition, update.dates, update.servedDates, update.version, referenceVersion, null);
     }
 
     private Segment mergeCells(List<Segment> segments) {

@@ -17,6 +17,7 @@ import dev.carpool.hub.link.ReferenceStore.ReferenceSnapshot;
 import dev.carpool.hub.link.SitesUnavailableException;
 import dev.carpool.hub.store.AggregateStore.CoverDemand;
 import dev.carpool.hub.store.AggregateStore.FragmentCells;
+import dev.carpool.hub.store.ReadGroups.CoverReads;
 import dev.carpool.hub.store.SiteReader.SiteInput;
 import dev.carpool.storage.EvaluationErrors;
 import dev.carpool.transport.codec.ChunkCodec;
@@ -47,18 +48,26 @@ final class CoverReader implements AggregateStore.CoverLease {
     private final Slice coverSlice;
     private final ReadContext context;
     private final SiteReader siteReader;
+    private final CoverReads coverReads;
 
     /** The sites that count as unavailable whether or not they are connected. */
     private final IntRanges deferredSites;
 
-    CoverReader(StoreServices services, SiteRegistry sites, CoverDemand demand, long version, IntRanges deferredSites) {
+    CoverReader(
+            StoreServices services,
+            SiteRegistry sites,
+            CoverDemand demand,
+            long version,
+            CoverReads coverReads,
+            IntRanges deferredSites) {
+        this.coverReads = coverReads;
         this.deferredSites = deferredSites;
         this.services = services;
         this.sites = sites;
         this.coverSlice = demand.cover().slice();
         this.cover = coverSlice.definition();
         this.context = new ReadContext(version, demand.queryIdsBySite());
-        this.siteReader = new SiteReader(services, demand, context, true);
+        this.siteReader = new SiteReader(services, demand, context, coverReads, true);
     }
 
     @Override
@@ -121,7 +130,8 @@ final class CoverReader implements AggregateStore.CoverLease {
             return readCells(
                     fragment,
                     slice.definition(),
-                    new SiteReader(services, new CoverDemand(ownCover, List.of(slice)), context, !isIsolated));
+                    new SiteReader(
+                            services, new CoverDemand(ownCover, List.of(slice)), context, coverReads, !isIsolated));
         }
     }
 

@@ -40,6 +40,7 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -62,6 +63,7 @@ public final class HubStore implements AggregateStore, AutoCloseable {
     private final DiskBudget diskBudget;
     private final SiteRegistry sites;
     private final Evictor evictor;
+    private final ReadGroups readGroups;
     private final HubUseTracker useTracker;
     private final long startNanos;
     private final boolean isRestarted;
@@ -93,6 +95,7 @@ public final class HubStore implements AggregateStore, AutoCloseable {
         this.diskBudget = new DiskBudget(services, getUsableBytes);
         this.sites = new SiteRegistry(services, dataDirectory.resolve(DIRECTORY_NAME), diskBudget);
         this.evictor = new Evictor(services, sites, diskBudget);
+        this.readGroups = new ReadGroups(services);
         this.useTracker = new HubUseTracker(services::getNanos);
         if (services.settings().isRetaining()) {
             sites.loadSites();
@@ -141,8 +144,10 @@ public final class HubStore implements AggregateStore, AutoCloseable {
 
     @Override
     public List<CoverLease> acquire(List<CoverDemand> covers, long version) {
-        return covers.stream()
-                .<CoverLease>map(cover -> new CoverReader(services, sites, cover, version, getDeferredSites()))
+        List<ReadGroups.CoverReads> reads = readGroups.addCovers(covers, version);
+        return IntStream.range(0, covers.size())
+                .<CoverLease>mapToObj(index -> new CoverReader(
+                        services, sites, covers.get(index), version, reads.get(index), getDeferredSites()))
                 .toList();
     }
 

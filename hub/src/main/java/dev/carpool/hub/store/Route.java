@@ -8,6 +8,7 @@ import dev.carpool.hub.store.table.TableReplica;
 import java.util.Comparator;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -53,6 +54,13 @@ sealed interface Route {
                     .map(entry -> findRouteFrom(entry.getValue(), dates))
                     .min(Comparator.comparing(Route::isRemote).thenComparing(route -> route instanceof Fetch))
                     .orElse(new Fetch());
+        }
+
+        @Override
+        public Optional<Route> findPinnedRoute(IntRanges dates, PinnedRevisions pinned) {
+            return pinned.findRevision(version, inputs.dateKey() == null ? dates : dates.intersect(readDates))
+                    .map(revision -> findRouteFrom(revision, dates))
+                    .filter(Held.class::isInstance);
         }
 
         private Route findRouteFrom(AggregateRevision source, IntRanges dates) {

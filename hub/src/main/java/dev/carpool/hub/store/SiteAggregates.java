@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
@@ -43,6 +44,8 @@ final class SiteAggregates {
         /** Versions do not wait for each other, since a slow site would then serve only one in each round trip. */
         private final NavigableMap<Long, AggregateUpdate> updates = new TreeMap<>();
 
+        private final PinnedRevisions pinned = new PinnedRevisions();
+
         private long readNanos;
 
         Partition(IntRanges dates, IntRanges servedDates, long readNanos) {
@@ -51,8 +54,17 @@ final class SiteAggregates {
             this.readNanos = readNanos;
         }
 
+        Route findRoute(Router router) {
+            Route route = router.findRoute(dates, revisions);
+            return route.isRemote() ? router.findPinnedRoute(dates, pinned).orElse(route) : route;
+        }
+
         boolean needsSite(Router router) {
-            return router.findRoute(dates, revisions).isRemote();
+            return findRoute(router).isRemote();
+        }
+
+        Stream<AggregateRevision> streamRevisions() {
+            return Stream.concat(revisions.values().stream(), pinned.getRevisions().stream());
         }
 
         boolean isEmpty() {
@@ -70,6 +82,10 @@ final class SiteAggregates {
     /** Chooses the way to a partition's cells. */
     interface Router {
         Route findRoute(IntRanges dates, NavigableMap<Long, AggregateRevision> revisions);
+
+        default Optional<Route> findPinnedRoute(IntRanges dates, PinnedRevisions pinned) {
+            return Optional.empty();
+        }
     }
 
     int getUpdateCount() {
@@ -92,7 +108,7 @@ final class SiteAggregates {
         List<AggregateUpdate> updates = new ArrayList<>();
         for (Partition partition : selected) {
             partition.readNanos = nowNanos;
-            Route route = router.findRoute(partition.dates, partition.revisions);
+            Route route = partition.findRoute(router);
             AggregateUpdate update = new AggregateUpdate(partition.dates, partition.servedDates, version, route);
             if (partition.revisions.isEmpty() && !partition.updates.isEmpty()) {
                 // A partition is fetched once, and other versions follow from that revision.
@@ -120,6 +136,10 @@ final class SiteAggregates {
 
     /** Adds a revision from the disk or another hub, unless partitions with the date as a key have some of its dates. */
     synchronized void importRevision(AggregateRevision revision, long nowNanos) {
+        if (revision.description.pin() != null) {
+            pinRevision(revision);
+            return;
+        }
         IntRanges dates = revision.description.dates();
         List<Partition> partitions = getPartitions(revision.description.definition());
         boolean hasDateKey = revision.base.getDateName() != null;
@@ -136,6 +156,17 @@ final class SiteAggregates {
                 });
     }
 
+    /** Keeps a revision that has a pin, unless its partition was removed. */
+    synchronized void pinRevision(AggregateRevision revision) {
+        for (Partition partition : partitionsByDefinition.getOrDefault(revision.description.definition(), List.of())) {
+            if (partition.dates.equals(revision.description.dates())
+                    && !partition.revisions.isEmpty()
+                    && partition.pinned.addRevision(revision)) {
+                updateCount.incrementAndGet();
+            }
+        }
+    }
+
     /** Returns whether a request needs nothing from the site. */
     synchronized boolean isReadableOffline(CellRequest request, Router router) {
         List<Partition> partitions = findPartitions(request, router);
@@ -145,7 +176,8 @@ final class SiteAggregates {
 
     synchronized List<Long> getVersions(AggregateDefinition definition) {
         return partitionsByDefinition.getOrDefault(definition, List.of()).stream()
-                .flatMap(partition -> partition.revisions.keySet().stream())
+                .flatMap(Partition::streamRevisions)
+                .map(AggregateRevision::getVersion)
                 .toList();
     }
 
@@ -168,12 +200,16 @@ final class SiteAggregates {
     synchronized List<AggregateRevision> getAllRevisions() {
         return partitionsByDefinition.values().stream()
                 .flatMap(List::stream)
-                .flatMap(partition -> partition.revisions.values().stream())
+                .flatMap(Partition::streamRevisions)
                 .toList();
     }
 
-    List<AggregateRevision> getNewestRevisions() {
-        return getUsages().stream().map(LastRead::revision).toList();
+    /** Returns what the disk and the standby hold: each partition's newest revision, and after those the pinned ones. */
+    synchronized List<AggregateRevision> getDurableRevisions() {
+        return Stream.concat(
+                        getUsages().stream().map(LastRead::revision),
+                        getAllRevisions().stream().filter(revision -> revision.description.pin() != null))
+                .toList();
     }
 
     synchronized List<LastRead> getUsages() {
@@ -188,7 +224,8 @@ final class SiteAggregates {
     synchronized void removeRevisions(Predicate<AggregateRevision> isRemoved) {
         for (List<Partition> partitions : partitionsByDefinition.values()) {
             for (Partition partition : partitions) {
-                if (partition.revisions.values().stream().anyMatch(isRemoved)) {
+                if (partition.streamRevisions().anyMatch(isRemoved)) {
+                    partition.pinned.clear();
                     partition.revisions.clear();
                     updateCount.incrementAndGet();
                 }

@@ -69,7 +69,7 @@ final class SiteFiles {
             return;
         }
         SiteState state = site.getState();
-        List<AggregateRevision> revisions = state.aggregates().getNewestRevisions();
+        List<AggregateRevision> revisions = state.aggregates().getDurableRevisions();
         Set<Segment> segments = Stream.concat(
                         state.streamTableSegments(), revisions.stream().flatMap(AggregateRevision::streamSegments))
                 .collect(Collectors.toSet());

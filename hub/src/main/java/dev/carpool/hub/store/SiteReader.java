@@ -14,6 +14,7 @@ import dev.carpool.hub.link.Freshness;
 import dev.carpool.hub.link.ReferenceStore.ReferenceSnapshot;
 import dev.carpool.hub.store.AggregateStore.CoverDemand;
 import dev.carpool.hub.store.Materializer.ColumnRange;
+import dev.carpool.hub.store.ReadGroups.CoverReads;
 import dev.carpool.hub.store.SiteAggregates.CellRequest;
 import dev.carpool.hub.store.table.TableReplica;
 import java.util.ArrayList;
@@ -41,6 +42,7 @@ final class SiteReader {
     private final AggregateDefinition definition;
     private final ReadContext context;
     private final boolean retainsCells;
+    private final CoverReads coverReads;
 
     /** The cells that are not retained live only as long as this reader. */
     private final Map<List<Long>, SiteAggregates> privateAggregates = new ConcurrentHashMap<>();
@@ -57,7 +59,13 @@ final class SiteReader {
     private record FragmentDemand(ColumnDemand demand, IntRanges sites, IntRanges dates) {}
 
     /** Unless {@code sharesCells}, it neither reads nor retains the aggregates of other readers, whose dates may be wider. */
-    SiteReader(StoreServices services, CoverDemand cover, ReadContext context, boolean sharesCells) {
+    SiteReader(
+            StoreServices services,
+            CoverDemand cover,
+            ReadContext context,
+            CoverReads coverReads,
+            boolean sharesCells) {
+        this.coverReads = coverReads;
         this.retainsCells = sharesCells && services.settings().isRetaining();
         this.services = services;
         this.cover = cover;
@@ -172,6 +180,9 @@ final class SiteReader {
         }
         return awaitRevisions(updates).map(revisions -> {
             IntRanges cellDates = request.hasDateKey() ? missingDates : updates.getFirst().dates;
+            if (retainsCells) {
+                coverReads.addRevisions(aggregates, revisions, cellDates);
+            }
             return new SiteInput(
                     readRows(siteId, state, demand, dates.subtract(cellDates)),
                     Optional.of(new CellInput(siteId, access.updater().combineRevisions(revisions, cellDates))),

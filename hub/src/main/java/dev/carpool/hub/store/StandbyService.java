@@ -47,7 +47,7 @@ final class StandbyService {
                 manifests.add(new StampedManifest(
                         stamp,
                         SiteManifest.describeState(
-                                site, state, state.aggregates().getNewestRevisions(), services)));
+                                site, state, state.aggregates().getDurableRevisions(), services)));
             }
         }
         return new ManifestList(manifests);

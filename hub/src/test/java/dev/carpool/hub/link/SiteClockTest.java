@@ -1,6 +1,5 @@
 package dev.carpool.hub.link;
 
-import dev.carpool.core.IntRanges;
 import static dev.carpool.hub.link.TestingLinkCluster.upsert;
 import static dev.carpool.hub.link.TestingLinkCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.IntRanges;
 import dev.carpool.core.SourceHealth;
 import dev.carpool.storage.version.Transaction;
 import java.io.IOException;

@@ -22,6 +22,8 @@ class OfflineReadTest {
     private static final IntRanges SITE = IntRanges.of(1);
     private static final Slice FINE_SLICE = new Slice(FINE, SITE, IntRanges.ALL);
     private static final Slice TOTAL_SLICE = new Slice(TOTAL, SITE, IntRanges.ALL);
+    private static final Slice MAX_SLICE = new Slice(TestingDefinitions.DAILY_MAX, SITE, IntRanges.ALL);
+    private static final Slice MAX_TOTAL_SLICE = new Slice(TestingDefinitions.TOTAL_MAX, SITE, IntRanges.ALL);
 
     private final TestingSources sources = new TestingSources(1, TestingHub.SITES, 400);
 
@@ -70,12 +72,80 @@ class OfflineReadTest {
         verifyReadAtVersionOfOtherAggregate(TOTAL_SLICE);
     }
 
-    @ExpectedToFail(
-            value = "offline_site_fails_query_with_two_fragments",
-            withExceptions = SitesUnavailableException.class)
     @Test
     void maximumStaysReadableAtTheVersionOfAnotherAggregate() {
-        verifyReadAtVersionOfOtherAggregate(new Slice(TestingDefinitions.DAILY_MAX, SITE, IntRanges.ALL));
+        verifyReadAtVersionOfOtherAggregate(MAX_SLICE);
+    }
+
+    @Test
+    void aggregatesOfOneQueryKeepTheirVersionOnDiskAndAtTheStandby() {
+        long version;
+        try (TestingHub hub = new TestingHub(sources, TestingHub.AGGREGATES, directory.resolve("primary"));
+                TestingHub standby = new TestingHub(sources, TestingHub.AGGREGATES, directory.resolve("standby"))) {
+            sources.insert(1, 3);
+            version = readBothAggregates(hub);
+            for (int index = 0; index < 6; index++) {
+                hub.verifyRead(MAX_SLICE, sources.insert(1, 3));
+                hub.verifyRead(MAX_TOTAL_SLICE, sources.insert(1, 3));
+            }
+            hub.runMaintenance();
+            standby.copyFrom(hub);
+
+            verifyCommonVersion(hub, version);
+            verifyCommonVersion(standby, version);
+        }
+        try (TestingHub hub = new TestingHub(sources, TestingHub.AGGREGATES, directory.resolve("primary"))) {
+            verifyCommonVersion(hub, version);
+        }
+    }
+
+    @Test
+    void unchangedAggregateKeepsTheVersionOfItsLastQuery() {
+        try (TestingHub hub = new TestingHub(sources, TestingHub.AGGREGATES, directory)) {
+            hub.verifyRead(MAX_SLICE, 1);
+            sources.insert(2, 3);
+            long version = readBothAggregates(hub);
+            hub.store.advanceSites(SITE, sources.insert(1, 3)).join();
+
+            verifyCommonVersion(hub, version);
+        }
+    }
+
+    @Test
+    void repeatedQueryReleasesItsEarlierVersions() {
+        try (TestingHub hub = new TestingHub(sources, TestingHub.AGGREGATES, directory)) {
+            for (int index = 0; index < 3; index++) {
+                sources.insert(1, 3);
+                readBothAggregates(hub);
+            }
+
+            assertThat(hub.store
+                            .getSites()
+                            .getSite(1)
+                            .store()
+                            .getState()
+                            .aggregates()
+                            .getDurableRevisions())
+                    .extracting(AggregateRevision::getVersion)
+                    .containsOnly(sources.getVersion());
+        }
+    }
+
+    @Test
+    void partitionsOfOneAggregateKeepACommonVersion() {
+        Slice firstDates = new Slice(TestingDefinitions.DAILY_MAX, SITE, IntRanges.range(0, 4));
+        try (TestingHub hub = new TestingHub(sources, TestingHub.AGGREGATES, directory)) {
+            hub.verifyRead(firstDates, 1);
+            long version = sources.insert(1, 3);
+            hub.verifyRead(MAX_SLICE, version);
+            for (int index = 0; index < 6; index++) {
+                sources.insert(1, 5);
+                hub.verifyRead(firstDates, sources.insert(1, 3));
+            }
+
+            assertThat(findOfflineVersion(hub, MAX_SLICE)).isEqualTo(version);
+            hub.verifyRead(MAX_SLICE, version);
+        }
     }
 
     @ExpectedToFail(value = "rare_aggregate_is_older_than_outage", withExceptions = AssertionError.class)
@@ -113,6 +183,18 @@ class OfflineReadTest {
 
             assertThat(standby.gateway.fetches).isEmpty();
         }
+    }
+
+    private long readBothAggregates(TestingHub hub) {
+        hub.verifyRead(MAX_SLICE, sources.getVersion());
+        hub.verifyRead(MAX_TOTAL_SLICE, sources.getVersion());
+        return sources.getVersion();
+    }
+
+    private static void verifyCommonVersion(TestingHub hub, long version) {
+        hub.gateway.connectedSites = IntRanges.EMPTY;
+        hub.verifyRead(MAX_SLICE, version);
+        hub.verifyRead(MAX_TOTAL_SLICE, version);
     }
 
     private void verifyReadAtVersionOfOtherAggregate(Slice frequentSlice) {

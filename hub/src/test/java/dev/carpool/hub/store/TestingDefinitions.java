@@ -53,6 +53,7 @@ final class TestingDefinitions {
     static final AggregateDefinition DAILY_CATEGORY = define(List.of(DAY, CATEGORY), SUM);
     static final AggregateDefinition DAILY_MAX = define(List.of(DAY, CHANNEL), SUM, MAX);
     static final AggregateDefinition TOTAL = define(List.of(), SUM);
+    static final AggregateDefinition TOTAL_MAX = define(List.of(), MAX);
 
     /** Each list is a cover, followed by fragments that it serves. */
     static final List<List<AggregateDefinition>> FAMILIES = List.of(

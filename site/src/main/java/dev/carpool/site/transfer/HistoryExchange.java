@@ -1,7 +1,5 @@
 package dev.carpool.site.transfer;
 
-import java.time.temporal.ChronoUnit;
-import java.time.Instant;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.storage.version.HistoryVerifier;
@@ -14,6 +12,8 @@ import dev.carpool.transport.rpc.CallOptions;
 import dev.carpool.transport.rpc.ConnectionListener;
 import dev.carpool.transport.rpc.RpcConnection;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -142,7 +142,8 @@ final class HistoryExchange implements ConnectionListener {
     /** The version is read first, so that it is never that of a later incarnation. */
     private CommitReport createReport() {
         long commitVersion = store.getLatestCommitVersion();
-        return new CommitReport(store.getIncarnation(), commitVersion, ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
+        return new CommitReport(
+                store.getIncarnation(), commitVersion, ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
     }
 
     private void refuseHub(RpcConnection connection, String reason) {
