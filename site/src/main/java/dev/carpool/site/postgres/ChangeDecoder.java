@@ -153,9 +153,9 @@ final class ChangeDecoder {
                 .anyMatch(decoder -> !decoder.getUnverifiedRows().isEmpty());
     }
 
-    /** See {@link UnverifiedRows#observeHeartbeat}. */
-    void observeHeartbeat(long heartbeatNanos) {
-        decoders.values().forEach(decoder -> decoder.getUnverifiedRows().observeHeartbeat(heartbeatNanos));
+    /** See {@link UnverifiedRows#observeLsn}. */
+    void observeLsn(long lsn) {
+        decoders.values().forEach(decoder -> decoder.getUnverifiedRows().observeLsn(lsn));
     }
 
     /** An invalid row of a repaired table may have left with its partition, and then no change would ever correct it. */

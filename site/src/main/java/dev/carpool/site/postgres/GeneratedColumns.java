@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -20,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Appends the generated columns that the stream omits to a table's tuples. Evaluating an expression again need not give
  * the stored value: its functions may have been replaced, or depend on the writer's settings. So a row with a key gets the
- * value that PostgreSQL has stored, unless its inputs have changed again. Then it is among the {@link UnverifiedRows}
- * until a later change of the stream replaces it, if its expression can have another result than for the writer.
+ * value that PostgreSQL has stored. If another transaction may have overwritten it, the row is among the
+ * {@link UnverifiedRows}, unless the stream has all inputs and the expression has only one result for them.
  */
 final class GeneratedColumns {
     /** Every instant has two dates in these zones. */
@@ -29,16 +28,16 @@ final class GeneratedColumns {
 
     private final SourceTable table;
     private final ControlConnection source;
-    private final LongPredicate isRecentXid;
     private final UnverifiedRows unverifiedRows;
     private final Map<String, SourceTable.Generation> generations = new TreeMap<>();
     private List<String> streamedNames = List.of();
 
-    /** The stream may have rows from before a transaction for which {@code isRecentXid} holds. */
-    GeneratedColumns(SourceTable table, ControlConnection source, LongPredicate isRecentXid) {
+    /** Whether a lookup includes the queries of {@link #getProbeSql}, which saves a round trip where rows need them. */
+    private boolean includesProbe;
+
+    GeneratedColumns(SourceTable table, ControlConnection source) {
         this.table = table;
         this.source = source;
-        this.isRecentXid = isRecentXid;
         this.unverifiedRows = new UnverifiedRows(table);
     }
 
@@ -71,140 +70,154 @@ final class GeneratedColumns {
         PgOutput.Tuple oldTuple = row.oldTuple();
         if (oldTuple != null) {
             oldTuple = table.schema().primaryKey().isEmpty()
-                    ? completeTuple(oldTuple, null, xid)
+                    ? computeValues(oldTuple, null)
                     : appendValues(oldTuple, Collections.nCopies(generations.size(), null), oldTuple.unchanged());
         }
-        UnverifiedRows.Lookup previous = row.isInsert() || unverifiedRows.isEmpty()
-                ? null
-                : unverifiedRows.removeRow(
-                        getKeySql(Objects.requireNonNull(oldTuple == null ? row.newTuple() : oldTuple), null));
-        PgOutput.Tuple newTuple = row.newTuple() == null ? null : completeTuple(row.newTuple(), oldTuple, xid);
-        if (previous != null && newTuple != null && newTuple.unchanged().length() > streamedNames.size()) {
-            // The update keeps a generated value of the unverified row.
-            unverifiedRows.addRow(getKeySql(newTuple, oldTuple), previous);
+        PgOutput.Tuple newTuple = row.newTuple();
+        boolean wasUnverified = !row.isInsert()
+                && !unverifiedRows.isEmpty()
+                && unverifiedRows.removeRow(getKeySql(Objects.requireNonNull(oldTuple == null ? newTuple : oldTuple), null));
+        if (newTuple != null) {
+            newTuple = table.schema().primaryKey().isEmpty()
+                    ? computeValues(newTuple, oldTuple)
+                    : lookUpValues(newTuple, oldTuple, xid, wasUnverified);
         }
         return new PgOutput.Row(row.lsn(), row.oid(), row.isInsert(), oldTuple, newTuple);
     }
 
-    private PgOutput.Tuple completeTuple(PgOutput.Tuple tuple, PgOutput.@Nullable Tuple oldTuple, int xid)
+    /** Completes a tuple of a table without a key. */
+    private PgOutput.Tuple computeValues(PgOutput.Tuple tuple, PgOutput.@Nullable Tuple oldTuple)
+            throws SQLException, IOException {
+        List<String> expressionsSql = new ArrayList<>();
+        generations.forEach((name, generation) -> {
+            Map<String, String> inputsSql = getLiteralsSql(generation.inputCasts(), tuple, oldTuple);
+            if (inputsSql.size() < generation.inputCasts().size() || getColumn(name).hasPartitionExpressions()) {
+                throw createRepairRequest("the stream does not determine column " + name);
+            }
+            expressionsSql.add(getExpressionSql(generation, inputsSql));
+        });
+        List<@Nullable String> values =
+                selectRow("SELECT %s; %s".formatted(String.join(", ", expressionsSql), getProbeSql(expressionsSql)));
+        if (dependsOnSettings(values.subList(generations.size(), values.size()))) {
+            throw createRepairRequest("an expression depends on the session's settings");
+        }
+        return appendValues(tuple, values.subList(0, generations.size()), tuple.unchanged());
+    }
+
+    /** Completes a new tuple of a table with a key. {@code wasUnverified} describes the row that it replaces. */
+    private PgOutput.Tuple lookUpValues(
+            PgOutput.Tuple tuple, PgOutput.@Nullable Tuple oldTuple, int xid, boolean wasUnverified)
             throws SQLException, IOException, InterruptedException {
-        boolean isKeyless = table.schema().primaryKey().isEmpty();
         BitSet unchanged = (BitSet) tuple.unchanged().clone();
         List<String> valuesSql = new ArrayList<>();
-        List<String> isKnownSql = new ArrayList<>(List.of("true"));
         List<String> hasSameInputsSql = new ArrayList<>(List.of("true"));
         List<String> expressionsSql = new ArrayList<>();
+        boolean needsStoredValue = false;
         for (Map.Entry<String, SourceTable.Generation> entry : generations.entrySet()) {
             SourceTable.Generation generation = entry.getValue();
             Map<String, String> inputsSql = getLiteralsSql(generation.inputCasts(), tuple, oldTuple);
             boolean hasAllInputs = inputsSql.size() == generation.inputCasts().size();
-            if (inputsSql.isEmpty() && !hasAllInputs) {
+            boolean hasFixedDefinition = getColumn(entry.getKey()).hasFixedDefinition();
+            if (!hasAllInputs && hasFixedDefinition && !wasUnverified && hasUnchangedInputs(generation, tuple)) {
                 unchanged.set(streamedNames.size() + valuesSql.size());
                 valuesSql.add("NULL");
                 continue;
             }
-            if (isKeyless
-                    && (!hasAllInputs
-                            || Objects.requireNonNull(table.relation().columns().get(entry.getKey()))
-                                    .hasPartitionExpressions())) {
-                throw createRepairRequest("the stream does not determine column " + entry.getKey());
-            }
-            String computedSql = hasAllInputs
-                    ? "(SELECT %s FROM (SELECT %s) inputs)"
-                            .formatted(generation.expressionSql(), joinSql(inputsSql, "%2$s AS %1$s", ", "))
-                    : "NULL";
+            String storedSql = "stored." + SqlText.quoteIdentifier(entry.getKey());
+            String isCurrentSql = "stored.tableoid IS NOT NULL"
+                    + joinSql(inputsSql, " AND stored.%s::text IS NOT DISTINCT FROM (%s)::text", "");
+            hasSameInputsSql.add(isCurrentSql);
+            needsStoredValue |= !hasAllInputs || !hasFixedDefinition;
             if (hasAllInputs) {
-                expressionsSql.add(computedSql);
+                expressionsSql.add(getExpressionSql(generation, inputsSql));
+                valuesSql.add("CASE WHEN %s THEN %s ELSE %s END".formatted(isCurrentSql, storedSql, expressionsSql.getLast()));
+            } else {
+                valuesSql.add(storedSql);
             }
-            if (isKeyless) {
-                valuesSql.add(computedSql);
-                continue;
-            }
-            String isCurrentSql = hasAllInputs
-                    ? "stored.tableoid IS NOT NULL"
-                            + joinSql(inputsSql, " AND stored.%s::text IS NOT DISTINCT FROM (%s)::text", "")
-                    : "stored.xmin = '%s'".formatted(Integer.toUnsignedString(xid));
-            valuesSql.add("CASE WHEN %s THEN stored.%s ELSE %s END"
-                    .formatted(isCurrentSql, SqlText.quoteIdentifier(entry.getKey()), computedSql));
-            (hasAllInputs ? hasSameInputsSql : isKnownSql).add(isCurrentSql);
         }
-        String sql = "SELECT %s, %s".formatted(String.join(", ", valuesSql), String.join(" AND ", isKnownSql));
-        if (!isKeyless) {
-            sql += ", %s, stored.xmin = '%s' FROM (SELECT) one LEFT JOIN %s stored ON true%s"
-                    .formatted(
-                            String.join(" AND ", hasSameInputsSql),
-                            Integer.toUnsignedString(xid),
-                            table.getSqlName(),
-                            joinSql(getKeySql(tuple, oldTuple), " AND stored.%s = %s", ""));
-            source.awaitCommit(xid);
+        Map<String, String> keySql = getKeySql(tuple, oldTuple);
+        boolean mayNeedProbe = !needsStoredValue && !expressionsSql.isEmpty();
+        source.awaitCommit(xid);
+        List<@Nullable String> values = selectRow("SELECT %s, %s, stored.xmin = '%s', %s FROM (SELECT) one LEFT JOIN %s stored ON true%s%s"
+                .formatted(
+                        String.join(", ", valuesSql),
+                        String.join(" AND ", hasSameInputsSql),
+                        Integer.toUnsignedString(xid),
+                        source.getSnapshotLsnSql(),
+                        table.getSqlName(),
+                        joinSql(keySql, " AND stored.%s = %s", ""),
+                        mayNeedProbe && includesProbe ? "; " + getProbeSql(expressionsSql) : ""));
+        List<@Nullable String> details = values.subList(generations.size(), values.size());
+        boolean hasOtherWriter = !"t".equals(details.get(1));
+        boolean isUnverified = hasOtherWriter && needsStoredValue;
+        if (hasOtherWriter && mayNeedProbe) {
+            isUnverified = dependsOnSettings(
+                    includesProbe ? details.subList(3, details.size()) : selectRow(getProbeSql(expressionsSql)));
+            includesProbe = true;
         }
-        List<@Nullable String> values = selectRow(sql);
-        boolean hasOtherWriter = !isKeyless && !"t".equals(values.removeLast());
-        boolean hasSameInputs = isKeyless || "t".equals(values.removeLast());
-        if (!"t".equals(values.removeLast())) {
-            throw createRepairRequest("the stream omits one of several inputs");
-        }
-        if (isKeyless && dependsOnSettings(expressionsSql)) {
-            throw createRepairRequest("an expression depends on the session's settings");
-        }
-        if (hasOtherWriter
-                && !expressionsSql.isEmpty()
-                && (mayHaveOtherDefinition(hasSameInputs) || dependsOnSettings(expressionsSql))) {
+        if (isUnverified) {
             unverifiedRows.addRow(
-                    getKeySql(tuple, oldTuple), new UnverifiedRows.Lookup(hasSameInputs, System.nanoTime()));
+                    keySql,
+                    new UnverifiedRows.Lookup("t".equals(details.get(0)), Long.parseLong(Objects.requireNonNull(details.get(2)))));
         }
-        return appendValues(tuple, values, unchanged);
+        return appendValues(tuple, values.subList(0, generations.size()), unchanged);
     }
 
-    /**
-     * Returns whether the row's values and the site's may come from different expressions or functions. An update can
-     * keep a value of any age. With {@code hasSameInputs}, the site has a later stored value instead of a computed one.
-     */
-    private boolean mayHaveOtherDefinition(boolean hasSameInputs) {
-        return generations.keySet().stream()
-                .map(name -> Objects.requireNonNull(table.relation().columns().get(name)))
-                .anyMatch(column -> hasSameInputs
-                        ? column.streamFunctionXids().anyMatch(isRecentXid)
-                        : column.hasPartitionExpressions()
-                                || !column.functionVersions().isEmpty());
+    private SourceTable.Column getColumn(String name) {
+        return Objects.requireNonNull(table.relation().columns().get(name));
+    }
+
+    private boolean hasUnchangedInputs(SourceTable.Generation generation, PgOutput.Tuple tuple) {
+        return generation.inputCasts().keySet().stream()
+                .map(streamedNames::indexOf)
+                .allMatch(index -> index >= 0 && tuple.unchanged().get(index));
+    }
+
+    private static String getExpressionSql(SourceTable.Generation generation, Map<String, String> inputsSql) {
+        return "(SELECT %s FROM (SELECT %s) inputs)".formatted(generation.expressionSql(), joinSql(inputsSql, "%2$s AS %1$s", ", "));
     }
 
     private Map<String, String> getKeySql(PgOutput.Tuple tuple, PgOutput.@Nullable Tuple oldTuple) {
-        return getLiteralsSql(
-                table.relation().keyNames().stream()
-                        .filter(table::isFollowed)
-                        .collect(Collectors.toMap(name -> name, _ -> "")),
-                tuple,
-                oldTuple);
+        Map<String, String> casts = table.relation().keyNames().stream()
+                .filter(table::isFollowed)
+                .collect(Collectors.toMap(name -> name, _ -> ""));
+        Map<String, String> keySql = getLiteralsSql(casts, tuple, oldTuple);
+        if (keySql.size() < casts.size()) {
+            throw createRepairRequest("the stream lacks a value of the primary key");
+        }
+        return keySql;
     }
 
-    /** Compares the values under several settings, in their binary format, which depends on none. */
-    private boolean dependsOnSettings(List<String> valuesSql) throws SQLException, IOException {
+    /** Returns queries that digest the values under several settings, in their binary format, which depends on none. */
+    private static String getProbeSql(List<String> valuesSql) {
         String rowSql = "ROW(%s)".formatted(String.join(", ", valuesSql));
-        String sql = PROBE_ZONES.stream()
+        return PROBE_ZONES.stream()
                 .map(zone ->
                         "SET LOCAL TimeZone = '%s'; SET LOCAL extra_float_digits = 0; SET LOCAL bytea_output = escape; SELECT md5(record_send(%s))"
                                 .formatted(zone, rowSql))
                 .collect(Collectors.joining("; ", "SELECT md5(record_send(%s)); ".formatted(rowSql), ""));
-        return selectRow(sql).stream().distinct().count() > 1;
     }
 
-    /** Returns a literal for each column of {@code casts}, apart from the unchanged TOAST values that neither tuple has. */
+    private static boolean dependsOnSettings(List<@Nullable String> probeDigests) {
+        return probeDigests.stream().distinct().count() > 1;
+    }
+
+    /**
+     * Returns a literal for each column of {@code casts} whose value is known. The others are not published, unreadable, or
+     * unchanged TOAST values that neither tuple has.
+     */
     private Map<String, String> getLiteralsSql(
             Map<String, String> casts, PgOutput.Tuple tuple, PgOutput.@Nullable Tuple oldTuple) {
         Map<String, String> literalsSql = new TreeMap<>();
         casts.forEach((name, castSql) -> {
             int index = streamedNames.indexOf(name);
             if (index < 0) {
-                throw createRepairRequest("the stream lacks column " + name);
+                return;
             }
             boolean isUnchanged = tuple.unchanged().get(index);
             String text =
                     (isUnchanged && oldTuple != null ? oldTuple : tuple).texts().get(index);
-            if (text != null && text.startsWith(RowConverter.UNREADABLE_PREFIX)) {
-                throw createRepairRequest("the site cannot read a value of column " + name);
-            }
-            if (text != null || !isUnchanged) {
+            if (text == null ? !isUnchanged : !text.startsWith(RowConverter.UNREADABLE_PREFIX)) {
                 literalsSql.put(name, (text == null ? "NULL" : SqlText.quoteLiteral(text)) + castSql);
             }
         });

@@ -41,9 +41,8 @@ final class Heartbeats implements SourceBarrier {
     @Override
     public synchronized void awaitCommits() {
         long startNanos = System.nanoTime();
-        isRequested = true;
         awaitedSinceNanos = OptionalLong.of(awaitedSinceNanos.orElse(startNanos));
-        notifyAll();
+        requestHeartbeat();
         long deadlineNanos = startNanos + TimeUnit.SECONDS.toNanos(BARRIER_TIMEOUT_SECONDS);
         while (completeAtNanos.isEmpty() || completeAtNanos.getAsLong() - startNanos < 0) {
             if (outageReason != null || !waitUntil(deadlineNanos)) {
@@ -72,6 +71,11 @@ final class Heartbeats implements SourceBarrier {
     /** Sets why the site does not keep up. The next heartbeat that returns ends the outage. */
     synchronized void setOutageReason(String reason) {
         outageReason = reason;
+        notifyAll();
+    }
+
+    synchronized void requestHeartbeat() {
+        isRequested = true;
         notifyAll();
     }
 

@@ -10,7 +10,8 @@ sealed interface PgOutput {
     /** PostgreSQL counts time from 2000-01-01. */
     long POSTGRES_EPOCH_MICROS = 946_684_800_000_000L;
 
-    record Begin(int xid) implements PgOutput {}
+    /** {@code commitLsn} is the start of the commit record. */
+    record Begin(long commitLsn, int xid) implements PgOutput {}
 
     record Commit(long endLsn, long commitMicros) implements PgOutput {}
 

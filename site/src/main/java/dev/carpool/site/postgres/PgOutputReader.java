@@ -38,8 +38,9 @@ final class PgOutputReader {
         int type = input.receiveChar();
         return switch (type) {
             case 'B' -> {
-                input.skip(2 * Long.BYTES);
-                yield new PgOutput.Begin(input.receiveInteger4());
+                long commitLsn = readLong();
+                input.skip(Long.BYTES);
+                yield new PgOutput.Begin(commitLsn, input.receiveInteger4());
             }
             case 'C' -> {
                 input.skip(Byte.BYTES + Long.BYTES);

@@ -277,6 +277,7 @@ final class ReplicationSession {
                                 verified.snapshot(),
                                 position.xmin(),
                                 labelLsns)),
+                control,
                 gate,
                 heartbeats,
                 buffer,
@@ -298,6 +299,7 @@ final class ReplicationSession {
             }
             reader.readMessages(verified.isStandbyCandidate(), () -> backfillConnection != null);
         } catch (SessionRestartException e) {
+            control.setSnapshotRetained(false);
             releaseSlot(source, verified.isStandbyCandidate() ? gate.getAppliedLsn() : 0);
             throw e;
         } finally {

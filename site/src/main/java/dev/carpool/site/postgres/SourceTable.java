@@ -4,7 +4,6 @@ import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.TableSchema;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -13,7 +12,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** A declared table, and the relation at the source that it names. */
@@ -73,10 +71,9 @@ record SourceTable(TableSchema schema, Relation relation) {
             return generation != null || (index >= minTupleIndex && index <= maxTupleIndex + dropCount);
         }
 
-        LongStream streamFunctionXids() {
-            return functionVersions.isEmpty()
-                    ? LongStream.empty()
-                    : Arrays.stream(functionVersions.split(",")).mapToLong(Long::parseLong);
+        /** Returns whether every stored value comes from the same expression and functions as {@code generation}. */
+        boolean hasFixedDefinition() {
+            return functionVersions.isEmpty() && !hasPartitionExpressions;
         }
 
         boolean isEnum() {

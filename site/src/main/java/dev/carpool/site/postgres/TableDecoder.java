@@ -76,7 +76,7 @@ final class TableDecoder {
             long positionXmin,
             Map<String, Long> labelLsns) {
         this.generatedColumns =
-                new GeneratedColumns(table, control, xid -> catalogSnapshot.isAtOrAfter(xid, positionXmin));
+                new GeneratedColumns(table, control);
         this.catalogSnapshot = catalogSnapshot;
         this.positionXmin = positionXmin;
         this.isPending = isPending;

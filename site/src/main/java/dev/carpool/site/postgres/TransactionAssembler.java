@@ -9,7 +9,6 @@ import java.math.BigDecimal;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.LongPredicate;
@@ -28,6 +27,7 @@ final class TransactionAssembler {
     private static final String MIN_VERSION_PREFIX = "carpool.min_version";
 
     private final ChangeDecoder decoder;
+    private final ControlConnection control;
     private final CommitGate gate;
     private final Heartbeats heartbeats;
     private final TransactionBuffer buffer;
@@ -40,6 +40,9 @@ final class TransactionAssembler {
     private long minVersion;
     private boolean isMerged;
     private OptionalLong heartbeatNanos = OptionalLong.empty();
+
+    /** The last commit, if there were unverified rows after it. */
+    private PgOutput.@Nullable Commit unverifiedCommit;
 
     /** The last heartbeat among the transactions that the gate has not received. */
     private OptionalLong pendingHeartbeatNanos = OptionalLong.empty();
@@ -56,6 +59,7 @@ final class TransactionAssembler {
 
     TransactionAssembler(
             ChangeDecoder decoder,
+            ControlConnection control,
             CommitGate gate,
             Heartbeats heartbeats,
             TransactionBuffer buffer,
@@ -65,6 +69,7 @@ final class TransactionAssembler {
         this.isPlausibleVersion = isPlausibleVersion;
         this.lastWriteMicros = startMicros;
         this.decoder = decoder;
+        this.control = control;
         this.gate = gate;
         this.heartbeats = heartbeats;
         this.buffer = buffer;
@@ -74,6 +79,7 @@ final class TransactionAssembler {
     void addMessage(PgOutput message) throws SQLException, IOException, InterruptedException {
         switch (message) {
             case PgOutput.Begin begin -> {
+                verifyRowsBefore(begin.commitLsn());
                 xid = begin.xid();
                 heartbeatNanos = OptionalLong.empty();
                 if (!gate.isVisible(xid)) {
@@ -115,7 +121,7 @@ final class TransactionAssembler {
         try {
             if (message.prefix().equals(Heartbeats.PREFIX)) {
                 heartbeatNanos = heartbeats.parseNanos(message.content());
-                heartbeatNanos.ifPresent(this::addHeartbeat);
+                heartbeatNanos.ifPresent(nanos -> pendingHeartbeatNanos = OptionalLong.of(nanos));
             } else if (message.prefix().equals(MIN_VERSION_PREFIX)) {
                 minVersion = Math.max(minVersion, parseVersion(message.content().strip()));
             }
@@ -127,13 +133,18 @@ final class TransactionAssembler {
         }
     }
 
-    private void addHeartbeat(long nanos) {
-        pendingHeartbeatNanos = OptionalLong.of(nanos);
-        try {
-            decoder.observeHeartbeat(nanos);
-        } catch (SessionRestartException e) {
-            contradiction = Objects.requireNonNullElse(contradiction, e);
+    /** The previous commit can end a version after all, if the next one shows that no transaction overwrote its rows. */
+    private void verifyRowsBefore(long commitLsn) throws SQLException, IOException, InterruptedException {
+        if (unverifiedCommit == null) {
+            return;
         }
+        try {
+            decoder.observeLsn(commitLsn);
+        } catch (SessionRestartException e) {
+            contradiction = e;
+            return;
+        }
+        endVersion(unverifiedCommit);
     }
 
     /** Applications also pass a version through double precision or numeric. A double holds it exactly until the year 2255. */
@@ -152,16 +163,27 @@ final class TransactionAssembler {
                                         .formatted(MIN_VERSION_PREFIX, minVersion)));
     }
 
-    /** A repair or a stall ends only at a heartbeat. */
     private void endTransaction(PgOutput.Commit commit) throws SQLException, IOException, InterruptedException {
         if (heartbeatNanos.isEmpty()) {
             lastWriteMicros = repair == null ? commit.commitMicros() : Math.max(lastWriteMicros, commit.commitMicros());
         }
+        endVersion(commit);
+        if (unverifiedCommit != null && heartbeatNanos.isPresent()) {
+            // An idle stream would not pass the lookups before the next periodic heartbeat.
+            heartbeats.requestHeartbeat();
+        }
+    }
+
+    /** Passes the transactions so far to the gate, if they may form a version. A repair or a stall ends only at a heartbeat. */
+    private void endVersion(PgOutput.Commit commit) throws SQLException, IOException, InterruptedException {
+        unverifiedCommit = decoder.hasUnverifiedRows() && contradiction == null ? commit : null;
+        // In the newest snapshot, a busy row may always be overwritten. The stream catches up with a retained one.
+        control.setSnapshotRetained(unverifiedCommit != null);
         Optional<String> stallReason = findStallReason();
         isMerged |= repair != null || stallReason.isPresent();
         boolean canEndMerge = pendingHeartbeatNanos.isPresent()
                 && (repair == null || pendingHeartbeatNanos.getAsLong() - repair.endNanos >= 0);
-        if (((isMerged && !canEndMerge) || decoder.hasUnverifiedRows()) && contradiction == null) {
+        if (unverifiedCommit != null || (isMerged && !canEndMerge && contradiction == null)) {
             return;
         }
         xids.removeIf(gate::isVisible);

@@ -2,7 +2,6 @@ package dev.carpool.site.postgres;
 
 import java.util.HashMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of one table whose generated values may differ from PostgreSQL's at this point of the stream, because they
@@ -19,9 +18,9 @@ final class UnverifiedRows {
      * A read of the stored row that found another transaction's id.
      *
      * @param hasSameInputs if so, the id may only be that of a subtransaction, and then no later change follows
-     * @param nanos the System.nanoTime after the read
+     * @param lsn a position in the WAL after every commit that the read has seen
      */
-    record Lookup(boolean hasSameInputs, long nanos) {}
+    record Lookup(boolean hasSameInputs, long lsn) {}
 
     UnverifiedRows(SourceTable table) {
         this.table = table;
@@ -34,9 +33,9 @@ final class UnverifiedRows {
         lookups.put(key, lookup);
     }
 
-    @Nullable
-    Lookup removeRow(Map<String, String> key) {
-        return lookups.remove(key);
+    /** Returns whether the row was unverified. */
+    boolean removeRow(Map<String, String> key) {
+        return lookups.remove(key) != null;
     }
 
     void clear() {
@@ -47,10 +46,13 @@ final class UnverifiedRows {
         return lookups.isEmpty();
     }
 
-    /** Requests a repair if the stream has passed a lookup without the change that overwrote its row. */
-    void observeHeartbeat(long heartbeatNanos) {
-        lookups.values().removeIf(Lookup::hasSameInputs);
-        if (lookups.values().stream().anyMatch(lookup -> heartbeatNanos - lookup.nanos > 0)) {
+    /**
+     * Notes that the stream has passed every commit before {@code lsn}. A row that no change has replaced up to its lookup
+     * was not overwritten, or else DDL has changed it, which needs a repair.
+     */
+    void observeLsn(long lsn) {
+        lookups.values().removeIf(lookup -> lookup.lsn <= lsn && lookup.hasSameInputs);
+        if (lookups.values().stream().anyMatch(lookup -> lookup.lsn <= lsn)) {
             throw createRepairRequest();
         }
     }

@@ -94,8 +94,10 @@ WITH server AS (
                     FROM pg_depend JOIN pg_attribute i ON i.attrelid = refobjid AND i.attnum = refobjsubid
                     WHERE classid = 'pg_attrdef'::regclass AND objid = d.oid AND refclassid = 'pg_class'::regclass
                       AND refobjid = t.oid AND refobjsubid <> a.attnum)) AS definition,
-                (SELECT string_agg(f.xmin::text, ',' ORDER BY f.oid) FROM pg_depend JOIN pg_proc f ON f.oid = refobjid
-                 WHERE classid = 'pg_attrdef'::regclass AND objid = d.oid AND refclassid = 'pg_proc'::regclass) AS function_versions,
+                (SELECT string_agg(f.xmin::text, ',' ORDER BY f.oid) FROM pg_depend
+                 JOIN pg_proc f ON f.oid = CASE refclassid WHEN 'pg_proc'::regclass THEN refobjid
+                     WHEN 'pg_operator'::regclass THEN (SELECT oprcode::oid FROM pg_operator WHERE oid = refobjid) END
+                 WHERE classid = 'pg_attrdef'::regclass AND objid = d.oid) AS function_versions,
                 t.relkind = 'p' AND EXISTS (
                     SELECT FROM pg_partition_tree(t.oid) JOIN pg_attribute i ON i.attrelid = relid AND i.attname = a.attname
                     JOIN pg_attrdef o ON o.adrelid = relid AND o.adnum = i.attnum

@@ -1,0 +1,154 @@
+package dev.carpool.site.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.micrometer.core.instrument.Metrics;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Generated values of rows that change again before the site reads them. */
+class GeneratedColumnsTest extends TestingSourceBase {
+    private static final String LOOKUP = "LEFT JOIN t stored";
+    private static final String SCHEMA = "CREATE TABLE t (id int PRIMARY KEY, net int, gross int)";
+    private static final String SOURCE = """
+            CREATE FUNCTION twice(int) RETURNS int IMMUTABLE RETURN 2 * $1;
+            CREATE TABLE t (id int PRIMARY KEY, net int, factor int DEFAULT 2, note text,
+                            gross int GENERATED ALWAYS AS (%s) STORED);
+            ALTER TABLE t ALTER note SET STORAGE EXTERNAL;
+            INSERT INTO t (id, net, note) SELECT n, 0, repeat('x', 9000) FROM generate_series(1, 2) n""";
+    private static final String UPDATE = "UPDATE t SET net = net + 1";
+
+    private TestingSourceProxy proxy;
+
+    @BeforeEach
+    void startProxy() throws IOException {
+        proxy = new TestingSourceProxy(server.getPort());
+    }
+
+    @AfterEach
+    void stopProxy() throws IOException {
+        proxy.close();
+    }
+
+    /** The site cannot trust the first expression, and the stream omits an input of the others. */
+    @ParameterizedTest
+    @ValueSource(strings = {"twice(net)", "net * factor", "2 * net + length(note) - 9000"})
+    void followsRowsThatAreAlwaysOverwritten(String expressionSql) throws SQLException {
+        createSite("", SOURCE.formatted(expressionSql), SCHEMA);
+        site.execute("CREATE PUBLICATION %s FOR TABLE t (id, net, note)".formatted(site.name));
+        startBehindProxy();
+        double copiedRowCount = Metrics.counter("carpool.site.copied_rows").count();
+        AtomicInteger lookupCount = new AtomicInteger();
+        proxy.interceptor = request -> {
+            // Each update causes two lookups.
+            if (request.contains(LOOKUP) && lookupCount.getAndIncrement() % 2 == 0) {
+                site.execute(UPDATE);
+            }
+        };
+        site.execute(UPDATE);
+
+        assertThat(site.querySite("SELECT id FROM %s WHERE net > 0 AND gross = 2 * net", "t", site.awaitVersion()))
+                .hasSize(2);
+        assertThat(Metrics.counter("carpool.site.copied_rows").count()).isEqualTo(copiedRowCount);
+    }
+
+    @Test
+    void readsAnOverwrittenRowInOneRoundTrip() throws SQLException {
+        createSite("", SOURCE.formatted("net * 2"), SCHEMA);
+        startBehindProxy();
+        site.close();
+        for (int index = 0; index < 10; index++) {
+            site.execute(UPDATE);
+        }
+        AtomicInteger requestCount = new AtomicInteger();
+        proxy.interceptor = request -> requestCount.addAndGet(request.contains(") inputs)") ? 1 : 0);
+        site.start();
+
+        site.assertEqualToSource("SELECT id, gross FROM %s ORDER BY id", "t");
+        assertThat(requestCount).hasValueBetween(20, 30);
+    }
+
+    @Test
+    void retainedSnapshotHoldsNoLockAndEnds() throws SQLException {
+        createSite("", SOURCE.formatted("twice(net)"), SCHEMA);
+        startBehindProxy();
+        site.close();
+        site.execute(UPDATE);
+        site.execute(UPDATE);
+        CompletableFuture<List<List<String>>> locks = new CompletableFuture<>();
+        AtomicInteger retainedLookupCount = new AtomicInteger();
+        proxy.interceptor = request -> {
+            if (request.contains("ROLLBACK TO") && retainedLookupCount.incrementAndGet() == 2) {
+                locks.complete(site.querySource("""
+                        SELECT mode FROM pg_locks JOIN pg_stat_activity USING (pid)
+                        WHERE relation = 't'::regclass AND datname = current_database() AND application_name = 'carpool'"""));
+            }
+        };
+        site.startAndAwait();
+
+        assertThat(locks).isCompletedWithValue(List.of());
+        assertThat(site.querySource(
+                        "SELECT query FROM pg_stat_activity WHERE datname = current_database() AND state = 'idle in transaction'"))
+                .isEmpty();
+    }
+
+    @Test
+    void noVersionHasALaterValueOfEqualInputs() throws SQLException {
+        createSite(
+                "CREATE TABLE t (id int PRIMARY KEY, weight float8, label text GENERATED ALWAYS AS ((weight * 3)::text) STORED)");
+        startBehindProxy();
+        AtomicBoolean isFirstLookup = new AtomicBoolean(true);
+        CompletableFuture<Long> versionBetween = new CompletableFuture<>();
+        proxy.interceptor = request -> {
+            if (request.contains(LOOKUP) && isFirstLookup.getAndSet(false)) {
+                long version = getCurrentVersion();
+                String nextXid = site.querySource("SELECT pg_snapshot_xmax(pg_current_snapshot())")
+                        .getFirst()
+                        .getFirst();
+                // A heartbeat commits between the two writes.
+                site.waitUntilSourceHasRow(
+                        "SELECT 1 WHERE pg_snapshot_xmax(pg_current_snapshot()) > '%s'".formatted(nextXid));
+                site.execute("UPDATE t SET weight = 0.1");
+                versionBetween.complete(version);
+            }
+        };
+        site.execute("SET extra_float_digits = 0; INSERT INTO t VALUES (1, 0.1)");
+        site.waitUntil(() -> !isFirstLookup.get());
+        site.awaitVersion();
+
+        assertThat(site.querySite("SELECT label FROM %s WHERE label <> '0.3'", "t", versionBetween.join()))
+                .isEmpty();
+        site.assertEqualToSource("SELECT label FROM %s", "t");
+    }
+
+    @Test
+    void noVersionHasAValueOfAnOperatorsLaterFunction() throws SQLException {
+        String functionSql = "CREATE OR REPLACE FUNCTION add_tax(int) RETURNS int IMMUTABLE RETURN $1 + %d;";
+        createSite("", functionSql.formatted(19) + """
+                CREATE OPERATOR !! (RIGHTARG = int, FUNCTION = add_tax);
+                CREATE TABLE t (id int PRIMARY KEY, net int, gross int GENERATED ALWAYS AS (!! net) STORED)""", SCHEMA);
+        site.startAndAwait();
+        site.close();
+        site.execute("INSERT INTO t VALUES (1, 100)");
+        long versionBetween = getCurrentVersion();
+        site.execute(functionSql.formatted(21) + "DELETE FROM t");
+        site.startAndAwait();
+
+        assertThat(site.querySite("SELECT gross FROM %s WHERE gross <> 119", "t", versionBetween))
+                .isEmpty();
+    }
+
+    private void startBehindProxy() {
+        site.port = proxy.getPort();
+        site.startAndAwait();
+    }
+}
