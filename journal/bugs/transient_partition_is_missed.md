@@ -2,14 +2,19 @@
 
 **Found by:** the connector tester, as a lead.
 
-**Symptom:** A filled table is attached, and is detached or dropped before the site reads the catalog, without a write in between. A snapshot from that time lacks its rows. Later ones are right.
+**Symptom:** A filled table is attached, and is detached or dropped before the site reads the catalog, without a write to it in between. A snapshot from that time has the writes to other tables, even of the attaching transaction, but lacks the partition's rows.
 
 **Cause:** The stream has no DDL, and the catalog is the same as before.
 
-**Fix:** Open, and none is possible. After the drop, neither the rows nor the attachment exist anywhere that the site can read. `test_decoding` shows two transactions without changes, as it does for any other DDL or an ANALYZE. Withholding the versions between every such pair would merge most of an outage's transactions.
+**Fix:** The rows are gone, so the site merges the transactions between the two reads into one version, as it does for a repair. It needs evidence of the DDL:
 
-**What failed on the way:** nothing.
+- While it is connected, it executes a prepared statement that names the partitioned tables after each catalog read. PostgreSQL analyzes that statement again after any DDL on them, which changes its literal `'now'`. This is exact.
+- After a reconnect, it compares PostgreSQL's count of changed rows in `pg_inherits` with the one in its position.
 
-**Cost:** none.
+One case stays open. A backend reports its statistics up to 10 s late, and only while it is idle outside a transaction. A site that was disconnected during both statements, and reconnects before either is reported, has no evidence.
 
-**Test:** `SourceLimitsTest.versionHasAPartitionThatWasAttachedAndDetachedUnseen` is expected to fail.
+**What failed on the way:** `test_decoding` shows DDL only as an empty transaction, and not at all if the transaction also writes rows. Decoding does replay invalidations, but then resets every prepared statement of its backend. Merging after each reconnect would close the last case, but every restart of a site with a partitioned table would then move all commits of its outage to a later version.
+
+**Cost:** One more round trip for each catalog read, if a followed table is partitioned. Other DDL on such a table, a `CREATE SCHEMA`, or a partition change of any table during an outage merges transactions without need.
+
+**Test:** `SourcePartitionsTest.noVersionLacksAPartitionThatCameAndWentBetweenCatalogReads` and `noVersionLacksAPartitionThatCameAndWentDuringAnOutage` fail without the fix. `SourceLimitsTest.noVersionLacksAPartitionThatTheStatisticsOmit` is expected to fail.

@@ -147,9 +147,6 @@ final class CommitGate {
         return new ReplicatedCommit(
                 boundary.lastWriteMicros,
                 boundary.minVersion,
-                positions.encode(
-                        commit.endLsn(),
-                        commit.commitMicros(),
-                        catalog.snapshot().xmin()));
+                positions.encode(commit.endLsn(), commit.commitMicros(), catalog));
     }
 }

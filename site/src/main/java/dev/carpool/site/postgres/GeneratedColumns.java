@@ -76,7 +76,8 @@ final class GeneratedColumns {
         PgOutput.Tuple newTuple = row.newTuple();
         boolean wasUnverified = !row.isInsert()
                 && !unverifiedRows.isEmpty()
-                && unverifiedRows.removeRow(getKeySql(Objects.requireNonNull(oldTuple == null ? newTuple : oldTuple), null));
+                && unverifiedRows.removeRow(
+                        getKeySql(Objects.requireNonNull(oldTuple == null ? newTuple : oldTuple), null));
         if (newTuple != null) {
             newTuple = table.schema().primaryKey().isEmpty()
                     ? computeValues(newTuple, oldTuple)
@@ -91,7 +92,8 @@ final class GeneratedColumns {
         List<String> expressionsSql = new ArrayList<>();
         generations.forEach((name, generation) -> {
             Map<String, String> inputsSql = getLiteralsSql(generation.inputCasts(), tuple, oldTuple);
-            if (inputsSql.size() < generation.inputCasts().size() || getColumn(name).hasPartitionExpressions()) {
+            if (inputsSql.size() < generation.inputCasts().size()
+                    || getColumn(name).hasPartitionExpressions()) {
                 throw createRepairRequest("the stream does not determine column " + name);
             }
             expressionsSql.add(getExpressionSql(generation, inputsSql));
@@ -130,7 +132,8 @@ final class GeneratedColumns {
             needsStoredValue |= !hasAllInputs || !hasFixedDefinition;
             if (hasAllInputs) {
                 expressionsSql.add(getExpressionSql(generation, inputsSql));
-                valuesSql.add("CASE WHEN %s THEN %s ELSE %s END".formatted(isCurrentSql, storedSql, expressionsSql.getLast()));
+                valuesSql.add("CASE WHEN %s THEN %s ELSE %s END"
+                        .formatted(isCurrentSql, storedSql, expressionsSql.getLast()));
             } else {
                 valuesSql.add(storedSql);
             }
@@ -138,15 +141,16 @@ final class GeneratedColumns {
         Map<String, String> keySql = getKeySql(tuple, oldTuple);
         boolean mayNeedProbe = !needsStoredValue && !expressionsSql.isEmpty();
         source.awaitCommit(xid);
-        List<@Nullable String> values = selectRow("SELECT %s, %s, stored.xmin = '%s', %s FROM (SELECT) one LEFT JOIN %s stored ON true%s%s"
-                .formatted(
-                        String.join(", ", valuesSql),
-                        String.join(" AND ", hasSameInputsSql),
-                        Integer.toUnsignedString(xid),
-                        source.getSnapshotLsnSql(),
-                        table.getSqlName(),
-                        joinSql(keySql, " AND stored.%s = %s", ""),
-                        mayNeedProbe && includesProbe ? "; " + getProbeSql(expressionsSql) : ""));
+        List<@Nullable String> values =
+                selectRow("SELECT %s, %s, stored.xmin = '%s', %s FROM (SELECT) one LEFT JOIN %s stored ON true%s%s"
+                        .formatted(
+                                String.join(", ", valuesSql),
+                                String.join(" AND ", hasSameInputsSql),
+                                Integer.toUnsignedString(xid),
+                                source.getSnapshotLsnSql(),
+                                table.getSqlName(),
+                                joinSql(keySql, " AND stored.%s = %s", ""),
+                                mayNeedProbe && includesProbe ? "; " + getProbeSql(expressionsSql) : ""));
         List<@Nullable String> details = values.subList(generations.size(), values.size());
         boolean hasOtherWriter = !"t".equals(details.get(1));
         boolean isUnverified = hasOtherWriter && needsStoredValue;
@@ -158,7 +162,8 @@ final class GeneratedColumns {
         if (isUnverified) {
             unverifiedRows.addRow(
                     keySql,
-                    new UnverifiedRows.Lookup("t".equals(details.get(0)), Long.parseLong(Objects.requireNonNull(details.get(2)))));
+                    new UnverifiedRows.Lookup(
+                            "t".equals(details.get(0)), Long.parseLong(Objects.requireNonNull(details.get(2)))));
         }
         return appendValues(tuple, values.subList(0, generations.size()), unchanged);
     }
@@ -174,7 +179,8 @@ final class GeneratedColumns {
     }
 
     private static String getExpressionSql(SourceTable.Generation generation, Map<String, String> inputsSql) {
-        return "(SELECT %s FROM (SELECT %s) inputs)".formatted(generation.expressionSql(), joinSql(inputsSql, "%2$s AS %1$s", ", "));
+        return "(SELECT %s FROM (SELECT %s) inputs)"
+                .formatted(generation.expressionSql(), joinSql(inputsSql, "%2$s AS %1$s", ", "));
     }
 
     private Map<String, String> getKeySql(PgOutput.Tuple tuple, PgOutput.@Nullable Tuple oldTuple) {

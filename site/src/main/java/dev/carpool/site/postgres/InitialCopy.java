@@ -71,10 +71,7 @@ final class InitialCopy implements TableLoader {
                     this,
                     copyMicros,
                     new SourcePosition.Encoder(catalog, Map.of())
-                            .encode(
-                                    slotInfo.getConsistentPoint().asLong(),
-                                    copyMicros,
-                                    catalog.snapshot().xmin()));
+                            .encode(slotInfo.getConsistentPoint().asLong(), copyMicros, catalog));
             source.setAutoCommit(true);
         } catch (SQLException | RuntimeException e) {
             // An unused slot would retain WAL until the source's disk is full.

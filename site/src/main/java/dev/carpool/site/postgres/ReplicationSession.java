@@ -47,6 +47,7 @@ final class ReplicationSession {
     private final CountDownLatch aborted = new CountDownLatch(1);
     private volatile @Nullable Exception heartbeatError;
     private boolean isCopying;
+    private boolean hasPartitionDdl;
     private volatile @Nullable Connection backfillConnection;
 
     ReplicationSession(
@@ -242,13 +243,19 @@ final class ReplicationSession {
         backfill.updateStatuses();
         Repair repair = Repair.begin(source.control, position, catalog, state.tablesToRepair, backfill, slot.name());
         repair.readRows(new TableReader(source.control, options.siteId(), this::reportProgress), buffer);
+        PartitionProbe partitions = new PartitionProbe(source.heartbeat, catalog);
         // The repair's locks are held until its end is verified, so frequent truncations cannot starve it.
         long heartbeatNanos = heartbeats.writeHeartbeat(source.heartbeat);
         SourceCatalog verified = Repair.end(source.control, source.heartbeat, catalog, slot.name());
+        if (repair.tables().isEmpty()) {
+            checkPartitions(partitions);
+        }
         isCopying = false;
         state.copyError = null;
         EnumLabelLsns labels = new EnumLabelLsns(position, catalog);
-        RecentCommits commits = repair.tables().isEmpty() && labels.getNewXids().isEmpty()
+        // The rows of a partition that came and went cannot be read, so no version may lie within that time.
+        boolean needsMerge = !repair.tables().isEmpty() || state.hasPartitionDdl || position.mayMissPartition(verified);
+        RecentCommits commits = !needsMerge && labels.getNewXids().isEmpty()
                 ? new RecentCommits(0, Map.of())
                 : RecentCommits.read(source.control, slot, repair.snapshotMicros(), labels.getNewXids());
         Map<String, Long> labelLsns = labels.getLsns(commits, catalog.readLsn());
@@ -263,7 +270,8 @@ final class ReplicationSession {
         }
         StallHandler stalls = new StallHandler(source.control, stream);
         ControlConnection control = new ControlConnection(source.control, stalls);
-        CommitGate gate = new CommitGate(store, heartbeats, createGateSource(control, stalls), verified, labelLsns);
+        CommitGate gate =
+                new CommitGate(store, heartbeats, createGateSource(control, partitions, stalls), verified, labelLsns);
         TransactionAssembler assembler = new TransactionAssembler(
                 new ChangeDecoder(
                         verified,
@@ -281,12 +289,10 @@ final class ReplicationSession {
                 gate,
                 heartbeats,
                 buffer,
-                repair.tables().isEmpty()
-                        ? null
-                        : new TransactionAssembler.OpenRepair(repair.snapshot(), repairBuffer, heartbeatNanos),
-                repair.tables().isEmpty()
-                        ? position.commitMicros()
-                        : Math.max(position.commitMicros(), commits.lastCommitMicros()),
+                needsMerge
+                        ? new TransactionAssembler.OpenRepair(repair.snapshot(), repairBuffer, heartbeatNanos)
+                        : null,
+                needsMerge ? Math.max(position.commitMicros(), commits.lastCommitMicros()) : position.commitMicros(),
                 this::isPlausibleVersion);
         StreamReader reader = new StreamReader(store, stream, assembler, gate);
         Thread writer =
@@ -305,12 +311,21 @@ final class ReplicationSession {
         } finally {
             if (gate.getAppliedLsn() > 0) {
                 state.tablesToRepair.clear();
+                state.hasPartitionDdl = hasPartitionDdl;
                 schemas.forEach(table -> state.unpublishedWriters.remove(table.name()));
             }
             abort();
             writer.interrupt();
             writer.join();
             additions.join();
+        }
+    }
+
+    private void checkPartitions(PartitionProbe partitions) throws SQLException {
+        if (partitions.hasChanged()) {
+            hasPartitionDdl = true;
+            state.hasPartitionDdl = true;
+            throw new SessionRestartException("A partitioned table may have changed");
         }
     }
 
@@ -321,11 +336,14 @@ final class ReplicationSession {
                                 Instant.EPOCH, options.clock().instant().plus(options.maxClockSkew()));
     }
 
-    private CommitGate.Source createGateSource(ControlConnection control, StallHandler stalls) {
+    private CommitGate.Source createGateSource(
+            ControlConnection control, PartitionProbe partitions, StallHandler stalls) {
         return new CommitGate.Source() {
             @Override
             public SourceCatalog readCatalog() throws SQLException, IOException {
-                return control.readCatalog(schemas, slot.name());
+                SourceCatalog catalog = control.readCatalog(schemas, slot.name());
+                checkPartitions(partitions);
+                return catalog;
             }
 
             @Override

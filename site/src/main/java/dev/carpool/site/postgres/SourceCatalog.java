@@ -31,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  * @param hasWalLimit whether {@code max_slot_wal_keep_size} is set
  * @param readMicros a time after every commit that {@code snapshot} shows, on the source's clock
  * @param readLsn a position in the WAL after those commits
+ * @param partitionChangeCount the rows that were added to and removed from pg_inherits, by PostgreSQL's statistics, which
+ *     can be some seconds behind; -1 if it keeps none
  */
 record SourceCatalog(
         List<TableSchema> schemas,
@@ -40,7 +42,8 @@ record SourceCatalog(
         boolean isStandbyCandidate,
         boolean hasWalLimit,
         long readMicros,
-        long readLsn) {
+        long readLsn,
+        long partitionChangeCount) {
     private static final String SQL = readSql();
 
     record Declaration(String name, @Nullable String namespace, List<String> columnNames) {}
@@ -51,6 +54,7 @@ record SourceCatalog(
             boolean hasWalLimit,
             long readMicros,
             long readLsn,
+            long partitionChangeCount,
             Map<String, SourceTable.Relation> tables) {}
 
     static SourceCatalog read(Connection connection, List<TableSchema> schemas, String publication)
@@ -87,7 +91,8 @@ record SourceCatalog(
                     reply.isStandbyCandidate,
                     reply.hasWalLimit,
                     reply.readMicros,
-                    reply.readLsn);
+                    reply.readLsn,
+                    reply.partitionChangeCount);
         } catch (JsonProcessingException e) {
             throw new UncheckedIOException(e);
         }
@@ -99,6 +104,10 @@ record SourceCatalog(
 
     boolean hasTable(TableSchema schema) {
         return findTable(table -> table.schema().name().equals(schema.name())).isPresent();
+    }
+
+    boolean hasPartitionedTable() {
+        return findTable(table -> table.relation().isPartitioned()).isPresent();
     }
 
     boolean isUnlogged(TableSchema schema) {

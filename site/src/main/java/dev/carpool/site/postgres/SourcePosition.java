@@ -13,6 +13,7 @@ import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.TableSchema;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where the store is in the source's history. The store persists it together with the rows.
@@ -20,6 +21,7 @@ import java.util.Optional;
  * @param lsn the end of the last applied commit record, or the slot's start after a copy
  * @param commitMicros the time of that commit, which tells it from a commit of another history at the same LSN
  * @param xmin every transaction with a lower id had ended when PostgreSQL last showed these fingerprints
+ * @param partitionChangeCount that of the {@link SourceCatalog} at the same time; null if an older release wrote the position
  * @param tables by {@link #getKey}
  * @param labelLsns for each enum label that may have an earlier label's name, the LSN from which the name means it
  */
@@ -28,6 +30,7 @@ record SourcePosition(
         long lsn,
         long commitMicros,
         long xmin,
+        @Nullable Long partitionChangeCount,
         Map<String, TableFingerprint> tables,
         @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Long> labelLsns) {
     static final int FORMAT_VERSION = 3;
@@ -43,13 +46,14 @@ record SourcePosition(
                     Json.MAPPER.valueToTree(catalog.getFingerprints()).toString());
         }
 
-        String encode(long lsn, long commitMicros, long xmin) {
+        String encode(long lsn, long commitMicros, SourceCatalog latestCatalog) {
             return Json.MAPPER
                     .createObjectNode()
                     .put("format_version", FORMAT_VERSION)
                     .put("lsn", lsn)
                     .put("commit_micros", commitMicros)
-                    .put("xmin", xmin)
+                    .put("xmin", latestCatalog.snapshot().xmin())
+                    .put("partition_change_count", latestCatalog.partitionChangeCount())
                     .putRawValue("tables", tables)
                     .putRawValue("label_lsns", labelLsns)
                     .toString();
@@ -71,6 +75,13 @@ record SourcePosition(
                         "The source position has format %d, but this release reads up to format %d"
                                 .formatted(version, FORMAT_VERSION));
         };
+    }
+
+    /** Returns whether a partition may have come and gone between this position and {@code catalog}. */
+    boolean mayMissPartition(SourceCatalog catalog) {
+        return catalog.hasPartitionedTable()
+                && partitionChangeCount != null
+                && (partitionChangeCount < 0 || partitionChangeCount != catalog.partitionChangeCount());
     }
 
     /** Returns the rows of a table that the release which wrote format 2 may have stored wrongly. */

@@ -22,6 +22,9 @@ final class SourceState {
     /** The tables whose stream has contradicted the catalog. Only the source's thread uses it. */
     final Map<String, RepairScope> tablesToRepair = new HashMap<>();
 
+    /** Whether a {@link PartitionProbe} has seen DDL after the store's position. Only the source's thread uses it. */
+    boolean hasPartitionDdl;
+
     /** By an added table's name, the open transactions that may have written it before it was published. */
     final Map<String, Set<String>> unpublishedWriters = new ConcurrentHashMap<>();
 

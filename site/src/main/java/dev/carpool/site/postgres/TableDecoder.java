@@ -75,8 +75,7 @@ final class TableDecoder {
             TransactionSnapshot catalogSnapshot,
             long positionXmin,
             Map<String, Long> labelLsns) {
-        this.generatedColumns =
-                new GeneratedColumns(table, control);
+        this.generatedColumns = new GeneratedColumns(table, control);
         this.catalogSnapshot = catalogSnapshot;
         this.positionXmin = positionXmin;
         this.isPending = isPending;

@@ -2,7 +2,6 @@ package dev.carpool.site.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.micrometer.core.instrument.Metrics;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
@@ -46,9 +45,10 @@ class GeneratedColumnsTest extends TestingSourceBase {
         createSite("", SOURCE.formatted(expressionSql), SCHEMA);
         site.execute("CREATE PUBLICATION %s FOR TABLE t (id, net, note)".formatted(site.name));
         startBehindProxy();
-        double copiedRowCount = Metrics.counter("carpool.site.copied_rows").count();
+        AtomicInteger copyCount = new AtomicInteger();
         AtomicInteger lookupCount = new AtomicInteger();
         proxy.interceptor = request -> {
+            copyCount.addAndGet(request.contains("COPY (") ? 1 : 0);
             // Each update causes two lookups.
             if (request.contains(LOOKUP) && lookupCount.getAndIncrement() % 2 == 0) {
                 site.execute(UPDATE);
@@ -58,7 +58,7 @@ class GeneratedColumnsTest extends TestingSourceBase {
 
         assertThat(site.querySite("SELECT id FROM %s WHERE net > 0 AND gross = 2 * net", "t", site.awaitVersion()))
                 .hasSize(2);
-        assertThat(Metrics.counter("carpool.site.copied_rows").count()).isEqualTo(copiedRowCount);
+        assertThat(copyCount).hasValue(0);
     }
 
     @Test
@@ -96,8 +96,9 @@ class GeneratedColumnsTest extends TestingSourceBase {
         site.startAndAwait();
 
         assertThat(locks).isCompletedWithValue(List.of());
-        assertThat(site.querySource(
-                        "SELECT query FROM pg_stat_activity WHERE datname = current_database() AND state = 'idle in transaction'"))
+        assertThat(
+                        site.querySource(
+                                "SELECT query FROM pg_stat_activity WHERE datname = current_database() AND state = 'idle in transaction'"))
                 .isEmpty();
     }
 

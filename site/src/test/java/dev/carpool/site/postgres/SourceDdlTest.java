@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.carpool.storage.Database;
 import io.micrometer.core.instrument.Counter;
-import io.micrometer.core.instrument.Metrics;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Instant;
@@ -15,8 +13,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -33,17 +29,6 @@ class SourceDdlTest extends TestingSourceBase {
     private static final String APRIL = "FOR VALUES FROM ('2024-04-01') TO ('2024-05-01')";
     private static final String SALES = "SELECT day, id, amount FROM %s ORDER BY day, id";
     private static final String ROWS = "SELECT id, state FROM %s ORDER BY id";
-    private static final SimpleMeterRegistry REGISTRY = new SimpleMeterRegistry();
-
-    @BeforeAll
-    static void addRegistry() {
-        Metrics.addRegistry(REGISTRY);
-    }
-
-    @AfterAll
-    static void removeRegistry() {
-        Metrics.removeRegistry(REGISTRY);
-    }
 
     @Test
     void readsOnlyTheChangedPartitions() throws SQLException {

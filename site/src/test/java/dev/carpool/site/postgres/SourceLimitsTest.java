@@ -2,8 +2,9 @@ package dev.carpool.site.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.carpool.storage.Database;
+import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -26,19 +27,18 @@ class SourceLimitsTest extends TestingSourceBase {
 
     @Test
     @ExpectedToFail(value = "transient_partition_is_missed", withExceptions = AssertionError.class)
-    void versionHasAPartitionThatWasAttachedAndDetachedUnseen() throws SQLException {
-        createSite(
-                "",
-                SCHEMA + " PARTITION BY RANGE (id); CREATE TABLE part (LIKE t); INSERT INTO part VALUES (1)",
-                SCHEMA);
+    void noVersionLacksAPartitionThatTheStatisticsOmit() throws SQLException {
+        createSite("", SourcePartitionsTest.TRANSIENT_SOURCE, SourcePartitionsTest.TRANSIENT_SCHEMA);
+        site.waitUntilSourceHasRow("SELECT 1 WHERE pg_stat_get_tuples_inserted('pg_inherits'::regclass) > 0");
         site.startAndAwait();
         site.close();
-        site.execute("ALTER TABLE t ATTACH PARTITION part FOR VALUES FROM (0) TO (9)");
-        long versionBetween = getCurrentVersion();
-        site.execute("DROP TABLE part");
-        site.startAndAwait();
+        try (Connection migration = server.connect(site.name)) {
+            // A backend reports its statistics only when it is idle outside a transaction.
+            Database.execute(migration, SourcePartitionsTest.TRANSIENT_DDL + "BEGIN");
+            site.startAndAwait();
+        }
 
-        assertThat(site.querySite("SELECT id FROM %s", "t", versionBetween)).containsExactly(List.of("1"));
+        SourcePartitionsTest.assertNoVersionLacksThePartition(site);
     }
 
     @Test

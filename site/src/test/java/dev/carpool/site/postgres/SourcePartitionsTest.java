@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -29,6 +30,70 @@ class SourcePartitionsTest extends TestingSourceBase {
             "CREATE TABLE t_1 (LIKE t, CHECK (id >= 100 AND id < 200)); INSERT INTO t_1 VALUES (100, 1), (101, 1);";
     private static final String ATTACH = "ALTER TABLE t ATTACH PARTITION t_1 FOR VALUES FROM (100) TO (200);";
     private static final String ROWS = "SELECT id, amount FROM %s ORDER BY id";
+
+    static final String TRANSIENT_SCHEMA = SCHEMA + "CREATE TABLE audit (micros bigint PRIMARY KEY);";
+    static final String TRANSIENT_SOURCE = TRANSIENT_SCHEMA + NEW_PARTITION;
+    /** The row of audit has a time at which the partition was attached. */
+    static final String TRANSIENT_DDL = "BEGIN; " + ATTACH + """
+            INSERT INTO audit VALUES (0); COMMIT; BEGIN; DROP TABLE t_1;
+            INSERT INTO audit SELECT extract(epoch FROM clock_timestamp()) * 1000000; COMMIT;""";
+
+    /** The first write to audit and the partition's rows belong to one transaction. */
+    static void assertNoVersionLacksThePartition(TestingReplica site) throws SQLException {
+        long versionBetween = Long.parseLong(
+                site.querySource("SELECT max(micros) FROM audit").getFirst().getFirst());
+        assertThat(site.querySite(ROWS, "t", versionBetween))
+                .hasSize(2
+                        * site.querySite("SELECT micros FROM %s", "audit", versionBetween)
+                                .size());
+        site.assertEqualToSource("SELECT micros FROM %s ORDER BY micros", "audit");
+    }
+
+    @Test
+    void noVersionLacksAPartitionThatCameAndWentBetweenCatalogReads() throws Exception {
+        createSite("", TRANSIENT_SOURCE, TRANSIENT_SCHEMA);
+        try (TestingSourceProxy proxy = new TestingSourceProxy(server.getPort());
+                Connection migration = server.connect(site.name)) {
+            site.port = proxy.getPort();
+            site.startAndAwait();
+            AtomicBoolean isFirstHeartbeat = new AtomicBoolean(true);
+            proxy.interceptor = request -> {
+                if (request.contains(Heartbeats.PREFIX) && isFirstHeartbeat.getAndSet(false)) {
+                    // The open transaction keeps the DDL out of PostgreSQL's statistics.
+                    Database.execute(migration, TRANSIENT_DDL + "BEGIN");
+                }
+            };
+            site.awaitVersion();
+
+            assertNoVersionLacksThePartition(site);
+        }
+    }
+
+    @Test
+    void noVersionLacksAPartitionThatCameAndWentDuringAnOutage() throws SQLException {
+        createSite("", TRANSIENT_SOURCE, TRANSIENT_SCHEMA);
+        site.startAndAwait();
+        site.close();
+        site.execute(TRANSIENT_DDL);
+        site.waitUntilSourceHasRow("SELECT 1 WHERE pg_stat_get_tuples_deleted('pg_inherits'::regclass) > 0");
+        site.startAndAwait();
+
+        assertNoVersionLacksThePartition(site);
+    }
+
+    @Test
+    void keepsEachVersionOfAnOutageWithoutPartitionDdl() throws SQLException {
+        createSite(SCHEMA);
+        site.waitUntilSourceHasRow("SELECT 1 WHERE pg_stat_get_tuples_inserted('pg_inherits'::regclass) > 0");
+        site.startAndAwait();
+        site.close();
+        site.execute("INSERT INTO t VALUES (1, 1)");
+        long versionBetween = getCurrentVersion();
+        site.execute("CREATE TABLE other (id int); ANALYZE t; DELETE FROM t");
+        site.startAndAwait();
+
+        assertThat(site.querySite(ROWS, "t", versionBetween)).hasSize(1);
+    }
 
     @Test
     void omitsRowsThatAreCommittedDuringConcurrentDetach() throws Exception {

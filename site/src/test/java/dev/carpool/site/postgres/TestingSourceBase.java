@@ -1,6 +1,8 @@
 package dev.carpool.site.postgres;
 
 import dev.carpool.core.testing.TestingPostgres;
+import io.micrometer.core.instrument.Metrics;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Instant;
@@ -13,6 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** One PostgreSQL server for a test class, and one database and site for each test. */
 abstract class TestingSourceBase {
     static final String TOASTED_TEXT = "(SELECT string_agg(md5(n::text), '') FROM generate_series(1, 500) n)";
+    static final SimpleMeterRegistry REGISTRY = new SimpleMeterRegistry();
 
     static TestingPostgres server;
     private static int databaseCount;
@@ -24,12 +27,14 @@ abstract class TestingSourceBase {
 
     @BeforeAll
     static void startServer() {
+        Metrics.addRegistry(REGISTRY);
         server = TestingPostgres.start("wal_level=logical", "max_slot_wal_keep_size=10GB", "max_replication_slots=100");
     }
 
     @AfterAll
     static void stopServer() {
         server.close();
+        Metrics.removeRegistry(REGISTRY);
     }
 
     @AfterEach
