@@ -83,20 +83,30 @@ final class ColumnDefinition {
         if (tokens.accept("check") || tokens.accept("generated", "always", "as")) {
             skipParenthesized(tokens);
         } else if (tokens.accept("unique")) {
-            var _ = tokens.accept("nulls", "distinct") || tokens.accept("nulls", "not", "distinct");
+            skipNullTreatment(tokens);
             skipIndexParameters(tokens);
-        } else if (tokens.isAtAny("constraint", "initially", "compression", "storage")
-                || (tokens.isAtAny("not", "no") && tokens.peek(1).isAnyOf("deferrable", "enforced", "inherit"))) {
+        } else if (tokens.isAtAny("constraint", "compression", "storage")) {
             tokens.next();
             tokens.expectLabel();
-        } else if (tokens.isAtAny("null", "deferrable", "enforced", "stored", "virtual")) {
+        } else if (tokens.isAtAny("null", "stored", "virtual")) {
             tokens.next();
-        } else {
+        } else if (!acceptConstraintAttribute(tokens)) {
             throw tokens.createSyntaxError("a column constraint or \",\"");
         }
     }
 
-    private static void skipIndexParameters(DdlCursor tokens) {
+    static boolean acceptConstraintAttribute(DdlCursor tokens) {
+        if (tokens.isAtAny("initially")
+                || (tokens.isAtAny("not", "no")
+                        && tokens.peek(1).isAnyOf("deferrable", "enforced", "inherit", "valid"))) {
+            tokens.next();
+            tokens.expectLabel();
+            return true;
+        }
+        return tokens.accept("deferrable") || tokens.accept("enforced");
+    }
+
+    static void skipIndexParameters(DdlCursor tokens) {
         while (tokens.accept("include") || tokens.accept("with")) {
             skipParenthesized(tokens);
         }
@@ -105,7 +115,11 @@ final class ColumnDefinition {
         }
     }
 
-    private static void skipReferenceOptions(DdlCursor tokens) {
+    static void skipNullTreatment(DdlCursor tokens) {
+        var _ = tokens.accept("nulls", "distinct") || tokens.accept("nulls", "not", "distinct");
+    }
+
+    static void skipReferenceOptions(DdlCursor tokens) {
         skipParenthesized(tokens);
         if (tokens.accept("match")) {
             tokens.expectLabel();
@@ -147,7 +161,7 @@ final class ColumnDefinition {
         }
     }
 
-    private static void skipParenthesized(DdlCursor tokens) {
+    static void skipParenthesized(DdlCursor tokens) {
         if (tokens.isAtAny("(")) {
             tokens.skipGroup();
         }

@@ -170,6 +170,7 @@ public final class SchemaParser {
         boolean mayBeAbsent = tokens.accept("if", "exists");
         tokens.accept("only");
         QualifiedName name = tokens.readQualifiedName();
+        tokens.accept("*");
         // pg_dump also uses ALTER TABLE for views, sequences and partitions, which may have partitions of their own.
         Optional<TableDefinition> table = tables.stream()
                 .filter(candidate -> candidate.name.matches(name))

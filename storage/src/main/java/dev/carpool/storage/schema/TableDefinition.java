@@ -16,6 +16,22 @@ import java.util.stream.Stream;
 
 /** A table, as far as the script has declared it. */
 final class TableDefinition {
+    private static final Set<String> SKIPPED_ACTIONS = Set.of(
+            "cluster",
+            "detach",
+            "disable",
+            "enable",
+            "force",
+            "no",
+            "not",
+            "of",
+            "options",
+            "owner",
+            "replica",
+            "reset",
+            "set",
+            "validate");
+
     final QualifiedName name;
     /** The unsupported items. They count only if the table is neither excluded nor attached as a partition. */
     final List<CarpoolException> problems = new ArrayList<>();
@@ -50,21 +66,37 @@ final class TableDefinition {
         tokens.expect(")");
         if (tokens.isAtAny("inherits")) {
             addProblem("INHERITS is not supported: table \"%s\"".formatted(name.name()));
+        } else if (!tokens.isAtEnd()
+                && !tokens.isAtAny(";")
+                && ColumnDefinition.isConstraintStartOrEnd(tokens.peek())) {
+            throw tokens.createSyntaxError("\";\" after the columns of table \"%s\"".formatted(name.name()));
         }
     }
 
-    /** Reads the start of one action of ALTER TABLE. */
+    /** Reads one action of ALTER TABLE. Skipping the action after a missing comma could lose a column or the key. */
     void readAlteration() {
         if (tokens.accept("add")) {
             tokens.accept("column");
             tokens.accept("if", "not", "exists");
             readElement();
+        } else if (tokens.accept("alter", "constraint")) {
+            tokens.expectLabel();
         } else if (tokens.accept("alter")) {
             readAlterColumn();
         } else if (tokens.isAtAny("inherit")) {
             addProblem("INHERIT is not supported: table \"%s\"".formatted(name.name()));
         } else if (tokens.isAtAny("rename", "drop") || tokens.accept("set", "schema")) {
             addAlterProblem();
+        } else if (SKIPPED_ACTIONS.stream().noneMatch(tokens.peek()::is)) {
+            throw tokens.createSyntaxError("an action of ALTER TABLE, such as ADD");
+        }
+        while (!tokens.isAtEnd() && !tokens.isAtAny(",", ";")) {
+            if (tokens.isAtAny("add", "alter")
+                    && tokens.peek(1).isIdentifier()
+                    && !tokens.peek(1).is("generated")) {
+                throw tokens.createSyntaxError("\",\" or \";\"");
+            }
+            tokens.skipGroup();
         }
     }
 
@@ -131,25 +163,59 @@ final class TableDefinition {
         if (tokens.accept("constraint")) {
             tokens.expectLabel();
         }
-        if (tokens.accept("primary", "key")) {
-            setPrimaryKey(tokens.parseParenthesizedList(tokens::expectLabel));
-        } else if (tokens.accept("foreign", "key", "(")) {
-            readForeignKey();
-        } else if (tokens.isAtAny("like")) {
-            addProblem("LIKE is not supported: table \"%s\"".formatted(name.name()));
+        readConstraint();
+        while (!tokens.isAtEnd() && !tokens.isAtAny(",", ")", ";")) {
+            if (!ColumnDefinition.acceptConstraintAttribute(tokens)) {
+                throw tokens.createSyntaxError("\",\" after a table constraint");
+            }
         }
-        tokens.skipUntil(",", ")", ";");
     }
 
-    /** Reads from the first column to the referenced table. Only a key of one column is kept. */
+    private void readConstraint() {
+        if (tokens.accept("primary", "key")) {
+            setPrimaryKey(tokens.parseParenthesizedList(tokens::expectLabel));
+            ColumnDefinition.skipIndexParameters(tokens);
+        } else if (tokens.accept("foreign", "key", "(")) {
+            readForeignKey();
+        } else if (tokens.accept("not", "null") || tokens.accept("unique", "using", "index")) {
+            tokens.expectLabel();
+        } else if (tokens.accept("check")) {
+            ColumnDefinition.skipParenthesized(tokens);
+        } else if (tokens.accept("unique") || tokens.accept("exclude")) {
+            skipIndexDefinition();
+        } else if (tokens.isAtAny("like")) {
+            addProblem("LIKE is not supported: table \"%s\"".formatted(name.name()));
+            tokens.skipUntil(",", ")", ";");
+        } else {
+            throw tokens.createSyntaxError("a table constraint");
+        }
+    }
+
+    /** Skips what follows UNIQUE or EXCLUDE. */
+    private void skipIndexDefinition() {
+        ColumnDefinition.skipNullTreatment(tokens);
+        if (tokens.accept("using")) {
+            tokens.expectLabel();
+        }
+        ColumnDefinition.skipParenthesized(tokens);
+        ColumnDefinition.skipIndexParameters(tokens);
+        if (tokens.accept("where")) {
+            ColumnDefinition.skipParenthesized(tokens);
+        }
+    }
+
+    /** Reads from the first column to the referential actions. Only a key of one column is kept. */
     private void readForeignKey() {
         ColumnDefinition column = columns.get(tokens.expectLabel());
         boolean hasOneColumn = tokens.isAtAny(")");
         tokens.skipUntil(")", ";");
         tokens.expect(")");
-        if (column != null && hasOneColumn && tokens.accept("references")) {
-            column.referencedTable = tokens.readQualifiedName().name();
+        tokens.expect("references");
+        String referencedTable = tokens.readQualifiedName().name();
+        if (column != null && hasOneColumn) {
+            column.referencedTable = referencedTable;
         }
+        ColumnDefinition.skipReferenceOptions(tokens);
     }
 
     private void readColumn() {

@@ -149,6 +149,20 @@ class SchemaParserTest {
                 "CREATE TABLE t (id text DEFAULT 'a'::text note text)",
                 "CREATE TABLE t (id int REFERENCES u (id) note text)",
                 "CREATE TABLE t (id int NOT NULL PRIMRY KEY)",
+                "CREATE TABLE t (id int, PRIMARY KEY (id) note text)",
+                "CREATE TABLE t (id int, CHECK (id > 0) PRIMARY KEY (id))",
+                "CREATE TABLE t (id int, UNIQUE (id) CONSTRAINT k PRIMARY KEY (id))",
+                "CREATE TABLE t (id int, FOREIGN KEY (id) REFERENCES u (id) ON DELETE CASCADE PRIMARY KEY (id))",
+                "CREATE TABLE t (id int, EXCLUDE USING gist (id WITH =) note text)",
+                "CREATE TABLE t (id int, CONSTRAINT k PRIMRY KEY (id))",
+                "CREATE TABLE t (id int), PRIMARY KEY (id)",
+                "CREATE TABLE t (id int) PRIMARY KEY (id)",
+                "CREATE TABLE t (id int), note text)",
+                "CREATE TABLE t (id int); ALTER TABLE t ADD UNIQUE (id) ADD PRIMARY KEY (id)",
+                "CREATE TABLE t (id int); ALTER TABLE t ALTER id SET NOT NULL ADD PRIMARY KEY (id)",
+                "CREATE TABLE t (id int); ALTER TABLE t ALTER id SET DEFAULT 1 ALTER id SET NOT NULL",
+                "CREATE TABLE t (id int); ALTER TABLE t ADD note text, PRIMARY KEY (id)",
+                "CREATE TABLE t (id int); ALTER TABLE t ADD note text, amount int",
                 "CREATE TABLE t (id int) ALTER TABLE t ADD PRIMARY KEY (id)",
                 "CREATE TABLE t (id int); ALTER TABLE tt ADD PRIMARY KEY (id)",
                 "CREATE DOMAIN d AS int DEFAULT 1; CREATE TABLE t (id d); ALTER DOMAIN d SET DEFAULT 2"
@@ -156,6 +170,27 @@ class SchemaParserTest {
     void refusesTextThatItWouldOtherwiseSkip(String ddl) {
         assertThatThrownBy(() -> SchemaParser.parseTables(ddl, Settings.EMPTY))
                 .hasMessageStartingWith("Schema line 1: ");
+    }
+
+    @Test
+    void readsEveryFormOfTableConstraintAndOption() {
+        TableSchema table = SchemaParser.parseTables("""
+                CREATE TABLE t (a int, b int, add int,
+                    CONSTRAINT k PRIMARY KEY (a) INCLUDE (b) WITH (fillfactor = 70) USING INDEX TABLESPACE s
+                        DEFERRABLE INITIALLY DEFERRED,
+                    UNIQUE NULLS NOT DISTINCT (a, b) NOT DEFERRABLE, CHECK (a > 0) NO INHERIT NOT ENFORCED,
+                    EXCLUDE USING gist (a WITH =) INCLUDE (b) WHERE (a > 0), EXCLUDE (b WITH =),
+                    FOREIGN KEY (a, b) REFERENCES s.u MATCH FULL ON DELETE SET NULL (b) ON UPDATE NO ACTION,
+                    CONSTRAINT n NOT NULL b NO INHERIT, c int
+                ) PARTITION BY RANGE (a) USING heap WITH (fillfactor = 70) TABLESPACE s;
+                CREATE TABLE u (a int) WITHOUT OIDS;
+                ALTER TABLE t ADD CONSTRAINT i UNIQUE USING INDEX i, ADD CHECK (b > 0) NOT VALID, ALTER add SET DEFAULT 1,
+                    ALTER COLUMN c ADD GENERATED ALWAYS AS IDENTITY (START WITH 1), ALTER c SET STATISTICS 10, OWNER TO ann,
+                    REPLICA IDENTITY FULL, ENABLE ROW LEVEL SECURITY, CLUSTER ON i, VALIDATE CONSTRAINT i,
+                    ALTER CONSTRAINT i DEFERRABLE, SET (fillfactor = 70), ADD d int""", Settings.EMPTY).getFirst();
+
+        assertThat(table.columns()).map(ColumnSchema::name).containsExactly("a", "b", "add", "c", "d");
+        assertThat(table.primaryKey()).containsExactly("a");
     }
 
     @Test
