@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class AddedTables {
     private final List<TableSchema> schemas;
     private final String publication;
-    private final Predicate<TableSchema> isFollowed;
+    private final Optional<String> position;
     private final Predicate<TableSchema> isOptional;
     private final SourceState state;
     private final boolean isFenced;
@@ -28,12 +28,11 @@ final class AddedTables {
     record Selection(SourceCatalog catalog, @Nullable String error) {}
 
     AddedTables(List<TableSchema> schemas, String publication, VersionedStore store, SourceState state) {
-        Optional<String> position = store.getSourcePosition();
+        this.position = store.getSourcePosition();
         this.schemas = schemas;
         this.publication = publication;
-        this.isFollowed = table ->
-                position.filter(json -> SourcePosition.hasTable(json, table)).isPresent();
-        this.isOptional = table -> position.isPresent() ? !isFollowed.test(table) : table.addedVersion() > 0;
+        this.isOptional = table ->
+                position.map(json -> !SourcePosition.hasTable(json, table)).orElse(table.addedVersion() > 0);
         this.state = state;
         this.isFenced = store.findUnavailableReason().isPresent();
         this.columnStates = store.getColumnStates();
@@ -52,7 +51,7 @@ final class AddedTables {
                 });
             }
         }
-        SourceCatalog catalog = Preflight.prepare(source, selected, publication, isFollowed);
+        SourceCatalog catalog = Preflight.prepare(source, selected, publication, position);
         if (catalog.findTable(table -> !complete.hasTable(table.schema())).isPresent()) {
             throw new SessionRestartException("A table was created during the preflight check");
         }
@@ -63,7 +62,7 @@ final class AddedTables {
     Optional<String> findDefect(Connection source, TableSchema schema) throws SQLException, InterruptedException {
         SourceCatalog catalog;
         try {
-            catalog = Preflight.prepare(source, List.of(schema), publication, _ -> false);
+            catalog = Preflight.prepare(source, List.of(schema), publication, Optional.empty());
         } catch (CarpoolException e) {
             state.unpublishedWriters.remove(schema.name());
             return Optional.of(String.valueOf(e.getMessage()));

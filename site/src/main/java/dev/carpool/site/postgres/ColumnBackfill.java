@@ -8,7 +8,6 @@ import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.value.RowParser;
 import dev.carpool.storage.version.ColumnFiller;
-import dev.carpool.storage.version.InheritedKeys;
 import dev.carpool.storage.version.VersionedStore;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -28,17 +27,19 @@ import org.jspecify.annotations.Nullable;
 final class ColumnBackfill {
     private static final int MAX_BATCH_BYTES = 16 << 20;
     private static final int VALUE_OVERHEAD_BYTES = 64;
+    /** One snapshot reads at most this many blocks of all leaves together: 32 MiB, at PostgreSQL's default block size. */
+    private static final int MAX_PASS_BLOCK_COUNT = 4096;
 
     private final VersionedStore store;
     private final ColumnFiller filler;
-    private final Heartbeats heartbeats;
+    private final SourceState sourceState;
     private final SourceCatalog catalog;
     private final int siteId;
 
-    ColumnBackfill(VersionedStore store, Heartbeats heartbeats, SourceCatalog catalog, int siteId) {
+    ColumnBackfill(VersionedStore store, SourceState sourceState, SourceCatalog catalog, int siteId) {
         this.store = store;
         this.filler = store.createColumnFiller();
-        this.heartbeats = heartbeats;
+        this.sourceState = sourceState;
         this.catalog = catalog;
         this.siteId = siteId;
     }
@@ -56,6 +57,12 @@ final class ColumnBackfill {
                     filler.setStatus(schema.name(), column.name(), Status.PENDING);
                 }
             }
+        }
+        BackfillProgress progress = sourceState.backfillProgress;
+        if (progress != null
+                && catalog.findTable(table -> progress.tryResume(table, getPendingColumns(table)))
+                        .isEmpty()) {
+            discardProgress();
         }
     }
 
@@ -86,9 +93,7 @@ final class ColumnBackfill {
         }
         for (SourceTable table : catalog.tables()) {
             TableSchema schema = table.schema();
-            List<ColumnSchema> columns = schema.columns().stream()
-                    .filter(column -> isPending(schema, column))
-                    .toList();
+            List<ColumnSchema> columns = getPendingColumns(table);
             if (!columns.isEmpty() && !schema.primaryKey().isEmpty()) {
                 fillColumns(source, table, columns, publication);
             }
@@ -110,15 +115,52 @@ final class ColumnBackfill {
 
     private void fillColumns(Connection source, SourceTable table, List<ColumnSchema> columns, String publication)
             throws SQLException {
-        InheritedKeys inheritedKeys = filler.trackInheritedKeys(table.schema(), columns);
-        try {
-            runPass(source, table, columns, "true", publication);
-            for (var keys = inheritedKeys.takeKeys(); !keys.isEmpty(); keys = inheritedKeys.takeKeys()) {
-                runPass(source, table, columns, getKeysSql(table, keys), publication);
-            }
-        } finally {
-            filler.stopTracking();
+        BackfillProgress progress = sourceState.backfillProgress;
+        if (progress == null || !progress.isOfTable(table)) {
+            progress = new BackfillProgress(table, columns, filler.trackInheritedKeys(table.schema(), columns));
+            sourceState.backfillProgress = progress;
         }
+        // A row changes its block only through an update, which the stream carries.
+        int passBlockCount = Math.ceilDiv(
+                MAX_PASS_BLOCK_COUNT, Math.max(1, table.relation().leaves().size()));
+        long blockCount = readBlockCount(source, table);
+        while (!progress.hasReadAllBlocks) {
+            long endBlock = progress.nextBlock + passBlockCount;
+            boolean isLast = endBlock >= blockCount;
+            String blocksSql = "ctid >= '(%d,0)'".formatted(progress.nextBlock)
+                    + (isLast ? "" : " AND ctid < '(%d,0)'".formatted(endBlock));
+            runPass(source, table, columns, blocksSql, publication);
+            progress.nextBlock = endBlock;
+            progress.hasReadAllBlocks = isLast;
+        }
+        do {
+            if (!progress.keys.isEmpty()) {
+                runPass(source, table, columns, getKeysSql(table, progress.keys), publication);
+            }
+            progress.keys = progress.inheritedKeys.takeKeys();
+        } while (!progress.keys.isEmpty());
+        discardProgress();
+    }
+
+    private void discardProgress() {
+        filler.stopTracking();
+        sourceState.backfillProgress = null;
+    }
+
+    private List<ColumnSchema> getPendingColumns(SourceTable table) {
+        return table.schema().columns().stream()
+                .filter(column -> isPending(table.schema(), column))
+                .toList();
+    }
+
+    /** Returns the size of the table's largest leaf. */
+    private static long readBlockCount(Connection source, SourceTable table) throws SQLException {
+        return Database.query(
+                        source,
+                        "SELECT max(pg_relation_size(leaf::oid)) / current_setting('block_size')::int FROM unnest(?::bigint[]) leaf",
+                        row -> row.getLong(1),
+                        (Object) table.relation().leaves().keySet().toArray(Long[]::new))
+                .getFirst();
     }
 
     /**
@@ -179,7 +221,7 @@ final class ColumnBackfill {
     }
 
     private long awaitVersion() {
-        heartbeats.awaitCommits();
+        sourceState.heartbeats.awaitCommits();
         store.flush();
         return store.getLatestCommitVersion();
     }

@@ -36,27 +36,30 @@ final class Preflight {
     /**
      * Returns the catalog of a database that is ready, or throws an error that lists every defect.
      *
-     * @param isRequired selects the tables that the site has followed, whose absence must not be read as having no rows
+     * @param positionJson has the tables that the site has followed, whose absence must not be read as having no rows
      */
     static SourceCatalog prepare(
-            Connection connection, List<TableSchema> schemas, String slotName, Predicate<TableSchema> isRequired)
+            Connection connection, List<TableSchema> schemas, String slotName, Optional<String> positionJson)
             throws SQLException {
-        return prepare(connection, schemas, slotName, isRequired, false);
+        return prepare(connection, schemas, slotName, positionJson, false);
     }
 
     /** Also requires a WAL limit. A site that has a slot already only warns, since stopping would retain more WAL. */
     static void prepareFirstStart(Connection connection, List<TableSchema> schemas, String slotName)
             throws SQLException {
-        prepare(connection, schemas, slotName, _ -> false, true);
+        prepare(connection, schemas, slotName, Optional.empty(), true);
     }
 
     private static SourceCatalog prepare(
             Connection connection,
             List<TableSchema> schemas,
             String slotName,
-            Predicate<TableSchema> isRequired,
+            Optional<String> positionJson,
             boolean requiresWalLimit)
             throws SQLException {
+        Predicate<TableSchema> isRequired = table -> positionJson
+                .filter(json -> SourcePosition.hasTable(json, table))
+                .isPresent();
         int majorVersion = connection.getMetaData().getDatabaseMajorVersion();
         if (majorVersion < MIN_MAJOR_VERSION) {
             throw createError(List.of(
@@ -74,7 +77,7 @@ final class Preflight {
         }
         for (SourceTable table : catalog.tables()) {
             defects.addAll(table.findDefects());
-            defects.addAll(ZoneConversions.findDefects(connection, table));
+            defects.addAll(ZoneConversions.findDefects(connection, table, positionJson));
             table.getMissingColumns().stream()
                     .filter(column -> !mayBeMissing(table.schema(), column, isRequired.test(table.schema())))
                     .forEach(column -> defects.add("%s has no column \"%s\", or it is generated"

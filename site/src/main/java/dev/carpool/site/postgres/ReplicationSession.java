@@ -239,7 +239,7 @@ final class ReplicationSession {
         store.flush();
         SourcePosition position = SourcePosition.parse(store.getSourcePosition().orElseThrow());
         long confirmedLsn = slot.requireContinuation(source.control, position.lsn());
-        ColumnBackfill backfill = new ColumnBackfill(store, heartbeats, catalog, options.siteId());
+        ColumnBackfill backfill = new ColumnBackfill(store, state, catalog, options.siteId());
         backfill.updateStatuses();
         Repair repair = Repair.begin(source.control, position, catalog, state.tablesToRepair, backfill, slot.name());
         repair.readRows(new TableReader(source.control, options.siteId(), this::reportProgress), buffer);

@@ -11,24 +11,37 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Checks the columns that have a time zone on one side only. The site converts their values in UTC. */
 final class ZoneConversions {
     private static final String FILE_ZONE_SQL =
             "(SELECT setting FROM pg_file_settings WHERE name ILIKE 'timezone' ORDER BY seqno DESC LIMIT 1)";
+    private static final String LOG_ZONE_SQL = "current_setting('log_timezone')";
 
     /** Matches a {@link TableFingerprint.Column#identity} whose types include timestamptz, with oid 1184. */
     private static final Pattern ZONED_IDENTITY = Pattern.compile(".*/([^/]*,)?1184(,[^/]*)?");
 
     private ZoneConversions() {}
 
-    /** Returns an error for each timestamptz column whose declared type has no zone, unless the store's zone is UTC. */
-    static List<String> findDefects(Connection connection, SourceTable table) throws SQLException {
+    /**
+     * Returns an error for each timestamptz column whose declared type has no zone, unless the store's zone is UTC. For the
+     * columns that {@code positionJson} has with a zone already, log_timezone stands in for a zone that cannot be read.
+     */
+    static List<String> findDefects(Connection connection, SourceTable table, Optional<String> positionJson)
+            throws SQLException {
         List<String> names = findConvertedColumns(table).stream()
                 .filter(column -> !isDeclaredWithZone(column))
                 .map(ColumnSchema::declaredName)
                 .toList();
-        Optional<String> zone = names.isEmpty() ? Optional.empty() : describeLocalZone(connection);
+        if (names.isEmpty()) {
+            return List.of();
+        }
+        boolean areFollowed = positionJson
+                .flatMap(json -> SourcePosition.findFingerprint(json, table.schema()))
+                .filter(earlier -> names.stream().map(earlier.columns()::get).allMatch(ZoneConversions::hasZone))
+                .isPresent();
+        Optional<String> zone = describeLocalZone(connection, areFollowed);
         return zone.stream()
                 .flatMap(description -> names.stream()
                         .map(column ->
@@ -63,10 +76,14 @@ final class ZoneConversions {
         TableFingerprint.Column after = current.columns().get(columnName);
         return before != null
                 && after != null
-                && ZONED_IDENTITY.matcher(before.identity()).matches()
-                        != ZONED_IDENTITY.matcher(after.identity()).matches()
+                && hasZone(before) != hasZone(after)
+                && !current.leaves().isEmpty()
                 && current.leaves().entrySet().stream()
                         .noneMatch(earlier.leaves().entrySet()::contains);
+    }
+
+    private static boolean hasZone(TableFingerprint.@Nullable Column column) {
+        return column != null && ZONED_IDENTITY.matcher(column.identity()).matches();
     }
 
     private static List<ColumnSchema> findConvertedColumns(SourceTable table) {
@@ -87,14 +104,16 @@ final class ZoneConversions {
     }
 
     /** Describes a zone other than UTC that the store's sessions may start with. The driver hides the server's own default. */
-    private static Optional<String> describeLocalZone(Connection connection) throws SQLException {
+    private static Optional<String> describeLocalZone(Connection connection, boolean acceptsLogZone)
+            throws SQLException {
         boolean canReadFiles = Database.query(
                         connection,
                         "SELECT has_table_privilege('pg_file_settings', 'SELECT') AND has_function_privilege('pg_show_all_file_settings()', 'EXECUTE')",
                         row -> row.getBoolean(1))
                 .getFirst();
-        String defaultSql =
-                canReadFiles ? "coalesce(%s, current_setting('log_timezone'))".formatted(FILE_ZONE_SQL) : "''";
+        String defaultSql = canReadFiles
+                ? "coalesce(%s, %s)".formatted(FILE_ZONE_SQL, LOG_ZONE_SQL)
+                : acceptsLogZone ? LOG_ZONE_SQL : "''";
         String sql = """
                 WITH configured AS (
                     SELECT setrole, substr(entry, strpos(entry, '=') + 1) AS zone

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.carpool.core.ErrorCode;
 import dev.carpool.storage.Database;
+import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -14,6 +15,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -56,6 +59,37 @@ class ColumnBackfillTest extends TestingSourceBase {
         }
         site.assertEqualToSource(NOTES, "items");
         assertThat(site.getIncarnation()).isEqualTo(incarnation);
+    }
+
+    @Test
+    void resumesAfterEachTruncationOfAnotherTable() throws Exception {
+        String cartsSql = "CREATE TABLE carts (id int PRIMARY KEY);";
+        createSite("", ITEMS.formatted(", note text") + cartsSql, ITEMS.formatted("") + cartsSql);
+        // Each row has its own block, so that the table needs two passes. Row 5000 has a long value.
+        site.execute("""
+                ALTER TABLE items SET (fillfactor = 10), ALTER note SET STORAGE EXTERNAL;
+                INSERT INTO items SELECT n, n, repeat('~', CASE n WHEN 5000 THEN 9000 ELSE 500 END) FROM generate_series(1, 8000) n""");
+        try (TestingSourceProxy proxy = new TestingSourceProxy(server.getPort())) {
+            site.port = proxy.getPort();
+            site.startAndAwait();
+            AtomicLong noteByteCount = new AtomicLong();
+            AtomicInteger truncationCount = new AtomicInteger();
+            proxy.replyInterceptor = reply -> {
+                long byteCount =
+                        reply.chars().filter(character -> character == '~').count();
+                if (noteByteCount.addAndGet(byteCount) > 6000 * 500 && byteCount > 0) {
+                    noteByteCount.set(0);
+                    truncationCount.incrementAndGet();
+                    site.execute("UPDATE items SET amount = 0 WHERE id = 5000; TRUNCATE carts");
+                    site.awaitVersion();
+                    throw new IOException("The session has ended");
+                }
+            };
+            site.changeSchema(ITEMS.formatted(", note text") + cartsSql);
+
+            assertThat(truncationCount).hasPositiveValue();
+            site.assertEqualToSource(NOTES, "items");
+        }
     }
 
     @Test

@@ -9,16 +9,17 @@ import java.net.Socket;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
-/** A proxy of a PostgreSQL server that lets a test act before each request arrives there. */
+/** A proxy of a PostgreSQL server that lets a test act before each request or reply is passed on. */
 final class TestingSourceProxy implements AutoCloseable {
     private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
     private final ExecutorService executor = Executors.newCachedThreadPool();
 
     volatile Interceptor interceptor = _ -> {};
+    volatile Interceptor replyInterceptor = _ -> {};
 
-    /** Runs on the thread of the request's connection. An exception closes that connection. */
+    /** Runs on the thread of the connection. An exception closes that connection. */
     interface Interceptor {
-        void intercept(String request) throws Exception;
+        void intercept(String text) throws Exception;
     }
 
     TestingSourceProxy(int serverPort) throws IOException {
@@ -26,7 +27,7 @@ final class TestingSourceProxy implements AutoCloseable {
             while (true) {
                 Socket client = listener.accept();
                 Socket upstream = new Socket(InetAddress.getLoopbackAddress(), serverPort);
-                var _ = executor.submit(() -> forward(upstream, client, _ -> {}));
+                var _ = executor.submit(() -> forward(upstream, client, reply -> replyInterceptor.intercept(reply)));
                 var _ = executor.submit(() -> forward(client, upstream, request -> interceptor.intercept(request)));
             }
         });
