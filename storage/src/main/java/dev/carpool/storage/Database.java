@@ -21,6 +21,8 @@ import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,6 +40,10 @@ public final class Database implements AutoCloseable {
     private final long memoryLimitMib;
     private final BlockingQueue<DuckDBConnection> idleConnections = new ArrayBlockingQueue<>(MAX_IDLE_CONNECTIONS);
     private final Set<DuckDBConnection> pooledConnections = ConcurrentHashMap.newKeySet();
+
+    /** Each use of a pooled connection shares it, so that none runs under a lowered memory limit. */
+    private final ReadWriteLock memoryLimitLock = new ReentrantReadWriteLock();
+
     private volatile @Nullable CarpoolException storageFailure;
 
     /**
@@ -124,6 +130,7 @@ public final class Database implements AutoCloseable {
      * which rolls back its transaction and drops its temporary tables. Otherwise the function must drop them.
      */
     public <T extends @Nullable Object> T call(ConnectionFunction<T> function) {
+        memoryLimitLock.readLock().lock();
         try {
             DuckDBConnection pooled = idleConnections.poll();
             if (pooled == null) {
@@ -145,6 +152,8 @@ public final class Database implements AutoCloseable {
             throw recordFailure(DuckDbErrors.translate(e));
         } catch (CarpoolException e) {
             throw recordFailure(e);
+        } finally {
+            memoryLimitLock.readLock().unlock();
         }
     }
 
@@ -257,9 +266,19 @@ public final class Database implements AutoCloseable {
 
     /**
      * Returns cached blocks and freed memory to the operating system. DuckDB does that only when its limit is lowered, so
-     * call this only while no large query runs.
+     * this does nothing while a pooled connection is in use.
      */
     public void releaseCachedMemory() {
+        if (memoryLimitLock.writeLock().tryLock()) {
+            try {
+                lowerMemoryLimitBriefly();
+            } finally {
+                memoryLimitLock.writeLock().unlock();
+            }
+        }
+    }
+
+    private void lowerMemoryLimitBriefly() {
         try {
             execute("SET memory_limit = '32MiB'");
         } catch (CarpoolException e) {

@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** What stops a running statement. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -51,6 +54,44 @@ class StatementLimitsTest {
 
         assertThat(guard.call(() -> runQuery(runCount.get() == 0 ? ENDLESS_SQL : "SELECT 7")))
                 .isEqualTo("7");
+    }
+
+    @Test
+    void repetitionBesideAnotherStatementIsNotRefused() {
+        NativeMemoryGuard guard =
+                new NativeMemoryGuard(2 * GIB, () -> runCount.get() <= 2 ? nativeBytes.addAndGet(GIB) : 0);
+        CompletableFuture<Boolean> otherStart = new CompletableFuture<>();
+        CompletableFuture<Boolean> otherEnd = new CompletableFuture<>();
+        Thread.startVirtualThread(() -> guard.call(() -> otherStart.complete(true) && otherEnd.join()));
+        otherStart.join();
+
+        String result = guard.call(() -> {
+            try {
+                return runQuery(runCount.get() < 2 ? ENDLESS_SQL : "SELECT 7");
+            } finally {
+                if (runCount.get() == 2) {
+                    otherEnd.complete(true);
+                }
+            }
+        });
+
+        assertThat(result).isEqualTo("7");
+    }
+
+    @Test
+    void memoryLimitIsNotLoweredDuringAStatement(@TempDir Path directory) {
+        try (Database stored = Database.open(new Database.Options(directory.resolve("test.duckdb"), 1, 512, null))) {
+            stored.execute("CREATE TABLE t AS SELECT hash(range) AS h FROM range(6000000); CHECKPOINT");
+            stored.execute("SELECT bit_xor(h) FROM t");
+            String usageSql = "SELECT sum(memory_usage_bytes)::BIGINT FROM duckdb_memory()";
+
+            stored.run(_ -> CompletableFuture.runAsync(stored::releaseCachedMemory, Thread::startVirtualThread)
+                    .join());
+            assertThat(stored.queryLong(usageSql)).isGreaterThan(32 << 20);
+
+            stored.releaseCachedMemory();
+            assertThat(stored.queryLong(usageSql)).isLessThanOrEqualTo(32 << 20);
+        }
     }
 
     @Test
