@@ -131,6 +131,10 @@ final class ClusterClient implements AutoCloseable {
         return callCoordinator("/v1/catalog", HttpRequest.newBuilder(), CatalogSnapshot.class);
     }
 
+    CatalogSnapshot getLatestCatalog() throws IOException, InterruptedException {
+        return callCoordinator("/v1/catalog/latest", HttpRequest.newBuilder(), CatalogSnapshot.class);
+    }
+
     /** The caller must have confirmed the drops from expectedVersion. */
     CatalogSnapshot changeCatalog(long expectedVersion, List<TableSchema> tables)
             throws IOException, InterruptedException {

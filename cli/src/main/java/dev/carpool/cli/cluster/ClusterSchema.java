@@ -99,8 +99,22 @@ public final class ClusterSchema {
 
     /** Throws if the cluster cannot get the schema of a specification. It alters nothing. */
     static Plan planChange(ClusterClient client, ClusterSpec spec) throws IOException, InterruptedException {
+        CatalogSnapshot latest = client.getLatestCatalog();
+        return planChange(spec, client.getCatalog(), latest);
+    }
+
+    /** {@code latest} is newer than {@code current} if the sites have changes that restored coordinators lack. */
+    static Plan planChange(ClusterSpec spec, CatalogSnapshot current, CatalogSnapshot latest) throws IOException {
         List<TableSchema> declaredTables = ClusterDirectory.parseCatalog(spec).tables();
-        CatalogSnapshot current = client.getCatalog();
+        if (latest.version() > current.version() && hasTables(latest, declaredTables)) {
+            return new Plan(
+                    current.version(),
+                    declaredTables,
+                    List.of("take over the sites' catalog_version=" + latest.version()),
+                    findDeletions(spec, current, latest),
+                    List.of(),
+                    latest);
+        }
         SchemaChange.Result change = SchemaChange.derive(current, declaredTables);
         for (TableSchema table : change.catalog().tables()) {
             for (ColumnSchema column : table.columns()) {
@@ -127,6 +141,15 @@ public final class ClusterSchema {
                 findDeletions(spec, current, change.catalog()),
                 addedTables,
                 change.catalog());
+    }
+
+    private static boolean hasTables(CatalogSnapshot catalog, List<TableSchema> declaredTables) {
+        try {
+            return SchemaChange.derive(catalog, declaredTables).steps().isEmpty();
+        } catch (CarpoolException _) {
+            // The tables differ in a way that no change can apply.
+            return false;
+        }
     }
 
     /** Lists the dropped tables and columns that a site with the embedded source holds. */

@@ -137,6 +137,27 @@ class LocalClusterFilesTest {
                 .containsExactly("table products");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"integer", "text"})
+    void takesOverTheSitesCatalogWithAColumnThatWasAddedAgain(String type) throws IOException {
+        ClusterSpec configured = configureCluster(Map.of());
+        String ddl = "CREATE TABLE products (id integer); CREATE TABLE sales (id integer%s)";
+        ClusterSpec original = configured.with(writeFile("original.sql", ddl.formatted(", coupon integer")), Map.of());
+        ClusterSpec dropped = configured.with(writeFile("dropped.sql", ddl.formatted("")), Map.of());
+        ClusterSpec added = configured.with(writeFile("added.sql", ddl.formatted(", coupon " + type)), Map.of());
+        CatalogSnapshot restored = ClusterDirectory.parseCatalog(original).getSnapshot();
+        CatalogSnapshot latest = restored;
+        for (ClusterSpec spec : List.of(dropped, added)) {
+            latest = ClusterSchema.planChange(spec, latest, latest).catalog();
+        }
+
+        ClusterSchema.Plan plan = ClusterSchema.planChange(added, restored, latest);
+
+        assertThat(plan.catalog()).isEqualTo(latest);
+        assertThat(plan.steps()).containsExactly("take over the sites' catalog_version=2");
+        assertThat(plan.deletions()).containsExactly("column sales.coupon");
+    }
+
     /** An overwritten file is empty after a power loss. A replacement is synchronized, and leaves the old file's links alone. */
     @ParameterizedTest
     @ValueSource(strings = {"nodes/site-1/tls/ca.pem", "schema.sql"})

@@ -46,6 +46,12 @@ public final class CatalogService {
                 .orElseThrow(() -> new CarpoolException(ErrorCode.CANNOT_CONNECT_NOW, "The cluster is starting"));
     }
 
+    /** Like {@link #getCatalog}, but returns a site's later version if a restore has lost it. */
+    public CatalogSnapshot getLatestCatalog() {
+        CatalogSnapshot current = getCatalog();
+        return findSiteCatalog(current).orElse(current);
+    }
+
     /** Waits until this node has applied everything that was acknowledged before the call, the catalog included. */
     public void synchronizeWithLeader() {
         log.commit(new Command.Barrier());

@@ -43,6 +43,8 @@ public final class MembershipRoutes {
                 }));
         CatalogService catalog = service.getCatalogService();
         routes.add("GET", "/v1/catalog", Access.OPERATOR, _ -> HttpResponse.json(200, catalog.getCatalog()));
+        routes.add(
+                "GET", "/v1/catalog/latest", Access.OPERATOR, _ -> HttpResponse.json(200, catalog.getLatestCatalog()));
         routes.add("PUT", "/v1/catalog", Access.OPERATOR, request -> {
             CatalogChange change = request.readJson(CatalogChange.class);
             return applyChange(
