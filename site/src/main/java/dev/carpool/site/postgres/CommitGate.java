@@ -8,7 +8,6 @@ import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -63,12 +62,12 @@ final class CommitGate {
             Heartbeats heartbeats,
             Source source,
             SourceCatalog catalog,
-            Map<String, Long> labelLsns) {
+            SourcePosition.Encoder positions) {
         this.store = store;
         this.heartbeats = heartbeats;
         this.source = source;
         this.catalog = catalog;
-        this.positions = new SourcePosition.Encoder(catalog, labelLsns);
+        this.positions = positions;
     }
 
     /** Returns the end of the last commit that the store has received in this session, or 0. */

@@ -70,7 +70,7 @@ final class InitialCopy implements TableLoader {
             store.replaceWithCopy(
                     this,
                     copyMicros,
-                    new SourcePosition.Encoder(catalog, Map.of())
+                    new SourcePosition.Encoder(catalog, Map.of(), Map.of())
                             .encode(slotInfo.getConsistentPoint().asLong(), copyMicros, catalog));
             source.setAutoCommit(true);
         } catch (SQLException | RuntimeException e) {

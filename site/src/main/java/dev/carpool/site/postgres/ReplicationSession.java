@@ -270,8 +270,12 @@ final class ReplicationSession {
         }
         StallHandler stalls = new StallHandler(source.control, stream);
         ControlConnection control = new ControlConnection(source.control, stalls);
-        CommitGate gate =
-                new CommitGate(store, heartbeats, createGateSource(control, partitions, stalls), verified, labelLsns);
+        CommitGate gate = new CommitGate(
+                store,
+                heartbeats,
+                createGateSource(control, partitions, stalls),
+                verified,
+                new SourcePosition.Encoder(verified, labelLsns, position.getLostColumns(verified)));
         TransactionAssembler assembler = new TransactionAssembler(
                 new ChangeDecoder(
                         verified,

@@ -13,6 +13,7 @@ import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.TableSchema;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param partitionChangeCount that of the {@link SourceCatalog} at the same time; null if an older release wrote the position
  * @param tables by {@link #getKey}
  * @param labelLsns for each enum label that may have an earlier label's name, the LSN from which the name means it
+ * @param lostColumns the last fingerprints of the declared columns that the source no longer has, by table key and name
  */
 record SourcePosition(
         int formatVersion,
@@ -32,15 +34,18 @@ record SourcePosition(
         long xmin,
         @Nullable Long partitionChangeCount,
         Map<String, TableFingerprint> tables,
-        @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Long> labelLsns) {
+        @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Long> labelLsns,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, TableFingerprint.Column> lostColumns) {
     static final int FORMAT_VERSION = 3;
 
     /** Writes positions. It encodes the fingerprints once, since every commit has a position. */
     static final class Encoder {
         private final RawValue tables;
         private final RawValue labelLsns;
+        private final RawValue lostColumns;
 
-        Encoder(SourceCatalog catalog, Map<String, Long> labelLsns) {
+        Encoder(SourceCatalog catalog, Map<String, Long> labelLsns, Map<String, TableFingerprint.Column> lostColumns) {
+            this.lostColumns = new RawValue(Json.toText(lostColumns));
             this.labelLsns = new RawValue(Json.toText(labelLsns));
             tables = new RawValue(
                     Json.MAPPER.valueToTree(catalog.getFingerprints()).toString());
@@ -56,6 +61,7 @@ record SourcePosition(
                     .put("partition_change_count", latestCatalog.partitionChangeCount())
                     .putRawValue("tables", tables)
                     .putRawValue("label_lsns", labelLsns)
+                    .putRawValue("lost_columns", lostColumns)
                     .toString();
         }
     }
@@ -82,6 +88,21 @@ record SourcePosition(
         return catalog.hasPartitionedTable()
                 && partitionChangeCount != null
                 && (partitionChangeCount < 0 || partitionChangeCount != catalog.partitionChangeCount());
+    }
+
+    /** Returns the {@link #lostColumns} of a later position that has {@code catalog}. */
+    Map<String, TableFingerprint.Column> getLostColumns(SourceCatalog catalog) {
+        Map<String, TableFingerprint.Column> columns = new TreeMap<>();
+        for (SourceTable table : catalog.tables()) {
+            for (ColumnSchema column : table.getMissingColumns()) {
+                String key = getKey(table.schema(), column);
+                Optional.ofNullable(tables.get(getKey(table.schema())))
+                        .map(fingerprint -> fingerprint.columns().get(column.declaredName()))
+                        .or(() -> Optional.ofNullable(lostColumns.get(key)))
+                        .ifPresent(fingerprint -> columns.put(key, fingerprint));
+            }
+        }
+        return columns;
     }
 
     /** Returns the rows of a table that the release which wrote format 2 may have stored wrongly. */
@@ -125,6 +146,10 @@ record SourcePosition(
         return table.declaredName() + (table.addedVersion() == 0 ? "" : "@" + table.addedVersion());
     }
 
+    private static String getKey(TableSchema table, ColumnSchema column) {
+        return getKey(table) + "." + column.declaredName();
+    }
+
     /** Returns whether the store has followed a table up to a position of any format. */
     static boolean hasTable(String json, TableSchema table) {
         JsonNode tree = parseTree(json);
@@ -138,6 +163,12 @@ record SourcePosition(
     static Optional<TableFingerprint> findFingerprint(String json, TableSchema table) {
         return Optional.ofNullable(parseTree(json).path("tables").get(getKey(table)))
                 .map(tree -> Json.MAPPER.convertValue(tree, TableFingerprint.class));
+    }
+
+    /** Returns one of the {@link #lostColumns} of a position of any format. */
+    static Optional<TableFingerprint.Column> findLostColumn(String json, TableSchema table, ColumnSchema column) {
+        return Optional.ofNullable(parseTree(json).path("lost_columns").get(getKey(table, column)))
+                .map(tree -> Json.MAPPER.convertValue(tree, TableFingerprint.Column.class));
     }
 
     private static JsonNode parseTree(String json) {

@@ -32,6 +32,10 @@ record TableFingerprint(
         String getValueIdentity() {
             return identity.replaceFirst("/1043$", "/25");
         }
+
+        String getIdentityWithoutTypes() {
+            return identity.substring(0, identity.lastIndexOf('/'));
+        }
     }
 
     /** {@code attachment} is changed by detaching the leaf or an ancestor, and {@code file} by any rewrite or truncation. */

@@ -53,14 +53,12 @@ final class ZoneConversions {
 
     /**
      * Throws if a column has gained or lost its zone since {@code positionJson} in a session that may not have been in
-     * UTC. PostgreSQL keeps the table's file only for a conversion in UTC.
+     * UTC. ALTER COLUMN TYPE keeps the table's file only in UTC, and nothing is known of a column that replaced another.
      */
     static void checkRetypedColumns(SourceCatalog catalog, String positionJson) {
         for (SourceTable table : catalog.tables()) {
             for (ColumnSchema column : findConvertedColumns(table)) {
-                if (SourcePosition.findFingerprint(positionJson, table.schema())
-                        .filter(earlier -> isRetyped(column.declaredName(), earlier, table.getFingerprint()))
-                        .isPresent()) {
+                if (isRetyped(table, column, positionJson)) {
                     throw new CarpoolException(
                             ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
                             ("column \"%s\" of %s was converted to or from timestamptz in an unknown time zone: give it the same type"
@@ -71,15 +69,24 @@ final class ZoneConversions {
         }
     }
 
-    private static boolean isRetyped(String columnName, TableFingerprint earlier, TableFingerprint current) {
-        TableFingerprint.Column before = earlier.columns().get(columnName);
-        TableFingerprint.Column after = current.columns().get(columnName);
-        return before != null
-                && after != null
-                && hasZone(before) != hasZone(after)
-                && !current.leaves().isEmpty()
-                && current.leaves().entrySet().stream()
-                        .noneMatch(earlier.leaves().entrySet()::contains);
+    private static boolean isRetyped(SourceTable table, ColumnSchema column, String positionJson) {
+        TableFingerprint current = table.getFingerprint();
+        TableFingerprint earlier =
+                SourcePosition.findFingerprint(positionJson, table.schema()).orElse(null);
+        TableFingerprint.Column after = current.columns().get(column.declaredName());
+        if (earlier == null || after == null || current.leaves().isEmpty()) {
+            return false;
+        }
+        TableFingerprint.Column before = earlier.columns().get(column.declaredName());
+        if (before == null) {
+            return SourcePosition.findLostColumn(positionJson, table.schema(), column)
+                    .filter(lost -> hasZone(lost) != hasZone(after))
+                    .isPresent();
+        }
+        return hasZone(before) != hasZone(after)
+                && (!before.getIdentityWithoutTypes().equals(after.getIdentityWithoutTypes())
+                        || current.leaves().entrySet().stream()
+                                .noneMatch(earlier.leaves().entrySet()::contains));
     }
 
     private static boolean hasZone(TableFingerprint.@Nullable Column column) {

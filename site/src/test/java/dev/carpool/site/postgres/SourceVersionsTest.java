@@ -155,6 +155,41 @@ class SourceVersionsTest extends TestingSourceBase {
         assertThat(site.querySite(TIMES, "t", site.awaitVersion())).isEqualTo(expected);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void stallsAtColumnThatIsReplacedByOneWithoutZone(boolean isMissingInBetween) throws SQLException {
+        createSite("CREATE TABLE t (id int PRIMARY KEY, sold_at timestamptz)");
+        site.execute("INSERT INTO t VALUES (1, '2026-03-02 08:00Z')");
+        site.startAndAwait();
+        site.close();
+        site.execute(
+                "SET TimeZone = 'Asia/Tokyo'; ALTER TABLE t ADD local timestamp; UPDATE t SET local = sold_at; ALTER TABLE t DROP sold_at");
+        for (int index = 0; isMissingInBetween && index < 2; index++) {
+            site.startAndAwait();
+            site.close();
+        }
+        site.execute("ALTER TABLE t RENAME local TO sold_at");
+        site.start();
+
+        site.awaitUnavailableReason("unknown time zone");
+    }
+
+    @Test
+    void followsConvertedColumnThatIsRenamedForATime() throws SQLException {
+        createSite(
+                "",
+                "CREATE TABLE t (id int PRIMARY KEY, sold_at timestamp); INSERT INTO t VALUES (1, '2026-03-02 08:00')",
+                "CREATE TABLE t (id int PRIMARY KEY, sold_at timestamptz)");
+        site.startAndAwait();
+        List<List<String>> expected = site.querySite(TIMES, "t", site.awaitVersion());
+        site.execute("ALTER TABLE t RENAME sold_at TO other");
+        site.awaitVersion();
+        site.execute("ALTER TABLE t RENAME other TO sold_at");
+        site.awaitBackfill();
+
+        assertThat(site.querySite(TIMES, "t", site.awaitVersion())).isEqualTo(expected);
+    }
+
     @Test
     void followsColumnThatASessionInUtcRetypes() throws SQLException {
         createSite("CREATE TABLE t (id int PRIMARY KEY, sold_at timestamp)");
