@@ -10,6 +10,6 @@
 earlier conjuncts. Dropping the guard instead would have raised errors on rows without a match.
 
 **Cost:** For each such operand, one more grouping and hash join. The other input is scanned twice or materialized.
-Conditions of other forms remain slow: see `outer_join_with_computed_range_is_quadratic`.
+For conditions of other forms, see `outer_join_with_computed_range_is_quadratic`.
 
 **Test:** `PlanShapeTest.hashJoinUsesComputedOperands` and `BoundaryAgreementTest.evaluatesJoinOperandsOnlyOnMatchingRows`.

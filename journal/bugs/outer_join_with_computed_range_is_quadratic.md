@@ -1,16 +1,15 @@
-# An outer join on a key and a computed range is quadratic
-
-**Status:** open.
+# An outer join on a key and another condition was quadratic
 
 **Found by:** the fixer of `join_key_with_arithmetic_times_out`, in DuckDB's plan.
 
-**Symptom:** `a LEFT JOIN b ON b.k = a.k AND b.n BETWEEN a.n - 1 AND a.n + 1` runs as a nested loop.
+**Symptom:** `a LEFT JOIN b ON b.k = a.k AND b.n BETWEEN a.n - 1 AND a.n + 1` timed out on 200,000 rows, as it does at commit 9749675. So did a key beside `OR`, `LIKE` or a condition on the preserved input.
 
-**Cause:** The upper bound can overflow, so it is guarded by the lower one. DuckDB uses no hash table for an outer join
-whose condition has such a `CASE`.
+**Cause:** DuckDB uses no hash table for an outer join unless each conjunct compares the two inputs. A guarded conjunct is a `CASE`.
 
-**Attempt:** `JoinOperandExtractor` extracts the lower bound. It finds the rows that reach an operand by a join on
-distinct keys, which cannot express an earlier inequality. An inner join followed by an outer join on row numbers has
-not been tried.
+**Fix:** `OuterJoinSplitter` finds the matching values of the condition's columns with an inner join, and adds the rows of both inputs with two outer joins on those values.
 
-**Test:** `PlanShapeTest.hashJoinUsesComputedRange`, expected to fail.
+**What failed on the way:** `JoinOperandExtractor` finds the rows that reach an operand by a join on distinct keys, which cannot express an earlier inequality.
+
+**Cost:** Three hash joins and a grouping replace the nested loop. Each input is scanned twice or materialized. A join still compares all pairs if its only key can fail and follows an inequality.
+
+**Test:** `PlanShapeTest.outerJoinUsesItsKeyBesideAnyCondition` and `BoundaryAgreementTest.splitsAnOuterJoinWithoutChangingItsRows`.

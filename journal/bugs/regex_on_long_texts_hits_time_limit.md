@@ -10,6 +10,6 @@
 
 **What failed on the way:** Nothing.
 
-**Cost:** The matcher remains up to 50 times slower on such patterns than Java's, which gave wrong matches.
+**Cost:** None. The matcher's speed is [another bug](regex_on_long_texts_times_out.md).
 
 **Test:** `FunctionCancellationTest.timeoutAppliesToEachValue`.

@@ -1,15 +1,15 @@
-# A temporary table from a query has other type modifiers than in PostgreSQL
+# A temporary table from a query had other type modifiers than in PostgreSQL
 
 **Found by:** the clients tester.
 
-**Symptom:** After `CREATE TEMP TABLE ... AS`, inserts were not rounded in a column from `coalesce`, `nullif`, a scalar subquery, `ARRAY[]` or a cast to `timestamp(0)`. `max` and `lag` of a `char(4)` keep the length. `INSERT ... VALUES ('new'::state)` failed with 42704.
+**Symptom:** After `CREATE TEMP TABLE ... AS`, inserts were not rounded in a column from `coalesce`, `nullif`, a scalar subquery, `ARRAY[]` or a cast to `timestamp(0)`. `max` and `lag` of a `char(4)` kept the length. `INSERT ... VALUES ('new'::state)` failed with 42704.
 
-**Cause:** `DeclaredTypes` followed only columns and casts. `ConstantRows` bound values without the catalog's enums.
+**Cause:** `DeclaredTypes` followed only the numeric scales of columns and casts. `ConstantRows` bound values without the catalog's enums.
 
-**Fix:** Conditionals and scalar subqueries record the sources of their scale. A row that names an unknown type runs as a query. The bug is open for arrays, time precisions and the length of `char(n)`, for which no fix was tried. `SqlType` has no time precision, and pads by the length.
+**Fix:** `DeclaredTypes` follows all type modifiers, through conditionals, arrays, subqueries, groupings, set operations and `WITH` queries. Aggregates and window functions drop them. A cast applies modifiers to array elements. A row that names an unknown type runs as a query.
 
 **What failed on the way:** Nothing.
 
-**Cost:** None.
+**Cost:** A stored column of a view or a temporary table has a new, optional field for its time precision.
 
-**Test:** `SessionStateTest.tableFromAQueryKeepsTheScaleOfConditionalsAndSubqueries` and `ConstantRowsTest`. `SessionStateTest.tableFromAQueryKeepsTheModifiersOfTimestampsAndArrays` is expected to fail.
+**Test:** The `tableFromAQuery` tests and `arrayColumnChecksTheLengthOfItsElements` of `SessionStateTest`, `BoundaryAgreementTest.castAppliesModifiersToArrayElements` and `ConstantRowsTest`.

@@ -25,7 +25,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
 
@@ -196,12 +195,95 @@ class SessionStateTest {
     }
 
     @Test
-    @ExpectedToFail(value = "temporary_table_types_differ", withExceptions = AssertionError.class)
     void tableFromAQueryKeepsTheModifiersOfTimestampsAndArrays() throws SQLException {
         execute("CREATE TEMP TABLE rounded AS SELECT now()::timestamp(0) AS a, ARRAY[price] AS b FROM items LIMIT 0");
         execute("INSERT INTO rounded VALUES ('2026-01-01 00:00:00.7', '{1.006}')");
 
         assertThat(queryRows(connection, "TABLE rounded")).containsExactly("2026-01-01 00:00:01|{1.01}");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            SELECT max(c) FROM source                                                      | bpchar
+            SELECT lag(v) OVER () FROM source                                              | character varying
+            SELECT coalesce(v, v) FROM source                                              | character varying(2)
+            SELECT v FROM source UNION SELECT v FROM source                                | character varying(2)
+            SELECT DISTINCT ARRAY[c] FROM source                                           | character(4)[]
+            SELECT t, t::timestamp AS u FROM source                                        | timestamp(1) without time zone
+            SELECT t FROM source a FULL JOIN source b USING (t)                            | timestamp(1) without time zone
+            WITH w AS (SELECT t FROM source LIMIT 1) SELECT b.t FROM w a, w b              | timestamp(1) without time zone
+            SELECT current_timestamp(0)                                                    | timestamp(0) with time zone
+            """)
+    void tableFromAQueryHasPostgresTypeModifiers(String query, String expectedType) throws SQLException {
+        execute("CREATE TEMP TABLE source (c char(4), v varchar(2), t timestamp(1)); CREATE TEMP TABLE target AS "
+                + query);
+
+        assertThat(
+                        queryRows(
+                                connection,
+                                "SELECT format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = 'target'::regclass AND attnum = 1"))
+                .containsExactly(expectedType);
+    }
+
+    @Test
+    void arrayColumnChecksTheLengthOfItsElements() throws SQLException {
+        execute(
+                "CREATE TEMP TABLE codes (v varchar(2)[], c char(2)[]); INSERT INTO codes VALUES (ARRAY['a   ', NULL], '{a}')");
+
+        assertThat(queryRows(connection, "TABLE codes")).containsExactly("{\"a \",NULL}|{\"a \"}");
+        assertThatThrownBy(() -> execute("INSERT INTO codes VALUES ('{abc}')")).hasMessageContaining("value too long");
+    }
+
+    @Test
+    void catalogResolvesNamesAsQueriesDo() throws SQLException {
+        assertThat(
+                        queryRows(
+                                connection,
+                                "SELECT to_regclass(' Public . ITEMS'), to_regclass('\"ITEMS\"') IS NULL, to_regtype('INT[]'), 'VARCHAR(3)'::regtype"))
+                .containsExactly("items|t|integer[]|character varying");
+
+        execute("CREATE TEMP TABLE items (code text PRIMARY KEY)");
+
+        assertThat(
+                        queryRows(
+                                connection,
+                                "SELECT attname, attnotnull, 'public.items'::regclass, pg_table_is_visible('public.items'::regclass) FROM pg_attribute WHERE attrelid = 'items'::regclass AND attrelid = to_regclass('pg_temp.items')"))
+                .containsExactly("code|t|public.items|f");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5.5s,5500ms", "60000,1min", "1.5 min,90s", "1e5,100s", "0.0001s,0", "90000000us,90s"})
+    void statementTimeoutHasPostgresSyntax(String value, String expected) throws SQLException {
+        execute("SET statement_timeout = '" + value + "'");
+
+        assertThat(queryRows(connection, "SHOW statement_timeout")).containsExactly(expected);
+    }
+
+    @Test
+    void byteaOutputAppliesToQueries() throws SQLException {
+        String sql = "SELECT '\\x4100'::bytea::text";
+        assertThat(queryRows(connection, sql)).containsExactly("\\x4100");
+
+        execute("SET bytea_output = escape");
+
+        assertThat(queryRows(connection, sql)).containsExactly("A\\000");
+    }
+
+    @Test
+    void preparedStatementKeepsTheTimeZoneOfItsLiterals() throws SQLException {
+        execute(
+                "SET TimeZone = 'Asia/Tokyo'; PREPARE p AS SELECT timestamptz '2026-01-01 12:00'::text, $1::timestamptz::text");
+        try (PreparedStatement statement = connection.prepareStatement("SELECT timestamptz '2026-01-01 12:00'::text")) {
+            statement.executeQuery().close();
+            execute("SET TimeZone = 'UTC'");
+
+            assertThat(queryRows(connection, "EXECUTE p ('2026-01-01 12:00')"))
+                    .containsExactly("2026-01-01 03:00:00+00|2026-01-01 12:00:00+00");
+            try (ResultSet rows = statement.executeQuery()) {
+                rows.next();
+                assertThat(rows.getString(1)).isEqualTo("2026-01-01 03:00:00+00");
+            }
+        }
     }
 
     @Test

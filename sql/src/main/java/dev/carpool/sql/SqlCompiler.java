@@ -7,9 +7,7 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.query.CompiledQuery;
-import dev.carpool.core.query.Namespace;
 import dev.carpool.core.query.QueryContext;
-import dev.carpool.core.query.QueryContext.Parameter;
 import dev.carpool.sql.bind.Binder;
 import dev.carpool.sql.decompose.Decomposer;
 import dev.carpool.sql.decompose.ResidualPartitioner;
@@ -25,7 +23,6 @@ import dev.carpool.sql.rewrite.Predicates;
 import dev.carpool.sql.write.RelationWriter;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Compiles SQL into fragments and a residual query. Thread-safe. */
@@ -42,13 +39,12 @@ public final class SqlCompiler {
                     key.getLength() + query.residualSql().length())
             .build();
 
-    /** The component nowMicros is present only for a query that reads {@code now()}. */
-    private record CacheKey(
-            String sql, String timeZone, List<Parameter> parameters, Namespace namespace, OptionalLong nowMicros) {
+    /** The context has nowMicros 0 unless dependsOnTime, which is set for a query that reads {@code now()}. */
+    private record CacheKey(String sql, QueryContext context, boolean dependsOnTime) {
         int getLength() {
             return sql.length()
-                    + Math.toIntExact(namespace.getLength())
-                    + parameters.stream()
+                    + Math.toIntExact(context.namespace().getLength())
+                    + context.parameters().stream()
                             .mapToInt(parameter ->
                                     String.valueOf(parameter.text()).length())
                             .sum();
@@ -73,9 +69,9 @@ public final class SqlCompiler {
         }
         try {
             BoundQuery bound = binder.bind(sql, context);
-            CompiledQuery compiled = new BindingSession(context.timeZone(), context.nowMicros())
+            CompiledQuery compiled = new BindingSession(context)
                     .run(() -> SiteRestriction.restrictQuery(
-                            decompose(bound, context.timeZone()),
+                            decompose(bound, context),
                             context.namespace().privileges().sites()));
             cache.put(createKey(sql, context, bound.dependsOnTime()), compiled);
             return compiled;
@@ -102,15 +98,10 @@ public final class SqlCompiler {
     }
 
     private static CacheKey createKey(String sql, QueryContext context, boolean dependsOnTime) {
-        return new CacheKey(
-                sql,
-                context.timeZone(),
-                context.parameters(),
-                context.namespace(),
-                dependsOnTime ? OptionalLong.of(context.nowMicros()) : OptionalLong.empty());
+        return new CacheKey(sql, dependsOnTime ? context : context.withNowMicros(0), dependsOnTime);
     }
 
-    private CompiledQuery decompose(BoundQuery bound, String timeZone) {
+    private CompiledQuery decompose(BoundQuery bound, QueryContext context) {
         ColumnAllocator allocator = new ColumnAllocator();
         List<Expression.Column> output = bound.root().getOutput();
         OrderedRelation ordered = OrderedRelation.of(bound.root(), allocator);
@@ -120,7 +111,7 @@ public final class SqlCompiler {
         Relation residual = decomposer.decompose(normalized);
         RelationWriter writer = new RelationWriter(catalog);
         List<Expression> values = output.stream()
-                .map(column -> TextFormat.toText(column, timeZone))
+                .map(column -> TextFormat.toText(column, context))
                 .toList();
         String residualSql = writer.toQuerySql(residual, values, ordered.keys());
         return new CompiledQuery(

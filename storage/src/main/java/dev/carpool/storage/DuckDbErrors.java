@@ -36,6 +36,7 @@ public final class DuckDbErrors {
             new Rule(
                     "^(Conversion|Out of Range): (Date|date|Timestamp|timestamp|time).* out of range",
                     ErrorCode.DATETIME_FIELD_OVERFLOW),
+            new Rule("^Out of Range:.*(?i:interval)", ErrorCode.DATETIME_FIELD_OVERFLOW),
             new Rule("^Conversion: invalid (date|time|timestamp) field", ErrorCode.INVALID_DATETIME_FORMAT),
             new Rule("^Conversion: Could not convert string .* to INTERVAL", ErrorCode.INVALID_DATETIME_FORMAT),
             new Rule(

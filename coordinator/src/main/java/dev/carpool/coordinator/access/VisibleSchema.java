@@ -13,7 +13,8 @@ import java.util.stream.Stream;
 public record VisibleSchema(List<TableSchema> tables, List<View> views, List<TableSchema> temporaryTables) {
     public static List<ColumnSchema> toColumns(List<ResultColumn> columns) {
         return columns.stream()
-                .map(column -> new ColumnSchema(column.name(), column.type(), true))
+                .map(column ->
+                        new ColumnSchema(column.name(), column.type(), true).withTimePrecision(column.timePrecision()))
                 .toList();
     }
 

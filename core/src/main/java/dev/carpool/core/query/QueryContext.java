@@ -1,5 +1,6 @@
 package dev.carpool.core.query;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.carpool.core.catalog.SqlType;
 import java.util.List;
 import java.util.Objects;
@@ -11,8 +12,16 @@ import org.jspecify.annotations.Nullable;
  * @param nowMicros the value of {@code now()}, in microseconds since the Unix epoch
  * @param timeZone the session's IANA time zone
  * @param parameters the values of {@code $1..}
+ * @param literalTimeZone the zone of timestamptz literals, if the statement was prepared in another one than timeZone
+ * @param escapesBytea whether {@code bytea_output} is {@code escape}
  */
-public record QueryContext(long nowMicros, String timeZone, List<Parameter> parameters, Namespace namespace) {
+public record QueryContext(
+        long nowMicros,
+        String timeZone,
+        List<Parameter> parameters,
+        Namespace namespace,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String literalTimeZone,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean escapesBytea) {
     public QueryContext {
         // Submissions in version 1 of the query log have no namespace.
         namespace = Objects.requireNonNullElse(namespace, Namespace.TABLES);
@@ -22,8 +31,16 @@ public record QueryContext(long nowMicros, String timeZone, List<Parameter> para
         this(nowMicros, timeZone, parameters, Namespace.TABLES);
     }
 
+    public QueryContext(long nowMicros, String timeZone, List<Parameter> parameters, Namespace namespace) {
+        this(nowMicros, timeZone, parameters, namespace, null, false);
+    }
+
     public QueryContext withNamespace(Namespace newNamespace) {
-        return new QueryContext(nowMicros, timeZone, parameters, newNamespace);
+        return new QueryContext(nowMicros, timeZone, parameters, newNamespace, literalTimeZone, escapesBytea);
+    }
+
+    public QueryContext withNowMicros(long newMicros) {
+        return new QueryContext(newMicros, timeZone, parameters, namespace, literalTimeZone, escapesBytea);
     }
 
     /**

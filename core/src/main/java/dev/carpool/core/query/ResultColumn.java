@@ -1,6 +1,19 @@
 package dev.carpool.core.query;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.carpool.core.catalog.SqlType;
+import org.jspecify.annotations.Nullable;
 
-/** A column of an answer. */
-public record ResultColumn(String name, SqlType type) {}
+/**
+ * A column of an answer, a view or a temporary table.
+ *
+ * @param timePrecision the fractional digits that the type declares for a time, timestamp or interval, if under 6
+ */
+public record ResultColumn(
+        String name,
+        SqlType type,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer timePrecision) {
+    public ResultColumn(String name, SqlType type) {
+        this(name, type, null);
+    }
+}

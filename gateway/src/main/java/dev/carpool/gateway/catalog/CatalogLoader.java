@@ -1,6 +1,6 @@
 package dev.carpool.gateway.catalog;
 
-import static dev.carpool.core.SqlText.quoteIdentifier;
+import static dev.carpool.sql.value.ObjectNames.formatName;
 
 import dev.carpool.coordinator.access.VisibleSchema;
 import dev.carpool.core.catalog.ColumnSchema;
@@ -9,6 +9,7 @@ import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.query.View;
 import dev.carpool.gateway.types.ScalarType;
 import dev.carpool.gateway.types.WireType;
+import dev.carpool.sql.value.ObjectNames;
 import dev.carpool.sql.value.SystemTypes.ObjectId;
 import dev.carpool.sql.value.Types;
 import dev.carpool.storage.Database;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Creates and fills the emulated catalog for a user's schema. */
 final class CatalogLoader {
@@ -28,10 +30,12 @@ final class CatalogLoader {
     private static final int USER_OID_COUNT = 1 << 30;
     private static final int TEMPORARY_SCHEMA_OID = 16_382;
     private static final int VARIABLE_HEADER_SIZE = 4;
+    private static final int ALL_INTERVAL_FIELDS = 0x7FFF << 16;
 
     private final CatalogRows rows;
     private final boolean hasViewColumns;
     private final Set<String> relationNames = new HashSet<>();
+    private final Set<String> temporaryNames = new HashSet<>();
     private final Set<String> roleNames = new HashSet<>();
     private final Set<String> enumNames = new HashSet<>();
     private final Map<Integer, String> keysByOid = new HashMap<>();
@@ -52,11 +56,10 @@ final class CatalogLoader {
                         type.getInternalName(),
                         type.getSqlName(),
                         type.getCategory()));
-        schema.tables().forEach(loader::addTable);
+        schema.temporaryTables().forEach(table -> loader.temporaryNames.add(table.name()));
+        schema.tables().forEach(table -> loader.addTable(table, 2200));
         schema.views().forEach(loader::addView);
-        schema.temporaryTables()
-                .forEach(table ->
-                        loader.addRelation(table.name(), 'r', table.columns(), false, TEMPORARY_SCHEMA_OID, 10));
+        schema.temporaryTables().forEach(table -> loader.addTable(table, TEMPORARY_SCHEMA_OID));
         if (!schema.temporaryTables().isEmpty()) {
             loader.addRow("pg_namespace", "oid, nspname, nspowner", TEMPORARY_SCHEMA_OID, "pg_temp", 10);
         }
@@ -128,9 +131,9 @@ final class CatalogLoader {
         addRow("pg_object", "class, oid, name, definition", objectClass, oid, name, definition);
     }
 
-    private void addTable(TableSchema table) {
+    private void addTable(TableSchema table, int namespaceOid) {
         int tableOid = addRelation(
-                table.name(), 'r', table.columns(), !table.primaryKey().isEmpty(), 2200, 10);
+                table.name(), 'r', table.columns(), !table.primaryKey().isEmpty(), namespaceOid, 10);
         if (table.primaryKey().isEmpty()) {
             return;
         }
@@ -140,8 +143,9 @@ final class CatalogLoader {
         List<Integer> numbers = columns.stream()
                 .map(column -> table.columns().indexOf(column) + 1)
                 .toList();
-        int indexOid = addRelation(keyName, 'i', columns, false, 2200, 10);
-        int constraintOid = assignOid("constraint " + keyName);
+        int indexOid = addRelation(keyName, 'i', columns, false, namespaceOid, 10);
+        int constraintOid =
+                assignOid("constraint " + keyName + (namespaceOid == TEMPORARY_SCHEMA_OID ? " temporary" : ""));
         addRow(
                 "pg_index",
                 "indexrelid, indrelid, indnatts, indnkeyatts, indkey, indoption, indisunique, indisprimary, indimmediate,"
@@ -163,7 +167,7 @@ final class CatalogLoader {
                 "oid, conname, connamespace, contype, convalidated, conrelid, conindid, conkey, conislocal",
                 constraintOid,
                 keyName,
-                2200,
+                namespaceOid,
                 'p',
                 true,
                 tableOid,
@@ -171,14 +175,14 @@ final class CatalogLoader {
                 numbers,
                 true);
         String columnList =
-                table.primaryKey().stream().map(CatalogLoader::formatName).collect(Collectors.joining(", ", "(", ")"));
+                table.primaryKey().stream().map(ObjectNames::formatName).collect(Collectors.joining(", ", "(", ")"));
         addObject("constraint", constraintOid, keyName, "PRIMARY KEY " + columnList);
         addObject(
                 "0",
                 indexOid,
                 keyName,
-                "CREATE UNIQUE INDEX %s ON public.%s USING btree %s"
-                        .formatted(formatName(keyName), formatName(table.name()), columnList));
+                "CREATE UNIQUE INDEX %s ON %s USING btree %s"
+                        .formatted(formatName(keyName), qualifyName(table.name(), namespaceOid), columnList));
         for (int index = 0; index < columns.size(); index++) {
             addObject(
                     Integer.toString(index + 1),
@@ -209,7 +213,9 @@ final class CatalogLoader {
     private int addRelation(
             String name, char kind, List<ColumnSchema> columns, boolean hasIndex, int namespaceOid, int ownerOid) {
         int oid = assignOid(kind + " " + name + (relationNames.add(name) ? "" : " " + relationNames.size()));
-        addObject("regclass", oid, formatName(name), name);
+        String qualifiedName = qualifyName(name, namespaceOid);
+        boolean isHidden = namespaceOid != TEMPORARY_SCHEMA_OID && temporaryNames.contains(name);
+        addObject("regclass", oid, isHidden ? qualifiedName : formatName(name), qualifiedName);
         addRow(
                 "pg_class",
                 "oid, relname, relkind, relnatts, relhasindex, relam, relreplident, relnamespace, relowner, reltuples,"
@@ -244,7 +250,7 @@ final class CatalogLoader {
                     index + 1,
                     type.oid(),
                     type.getLength(),
-                    getModifier(element),
+                    getModifier(element, column.timePrecision()),
                     !column.isNullable(),
                     getStorage(type),
                     -1,
@@ -264,7 +270,10 @@ final class CatalogLoader {
                         .toList());
     }
 
-    private static int getModifier(SqlType type) {
+    private static int getModifier(SqlType type, @Nullable Integer timePrecision) {
+        if (timePrecision != null) {
+            return timePrecision | (type.kind() == SqlType.Kind.INTERVAL ? ALL_INTERVAL_FIELDS : 0);
+        }
         if (type.precision() == 0) {
             return -1;
         }
@@ -276,7 +285,7 @@ final class CatalogLoader {
         return type.getLength() < 0 ? 'x' : 'p';
     }
 
-    private static String formatName(String name) {
-        return name.matches("[a-z_][a-z0-9_]*") ? name : quoteIdentifier(name);
+    private static String qualifyName(String name, int namespaceOid) {
+        return (namespaceOid == TEMPORARY_SCHEMA_OID ? "pg_temp." : "public.") + formatName(name);
     }
 }

@@ -45,7 +45,9 @@ public record CatalogQuery(
                         Privileges.ALL,
                         0,
                         Map.of(),
-                        Map.of("pg_session", session, "pg_session_settings", sessionSettings)));
+                        Map.of("pg_session", session, "pg_session_settings", sessionSettings)),
+                null,
+                "escape".equals(settings.get("bytea_output")));
     }
 
     private static List<@Nullable String> createRow(String first, String second) {

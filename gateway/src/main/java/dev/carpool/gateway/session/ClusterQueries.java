@@ -14,6 +14,7 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.SqlText;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.config.User;
+import dev.carpool.core.query.Namespace;
 import dev.carpool.core.query.QueryContext;
 import dev.carpool.core.syntax.Lexer;
 import dev.carpool.gateway.types.Argument;
@@ -49,6 +50,7 @@ final class ClusterQueries {
     private final SessionTransaction transaction;
     private final BooleanSupplier isClientGone;
     private final PageReservation reservation = new PageReservation();
+    private @Nullable String literalTimeZone;
     private @Nullable RowIterator batchOwner;
     private Iterator<List<@Nullable String>> batch = Collections.emptyIterator();
     private volatile boolean isCancelRequested;
@@ -114,10 +116,25 @@ final class ClusterQueries {
     }
 
     QueryContext createContext(List<Argument> arguments) {
+        String timeZone = settings.getValue("timezone");
         return new QueryContext(
                 transaction.getNowMicros(service.getNowMicros()),
-                settings.getValue("timezone"),
-                arguments.stream().map(this::toParameter).toList());
+                timeZone,
+                arguments.stream().map(this::toParameter).toList(),
+                Namespace.TABLES,
+                timeZone.equals(literalTimeZone) ? null : literalTimeZone,
+                settings.getValue("bytea_output").equals("escape"));
+    }
+
+    /** Runs a statement whose timestamptz literals are in timeZone, or in the session's zone if that is null. */
+    Result runWithLiteralZone(@Nullable String timeZone, Supplier<Result> statement) {
+        String previousZone = literalTimeZone;
+        literalTimeZone = timeZone;
+        try {
+            return statement.get();
+        } finally {
+            literalTimeZone = previousZone;
+        }
     }
 
     /** Returns the SQL name of a type, without modifiers. */

@@ -24,7 +24,10 @@ final class ColumnLists {
         }
         List<ResultColumn> renamed = IntStream.range(0, columns.size())
                 .mapToObj(index -> index < names.size()
-                        ? new ResultColumn(names.get(index), columns.get(index).type())
+                        ? new ResultColumn(
+                                names.get(index),
+                                columns.get(index).type(),
+                                columns.get(index).timePrecision())
                         : columns.get(index))
                 .toList();
         checkDistinct(renamed.stream().map(ResultColumn::name).toList());

@@ -33,7 +33,7 @@ final class ParameterLists {
         String sql = typeSqls.stream()
                 .map(type -> "CAST(NULL AS " + type + ")")
                 .collect(Collectors.joining(", ", "SELECT ", ""));
-        return clusterQueries.describeQuery(sql, List.of()).columns();
+        return clusterQueries.describeQuery(sql, List.of()).declaredColumns();
     }
 
     /** The arguments are expressions, so a query of their own evaluates them first. */

@@ -20,6 +20,7 @@ public final class Portal {
     private final @Nullable List<Field> fields;
     private final BitSet binaryColumns;
     private @Nullable Result result;
+    private @Nullable String preparedTimeZone;
     private boolean isHoldable;
     private boolean needsDescription;
     private boolean hasFailed;
@@ -30,6 +31,7 @@ public final class Portal {
             PreparedQuery prepared, List<Argument> arguments, @Nullable List<Field> fields, BitSet binaryColumns) {
         this(prepared.statement(), arguments, fields, binaryColumns);
         needsDescription = !Objects.equals(fields, prepared.fields());
+        preparedTimeZone = prepared.timeZone();
     }
 
     private Portal(
@@ -82,7 +84,7 @@ public final class Portal {
         if (result != null) {
             return new Result(result.fields(), result.rows(), result.tag(), List.of());
         }
-        Result executed = session.executeStatement(statement, arguments);
+        Result executed = session.executeInZone(statement, arguments, preparedTimeZone);
         // The SQL is compiled again for each execution, with the current tables and views.
         if (fields != null && !fields.equals(executed.fields()) && hasDescriptionChanged(session, fields, executed)) {
             throw new ResultTypeChangedException();

@@ -12,10 +12,12 @@ import org.jspecify.annotations.Nullable;
  * @param parameterTypes the declared or inferred type of each parameter
  * @param fields null if the statement returns no rows
  * @param sqlLength the length of the statement's text, which counts towards the session's memory limit
+ * @param timeZone the session's zone at preparation, which applies to the timestamptz literals
  */
 public record PreparedQuery(
         SessionStatement statement,
         List<@Nullable WireType> declaredTypes,
         List<WireType> parameterTypes,
         @Nullable List<Field> fields,
-        int sqlLength) {}
+        int sqlLength,
+        String timeZone) {}

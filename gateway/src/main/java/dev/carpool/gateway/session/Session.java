@@ -234,7 +234,13 @@ public final class Session {
                     : WireType.TEXT;
             parameterTypes.add(Objects.requireNonNullElse(allDeclaredTypes.get(index), inferred));
         }
-        return new PreparedQuery(statement, allDeclaredTypes, parameterTypes, signature.fields(), sqlLength);
+        return new PreparedQuery(
+                statement,
+                allDeclaredTypes,
+                parameterTypes,
+                signature.fields(),
+                sqlLength,
+                settings.getValue("timezone"));
     }
 
     public Result executeStatement(SessionStatement statement, List<Argument> arguments) {
@@ -283,6 +289,11 @@ public final class Session {
                         command.name() == null ? "CLOSE CURSOR ALL" : "CLOSE CURSOR",
                         () -> portals.removeOneOrAll(command.name()));
         };
+    }
+
+    /** Executes a statement that was prepared in timeZone. */
+    Result executeInZone(SessionStatement statement, List<Argument> arguments, @Nullable String timeZone) {
+        return clusterQueries.runWithLiteralZone(timeZone, () -> executeStatement(statement, arguments));
     }
 
     /** Throws if the transaction has failed and the statement does not end it. */
@@ -344,7 +355,8 @@ public final class Session {
                     ErrorCode.FEATURE_NOT_SUPPORTED,
                     "prepared statement \"%s\" is not a query".formatted(execute.name()));
         }
-        return executeQuery(query, ParameterLists.evaluateArguments(clusterQueries, execute, prepared));
+        return executeInZone(
+                query, ParameterLists.evaluateArguments(clusterQueries, execute, prepared), prepared.timeZone());
     }
 
     private Result executeSetConfig(SetConfig calls, List<Argument> arguments) {

@@ -12,6 +12,7 @@ import dev.carpool.gateway.session.SessionStatement.CommitAction;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -57,7 +58,15 @@ final class SessionRelations {
     }
 
     VisibleSchema getVisibleSchema() {
-        return namespaces.getVisibleSchema(getRequester());
+        VisibleSchema schema = namespaces.getVisibleSchema(getRequester());
+        // A Requester has no constraints of the temporary tables.
+        return new VisibleSchema(
+                schema.tables(),
+                schema.views(),
+                new TreeMap<>(current.tables())
+                        .entrySet().stream()
+                                .map(entry -> entry.getValue().toSchema(entry.getKey()))
+                                .toList());
     }
 
     State getState() {

@@ -103,7 +103,8 @@ final class SessionSettings {
     }
 
     long getTimeoutMs() {
-        long timeoutMs = SettingDefinition.parseMilliseconds(getValue("statement_timeout"));
+        long timeoutMs =
+                DurationText.parseMilliseconds(getValue("statement_timeout")).orElseThrow();
         return timeoutMs == 0 ? QueryRequest.MAX_TIMEOUT_MS : Math.min(timeoutMs, QueryRequest.MAX_TIMEOUT_MS);
     }
 

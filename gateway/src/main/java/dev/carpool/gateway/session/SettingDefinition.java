@@ -7,11 +7,8 @@ import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -26,9 +23,6 @@ record SettingDefinition(
         String defaultValue,
         boolean isReported,
         @Nullable Function<String, Optional<String>> normalizer) {
-    private static final Pattern DURATION = Pattern.compile("(\\d{1,10}) ?(ms|s|min|h|d)?");
-    private static final Map<String, Long> MILLISECONDS_BY_UNIT =
-            Map.of("ms", 1L, "s", 1000L, "min", 60_000L, "h", 3_600_000L, "d", 86_400_000L);
     private static final String ISOLATION_LEVELS = "read committed|read uncommitted|repeatable read|serializable";
 
     /** The definitions by lower-case name. */
@@ -56,7 +50,8 @@ record SettingDefinition(
                     "statement_timeout",
                     "5min",
                     false,
-                    value -> Optional.of(value).filter(DURATION.asMatchPredicate())),
+                    value -> DurationText.parseMilliseconds(value).map(DurationText::formatMilliseconds)),
+            defineChoice("bytea_output", "hex", "hex|escape"),
             defineChoice("extra_float_digits", "1", "[123]"),
             defineChoice("client_min_messages", "notice", "debug[1-5]?|log|info|notice|warning|error|fatal|panic"),
             defineChoice("default_transaction_isolation", "read committed", ISOLATION_LEVELS),
@@ -68,10 +63,9 @@ record SettingDefinition(
             defineIgnored("transaction_read_only", "off"),
             defineIgnored("default_transaction_deferrable", "off"),
             defineIgnored("transaction_deferrable", "off"),
-            defineIgnored("lock_timeout", "0"),
-            defineIgnored("idle_in_transaction_session_timeout", "0"),
-            defineIgnored("idle_session_timeout", "0"),
-            defineIgnored("bytea_output", "hex"),
+            defineIgnoredDuration("lock_timeout"),
+            defineIgnoredDuration("idle_in_transaction_session_timeout"),
+            defineIgnoredDuration("idle_session_timeout"),
             defineIgnored("escape_string_warning", "on"),
             defineIgnored("jit", "off"),
             defineIgnored("lc_messages", "C"),
@@ -80,16 +74,6 @@ record SettingDefinition(
             defineIgnored("ssl_renegotiation_limit", "0"),
             defineIgnored("synchronous_commit", "on"),
             defineIgnored("work_mem", "4MB"));
-
-    /** Converts a valid {@code statement_timeout}. */
-    static long parseMilliseconds(String value) {
-        Matcher matcher = DURATION.matcher(value);
-        if (!matcher.matches()) {
-            throw new IllegalArgumentException("Invalid duration: " + value);
-        }
-        return Long.parseLong(matcher.group(1))
-                * MILLISECONDS_BY_UNIT.getOrDefault(Objects.toString(matcher.group(2), ""), 1L);
-    }
 
     private static Optional<String> normalizeTimeZone(String value) {
         ZoneId zone = DateTimes.parseSessionZone(value);
@@ -121,6 +105,17 @@ record SettingDefinition(
     /** Defines a setting that is stored but has no effect on any answer. */
     static SettingDefinition defineIgnored(String name, String defaultValue) {
         return new SettingDefinition(name, defaultValue, false, Optional::of);
+    }
+
+    /** Any value is accepted, since a user's stored defaults may hold one that is no duration. */
+    private static SettingDefinition defineIgnoredDuration(String name) {
+        return new SettingDefinition(
+                name,
+                "0",
+                false,
+                value -> DurationText.parseMilliseconds(value)
+                        .map(DurationText::formatMilliseconds)
+                        .or(() -> Optional.of(value)));
     }
 
     private static Optional<String> findChoice(String text, String choices) {

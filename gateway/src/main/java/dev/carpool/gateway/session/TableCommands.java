@@ -26,7 +26,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -122,7 +121,7 @@ final class TableCommands {
         List<ColumnDefinition> definitions = query == null
                 ? create.columns()
                 : columns.stream()
-                        .map(column -> new ColumnDefinition(column.name(), formatColumnType(column.type()), true))
+                        .map(column -> new ColumnDefinition(column.name(), formatColumnType(column), true))
                         .toList();
         InlineTable content = new InlineTable(columns, List.of());
         Function<List<Integer>, TemporaryTable> withKey =
@@ -136,10 +135,16 @@ final class TableCommands {
                 : insertRows(new Insert(create.name(), List.of(), query, List.of()), arguments, "SELECT ");
     }
 
-    private String formatColumnType(SqlType type) {
-        return type.kind() == SqlType.Kind.NUMERIC && type.isExactNumber()
-                ? String.format(Locale.ROOT, "numeric(%d,%d)", type.precision(), type.scale())
-                : queries.formatType(WireType.of(type));
+    private String formatColumnType(ResultColumn column) {
+        SqlType type = column.type();
+        SqlType scalar = type.isArray() ? type.toElementType() : type;
+        String modifiers = "";
+        if (column.timePrecision() != null) {
+            modifiers = "(" + column.timePrecision() + ")";
+        } else if (scalar.precision() > 0) {
+            modifiers = "(" + scalar.precision() + (scalar.isString() ? "" : "," + scalar.scale()) + ")";
+        }
+        return queries.formatType(WireType.of(scalar)) + modifiers + (type.isArray() ? "[]" : "");
     }
 
     /** A list of constants needs no query on the cluster. */

@@ -3,12 +3,15 @@ package dev.carpool.gateway.session;
 import static dev.carpool.sql.value.SqlErrors.fail;
 
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.query.InlineTable;
 import dev.carpool.gateway.session.SessionStatement.ColumnDefinition;
 import dev.carpool.gateway.session.SessionStatement.CommitAction;
 import dev.carpool.gateway.types.WireType;
 import dev.carpool.sql.value.Values;
+import dev.carpool.storage.value.ArrayText;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -50,6 +53,21 @@ record TemporaryTable(
                 .stream().map(names::indexOf).toList();
     }
 
+    TableSchema toSchema(String name) {
+        List<ColumnSchema> columns = IntStream.range(0, definitions.size())
+                .mapToObj(index -> new ColumnSchema(
+                                definitions.get(index).name(),
+                                getType(index),
+                                definitions.get(index).isNullable() && !keyIndexes.contains(index))
+                        .withTimePrecision(content.columns().get(index).timePrecision()))
+                .toList();
+        return new TableSchema(
+                name,
+                columns,
+                keyIndexes.stream().map(index -> columns.get(index).name()).toList(),
+                null);
+    }
+
     SqlType getType(int columnIndex) {
         return content.columns().get(columnIndex).type();
     }
@@ -57,17 +75,19 @@ record TemporaryTable(
     /** Returns the list that casts values to the given columns. A cast would cut a long string, so strings become text. So do enums, whose labels are checked later. */
     String formatCasts(List<Integer> columnIndexes, List<String> valueSqls) {
         return IntStream.range(0, valueSqls.size())
-                .mapToObj(index -> "CAST((%s) AS %s)"
-                        .formatted(
-                                valueSqls.get(index),
-                                hasMaxLength(getType(columnIndexes.get(index)))
-                                                || WireType.of(getType(columnIndexes.get(index)))
-                                                        .isEnum()
-                                        ? "text"
-                                        : definitions
-                                                .get(columnIndexes.get(index))
-                                                .typeSql()))
+                .mapToObj(index ->
+                        "CAST((%s) AS %s)".formatted(valueSqls.get(index), getCastTarget(columnIndexes.get(index))))
                 .collect(Collectors.joining(", "));
+    }
+
+    private String getCastTarget(int columnIndex) {
+        SqlType type = getType(columnIndex);
+        if (type.isArray() && hasMaxLength(type.toElementType())) {
+            return "text[]";
+        }
+        return hasMaxLength(type) || WireType.of(type).isEnum()
+                ? "text"
+                : definitions.get(columnIndex).typeSql();
     }
 
     /** Adds rows of results of {@link #formatCasts}, or throws the violated constraint's error. Other columns are NULL. */
@@ -103,9 +123,20 @@ record TemporaryTable(
         if (value != null && WireType.of(type).isEnum()) {
             return Values.formatOutput(Values.parseInput(value, type, ZoneOffset.UTC), type, ZoneOffset.UTC);
         }
-        if (value == null || !hasMaxLength(type)) {
-            return value;
+        if (value != null && type.isArray() && hasMaxLength(type.toElementType())) {
+            SqlType elementType = type.toElementType();
+            return ArrayText.format((List<?>) Values.parseInput(value, type, ZoneOffset.UTC), element -> {
+                String text = fitLength(element.toString(), elementType, column);
+                return elementType.isBlankPadded()
+                        ? text + " ".repeat(elementType.precision() - text.codePointCount(0, text.length()))
+                        : text;
+            });
         }
+        return value == null || !hasMaxLength(type) ? value : fitLength(value, type, column);
+    }
+
+    /** Removes the trailing spaces that exceed the length of type, or all of them for character(n). */
+    private static String fitLength(String value, SqlType type, ColumnDefinition column) {
         int end = value.offsetByCodePoints(0, Math.min(type.precision(), value.codePointCount(0, value.length())));
         if (value.substring(end).chars().anyMatch(character -> character != ' ')) {
             throw fail(

@@ -46,30 +46,36 @@ CREATE FUNCTION pg_is_other_temp_schema(object_id) RETURN false;
 
 -- Names and object ids. A target is a name, or the digits of an id.
 
-CREATE FUNCTION pg_strip_schema(target) RETURN replace(regexp_replace(target, '^"?(public|pg_catalog)"?\.', ''), '"', '');
-CREATE FUNCTION pg_find_object(object_class, target) RETURN (
+CREATE FUNCTION pg_find_object(object_class, target) RETURN pg_find_name(object_class, pg_parse_object_name(object_class, target::text));
+CREATE FUNCTION pg_find_name(object_class, object_name) RETURN (
     SELECT min(lpad(oid::text, 10, '0') || ':' || name) FROM pg_object
-    WHERE class = object_class AND pg_strip_schema(target::text) IN (oid::text, replace(name, '"', ''), definition));
+    WHERE class = object_class AND object_name IN (oid::text, name, definition));
 -- A cast to regclass and its kin calls this function. PostgreSQL has many functions and catalog relations that are missing here.
 CREATE FUNCTION pg_resolve_object(object_class, target) RETURN coalesce(
     pg_find_object(object_class, target),
-    CASE WHEN target ~ '^\d+$' OR (object_class <> 'regproc' AND pg_strip_schema(target) NOT LIKE 'pg\_%') THEN target END);
+    CASE WHEN target ~ '^\d+$' OR (object_class <> 'regproc' AND target !~* '^("?pg_catalog"?\.)?"?pg_(?!temp"?\.|catalog"?\.)') THEN target END);
 CREATE FUNCTION to_regclass(target) RETURN left(pg_find_object('regclass', target), 10)::int4::regclass;
 CREATE FUNCTION to_regtype(target) RETURN left(pg_find_object('regtype', target), 10)::int4::regtype;
 CREATE FUNCTION to_regnamespace(target) RETURN left(pg_find_object('regnamespace', target), 10)::int4::regnamespace;
 CREATE FUNCTION pg_get_name(object_class, object_id) RETURN (SELECT name FROM pg_object WHERE class = object_class AND oid = object_id::oid);
 CREATE FUNCTION pg_get_definition(object_class, object_id) RETURN (
     SELECT definition FROM pg_object WHERE class = object_class AND oid = object_id::oid);
-CREATE FUNCTION format_type(type_id, modifier) RETURN regexp_replace(pg_get_name('regtype', type_id), '(\[\])?$', CASE
+CREATE FUNCTION format_type(type_id, modifier) RETURN regexp_replace(CASE
+    WHEN modifier < 0 AND type_id::oid = 1042 THEN 'bpchar'
+    WHEN modifier < 0 AND type_id::oid = 1014 THEN 'bpchar[]'
+    ELSE pg_get_name('regtype', type_id) END, '( with(?:out)? time zone)?(\[\])?$', CASE
     WHEN coalesce(modifier, -1) < 0 THEN ''
+    WHEN type_id::oid IN (1083, 1183, 1114, 1115, 1184, 1185, 1186, 1187) THEN '(' || (modifier & 65535) || ')'
     WHEN type_id::oid IN (1700, 1231) THEN '(' || ((modifier - 4) >> 16) || ',' || ((modifier - 4) & 65535) || ')'
-    ELSE '(' || (modifier - 4) || ')' END || '\1');
+    ELSE '(' || (modifier - 4) || ')' END || '\1\2');
 CREATE FUNCTION pg_get_userbyid(role_id) RETURN coalesce(pg_get_name('regrole', role_id), current_user);
 CREATE FUNCTION pg_get_constraintdef(object_id, is_pretty DEFAULT false) RETURN pg_get_definition('constraint', object_id);
 CREATE FUNCTION pg_get_viewdef(target, is_pretty DEFAULT false) RETURN pg_get_definition('view', target::regclass);
 CREATE FUNCTION pg_get_indexdef(object_id, column_number DEFAULT 0, is_pretty DEFAULT false)
 RETURN pg_get_definition(column_number::text, object_id);
-CREATE FUNCTION pg_table_is_visible(object_id) RETURN true;
+-- The name of a relation that a temporary table hides is qualified, like its definition.
+CREATE FUNCTION pg_table_is_visible(object_id)
+RETURN object_id::oid NOT IN (SELECT oid FROM pg_object WHERE class = 'regclass' AND name = definition);
 CREATE FUNCTION pg_type_is_visible(object_id) RETURN true;
 CREATE FUNCTION pg_function_is_visible(object_id) RETURN true;
 CREATE FUNCTION pg_collation_is_visible(object_id) RETURN true;
@@ -83,8 +89,7 @@ CREATE FUNCTION pg_relation_is_publishable(object_id) RETURN false;
 -- The catalog lists only what the user can read. The last argument of each function is the privilege.
 
 CREATE FUNCTION pg_is_read_privilege(privilege) RETURN privilege ~* 'select|usage|connect';
-CREATE FUNCTION pg_find_relation(target) RETURN left(pg_find_object(
-    'regclass', regexp_replace(CASE WHEN strpos(target, '"') > 0 THEN target ELSE lower(target) END, '^"?pg_temp"?\.', '')), 10)::oid;
+CREATE FUNCTION pg_find_relation(target) RETURN left(pg_find_object('regclass', target), 10)::oid;
 CREATE FUNCTION pg_is_system_relation(target) RETURN target ~* '^"?(pg_|information_schema"?\.)' AND target !~* '^"?pg_temp"?\.';
 -- The privileges of other users are unknown.
 CREATE FUNCTION pg_has_access(role_name, privilege, is_listed) RETURN CASE

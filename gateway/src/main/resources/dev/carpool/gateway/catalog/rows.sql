@@ -10,7 +10,7 @@ VALUES (16383, 'carpool', 10, 6, 'c', true, -1, 1663, 'C', 'C');
 INSERT INTO pg_proc (oid, proname, pronamespace, proowner, prokind)
 VALUES (46, 'textin', 11, 10, 'f'), (750, 'array_in', 11, 10, 'f'), (2400, 'array_recv', 11, 10, 'f'), (2414, 'textrecv', 11, 10, 'f');
 
-INSERT INTO pg_object VALUES ('regclass', 1259, 'pg_class', NULL);
+INSERT INTO pg_object VALUES ('regclass', 1259, 'pg_class', 'pg_catalog.pg_class');
 INSERT INTO pg_object SELECT 'regnamespace', oid, nspname, NULL FROM pg_namespace;
 INSERT INTO pg_object SELECT 'regproc', oid, proname, NULL FROM pg_proc;
 
@@ -33,7 +33,7 @@ SELECT 'carpool' AS table_catalog, get_name('regnamespace', relnamespace) AS tab
         ELSE if(typcategory = 'N', typlen * 8, NULL) END AS numeric_precision,
     CASE WHEN typname = 'numeric' THEN 10 WHEN typcategory = 'N' THEN 2 END AS numeric_precision_radix,
     CASE WHEN typname = 'numeric' THEN (nullif(atttypmod, -1) - 4) & 65535 WHEN typname LIKE 'int_' THEN 0 END AS numeric_scale,
-    CASE WHEN typname = 'date' THEN 0 WHEN typcategory IN ('D', 'T') THEN 6 END AS datetime_precision,
+    CASE WHEN typname = 'date' THEN 0 WHEN typcategory IN ('D', 'T') THEN if(atttypmod < 0, 6, atttypmod & 65535) END AS datetime_precision,
     'carpool' AS udt_catalog, get_name('regnamespace', typnamespace) AS udt_schema, typname AS udt_name, 'NO' AS is_identity,
     'NEVER' AS is_generated, 'NO' AS is_updatable
 FROM pg_attribute JOIN pg_class ON pg_class.oid = attrelid JOIN pg_type ON pg_type.oid = atttypid

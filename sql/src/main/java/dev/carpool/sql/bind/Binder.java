@@ -42,7 +42,7 @@ public final class Binder {
     }
 
     private BoundQuery bind(String sql, QueryContext context, boolean allowsMissingParameters) {
-        BindingSession session = new BindingSession(context.timeZone(), context.nowMicros());
+        BindingSession session = new BindingSession(context);
         BindContext bindContext =
                 new BindContext(catalog, systemObjects, context.parameters(), allowsMissingParameters, session);
         TableBinder tables = new TableBinder(bindContext, context.namespace(), null);

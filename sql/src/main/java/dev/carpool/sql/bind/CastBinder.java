@@ -6,6 +6,7 @@ import static dev.carpool.core.ErrorCode.UNDEFINED_OBJECT;
 import static dev.carpool.sql.function.ExpressionFactory.call;
 import static dev.carpool.sql.function.ExpressionFactory.cast;
 import static dev.carpool.sql.function.ExpressionFactory.literal;
+import static dev.carpool.sql.function.ExpressionFactory.nullOf;
 import static dev.carpool.sql.value.SqlErrors.fail;
 import static dev.carpool.sql.value.SqlErrors.unsupported;
 
@@ -13,6 +14,7 @@ import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.SqlType.Kind;
 import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expression.Literal;
 import dev.carpool.sql.function.BindingSession;
 import dev.carpool.sql.function.Casts;
@@ -38,7 +40,17 @@ final class CastBinder {
                 .or(() -> findEnum(name, binder.queries().getContext().getCatalog()))
                 .orElseThrow(() -> fail(UNDEFINED_OBJECT, "type \"%s\" does not exist or is not supported", name));
         if (cast.isArray()) {
-            return bindArray(cast, Types.toArrayType(type), binder);
+            Expression array = bindArray(cast, Types.toArrayType(type), binder);
+            if (!cast.modifiers().isEmpty()) {
+                // The cast of one element checks the modifiers.
+                applyModifiers(nullOf(type), type, cast);
+                array = call(
+                        "$fit_elements",
+                        array,
+                        literal(cast.modifiers().getFirst()),
+                        literal(getScale(cast.modifiers())));
+            }
+            return recordModifiers(array, cast);
         }
         Expression value = binder.bind(cast.value());
         if (SystemTypes.isObjectId(type)) {
@@ -52,13 +64,46 @@ final class CastBinder {
                             : Casts.convert(value, type);
             return unit == TimeUnit.SECOND ? interval : call("date_trunc", literal(unit.getName()), interval);
         }
+        return recordModifiers(applyModifiers(value, type, cast), cast);
+    }
+
+    /** A cast can return its input column. A copy keeps the modifiers of that column's other uses. */
+    private static Expression recordModifiers(Expression result, Node.Cast cast) {
+        return BindingSession.recordModifiers(
+                result instanceof Column column ? new Column(column.name(), column.type()) : result,
+                getDeclaredModifiers(cast));
+    }
+
+    /** Returns the modifiers that a column of the cast's type can record. */
+    private static List<Integer> getDeclaredModifiers(Node.Cast cast) {
+        List<Integer> modifiers = cast.modifiers();
+        if (modifiers.isEmpty() || cast.typeName().endsWith("char")) {
+            return modifiers;
+        }
+        int precision = modifiers.getFirst();
+        if (!cast.typeName().equals("numeric")) {
+            return precision < Casts.MAX_TIME_PRECISION ? modifiers : List.of();
+        }
+        return isExact(precision, getScale(modifiers)) ? List.of(precision, getScale(modifiers)) : List.of();
+    }
+
+    private static int getScale(List<Integer> modifiers) {
+        return modifiers.size() > 1 ? modifiers.getLast() : 0;
+    }
+
+    private static boolean isExact(int precision, int scale) {
+        return precision <= SqlType.MAX_PRECISION && scale >= 0 && scale <= precision;
+    }
+
+    private static Expression applyModifiers(Expression value, SqlType type, Node.Cast cast) {
+        String name = cast.typeName();
         List<Integer> modifiers = cast.modifiers();
         if (modifiers.isEmpty()) {
-            return BindingSession.recordScale(Casts.convertExplicitly(value, type), false);
+            return Casts.convertExplicitly(value, type);
         }
         int first = modifiers.getFirst();
         return switch (modifiers.size() > (type.kind() == Kind.NUMERIC ? 2 : 1) ? "" : name) {
-            case "numeric" -> bindNumeric(value, first, modifiers.size() > 1 ? modifiers.getLast() : 0);
+            case "numeric" -> bindNumeric(value, first, getScale(modifiers));
             case "varchar", "bpchar" -> {
                 if (first < 1) {
                     throw fail(INVALID_PARAMETER_VALUE, "length for type %s must be at least 1", name);
@@ -103,16 +148,14 @@ final class CastBinder {
                     scale,
                     MAX_NUMERIC_PRECISION);
         }
-        if (precision <= SqlType.MAX_PRECISION && scale >= 0 && scale <= precision) {
-            return BindingSession.recordScale(Casts.convert(value, SqlType.numeric(precision, scale)), true);
+        if (isExact(precision, scale)) {
+            return Casts.convert(value, SqlType.numeric(precision, scale));
         }
         return call("$fit", Casts.convert(value, Types.NUMERIC), literal(precision), literal(scale));
     }
 
     private static Expression bindArray(Node.Cast cast, SqlType type, ExpressionBinder binder) {
-        if (!cast.modifiers().isEmpty()) {
-            throw unsupported("an array type with modifiers");
-        }
+
         if (!(cast.value() instanceof Node.Construct(Node.Form form, List<Node> elements)) || form != Node.Form.ARRAY) {
             return Casts.convert(binder.bind(cast.value()), type);
         }

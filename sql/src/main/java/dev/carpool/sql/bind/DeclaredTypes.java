@@ -1,5 +1,7 @@
 package dev.carpool.sql.bind;
 
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.catalog.SqlType.Kind;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.query.ResultColumn;
@@ -8,15 +10,19 @@ import dev.carpool.sql.plan.Relation;
 import dev.carpool.sql.rewrite.Relations;
 import dev.carpool.sql.value.Types;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 
-/** The binder derives a precision and scale for every numeric expression. PostgreSQL keeps only those of a column or a cast, also through a conditional or a subquery. */
+/** The binder derives a precision and scale for every numeric expression. PostgreSQL keeps only the type modifiers of a column or a cast, also through a conditional or a subquery. */
 final class DeclaredTypes {
     private final Relation root;
     private final BindingSession session;
     private final Map<Expression, List<? extends Expression>> sourcesByColumn = new HashMap<>();
+
+    /** Many paths can lead to one source. */
+    private final IdentityHashMap<Expression, List<Integer>> modifiersByValue = new IdentityHashMap<>();
 
     DeclaredTypes(Relation root, BindingSession session) {
         this.root = root;
@@ -24,31 +30,54 @@ final class DeclaredTypes {
         Relations.streamNodes(root).forEach(this::addSources);
     }
 
+    /** Returns the precision and scale, or the length, of type or of its elements. */
+    static List<Integer> getModifiers(SqlType type) {
+        SqlType scalar = getScalarType(type);
+        if (scalar.precision() <= 0) {
+            return List.of();
+        }
+        return scalar.kind() == Kind.NUMERIC
+                ? List.of(scalar.precision(), scalar.scale())
+                : List.of(scalar.precision());
+    }
+
     List<ResultColumn> getColumns(List<ResultColumn> columns) {
         List<Column> output = root.getOutput();
         return IntStream.range(0, columns.size())
-                .mapToObj(index -> {
-                    ResultColumn column = columns.get(index);
-                    return column.type().isString() || (column.type().isExactNumber() && isDeclared(output.get(index)))
-                            ? column
-                            : new ResultColumn(column.name(), Types.removeModifiers(column.type()));
-                })
+                .mapToObj(index -> applyModifiers(columns.get(index), findModifiers(output.get(index))))
                 .toList();
+    }
+
+    private static ResultColumn applyModifiers(ResultColumn column, List<Integer> modifiers) {
+        SqlType scalar = getScalarType(column.type());
+        SqlType declared = scalar.isBlankPadded() ? Types.CHARACTER : Types.removeModifiers(scalar);
+        Integer timePrecision = null;
+        switch (modifiers.isEmpty() ? Kind.TEXT : scalar.kind()) {
+            case NUMERIC -> declared = SqlType.numeric(modifiers.getFirst(), modifiers.getLast());
+            case VARCHAR -> declared = new SqlType(Kind.VARCHAR, modifiers.getFirst(), scalar.scale());
+            case TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> timePrecision = modifiers.getFirst();
+            default -> {}
+        }
+        return new ResultColumn(
+                column.name(), column.type().isArray() ? declared.toArrayType() : declared, timePrecision);
+    }
+
+    private static SqlType getScalarType(SqlType type) {
+        return type.isArray() ? type.toElementType() : type;
     }
 
     private void addSources(Relation relation) {
         switch (relation) {
             case Relation.Project project -> addAssignments(project.assignments());
             case Relation.Aggregate aggregate -> addAssignments(aggregate.keys());
-            case Relation.SetOperation operation -> {
-                for (int index = 0; index < operation.output().size(); index++) {
-                    sourcesByColumn.put(
-                            operation.output().get(index),
-                            List.of(
-                                    operation.left().getOutput().get(index),
-                                    operation.right().getOutput().get(index)));
-                }
-            }
+            // The stored names of a WITH query are the names of its definition's columns.
+            case Relation.Scan scan
+            when scan.name().startsWith("$") ->
+                scan.columns()
+                        .forEach(column -> sourcesByColumn.put(
+                                column.output(),
+                                List.of(new Column(
+                                        column.storedName(), column.output().type()))));
             default -> {}
         }
     }
@@ -59,11 +88,28 @@ final class DeclaredTypes {
                 .forEach(assignment -> sourcesByColumn.put(assignment.output(), List.of(assignment.value())));
     }
 
-    private boolean isDeclared(Expression value) {
-        List<? extends Expression> sources = session.findScaleSources(value).orElse(sourcesByColumn.get(value));
-        return session.findScaleDeclaration(value)
-                .orElseGet(() -> sources != null
-                        && sources.stream()
-                                .allMatch(source -> source.type().equals(value.type()) && isDeclared(source)));
+    private List<Integer> findModifiers(Expression value) {
+        List<Integer> modifiers = modifiersByValue.putIfAbsent(value, List.of());
+        if (modifiers == null) {
+            modifiers = session.findModifiers(value).orElseGet(() -> deriveModifiers(value));
+            modifiersByValue.put(value, modifiers);
+        }
+        return modifiers;
+    }
+
+    private List<Integer> deriveModifiers(Expression value) {
+        List<? extends Expression> sources = session.findModifierSources(value).orElse(sourcesByColumn.get(value));
+        if (sources == null) {
+            return value.type().isString() ? getModifiers(value.type()) : List.of();
+        }
+        String typeName = Types.getName(getScalarType(value.type()));
+        List<List<Integer>> candidates = sources.stream()
+                .map(source -> Types.getName(getScalarType(source.type())).equals(typeName)
+                        ? findModifiers(source)
+                        : List.<Integer>of())
+                .distinct()
+                .limit(2)
+                .toList();
+        return candidates.size() == 1 ? candidates.getFirst() : List.of();
     }
 }

@@ -60,6 +60,10 @@ record ExpressionBinder(
         @Nullable Aggregation aggregation,
         @Nullable WindowBinder windows) {
     private static final String SYSTEM_FUNCTION_BODY = "the body of a function";
+
+    /** The internal functions of two arguments that the body of a system function can call, with pg_ for their $. */
+    private static final Set<String> SYSTEM_PRIMITIVES = Set.of("pg_raise_error", "pg_parse_object_name");
+
     private static final Set<String> JSON_ROW_FUNCTIONS =
             Set.of("to_json", "to_jsonb", "row_to_json", "json_agg", "jsonb_agg");
 
@@ -196,8 +200,9 @@ record ExpressionBinder(
                 if (operands.isEmpty()) {
                     throw fail(INDETERMINATE_DATATYPE, "cannot determine type of empty array");
                 }
-                List<Expression> elements = Conditionals.convertToCommonType("ARRAY", bindAll(operands));
-                yield createArray(elements);
+                List<Expression> elements = bindAll(operands);
+                yield BindingSession.recordModifierSources(
+                        createArray(Conditionals.convertToCommonType("ARRAY", elements)), elements);
             }
             case SUBSCRIPT, SLICE -> {
                 List<Expression> arguments = new ArrayList<>(bindAll(operands));
@@ -216,7 +221,9 @@ record ExpressionBinder(
                             .subList(1, arguments.size())
                             .replaceAll(index -> ExpressionFactory.arithmetic("+", index, literal(1)));
                 }
-                yield call(form == Node.Form.SLICE ? "$slice" : "$subscript", arguments.toArray(Expression[]::new));
+                yield BindingSession.recordModifierSources(
+                        call(form == Node.Form.SLICE ? "$slice" : "$subscript", arguments.toArray(Expression[]::new)),
+                        arguments.subList(0, 1));
             }
             case COLLATE -> {
                 Expression value = bind(operands.getFirst());
@@ -245,7 +252,7 @@ record ExpressionBinder(
             arguments.add(stage.bindGuarded(
                     isReached, () -> isCondition ? bindPredicate(operand, "CASE/WHEN") : bind(operand)));
         }
-        return BindingSession.recordScaleSources(
+        return BindingSession.recordModifierSources(
                 caseWhen(arguments),
                 IntStream.range(0, arguments.size())
                         .filter(index -> index % 2 == 1 || index == arguments.size() - 1)
@@ -267,7 +274,7 @@ record ExpressionBinder(
             if (windows == null) {
                 throw fail(WINDOWING_ERROR, "window functions are not allowed in %s", clause);
             }
-            return windows.bind(call, window);
+            return BindingSession.recordModifiers(windows.bind(call, window), List.of());
         }
         if (AggregateExpander.isAggregate(name) || name.equals("grouping")) {
             Aggregation owner = scope.findOuterLevel(call)
@@ -280,7 +287,9 @@ record ExpressionBinder(
             if (owner == null) {
                 throw fail(GROUPING_ERROR, "aggregate functions are not allowed in %s", clause);
             }
-            return name.equals("grouping") ? owner.bindGrouping(call.arguments()) : owner.bindAggregate(call);
+            return name.equals("grouping")
+                    ? owner.bindGrouping(call.arguments())
+                    : BindingSession.recordModifiers(owner.bindAggregate(call), List.of());
         }
         if (WindowBinder.isWindowFunction(name)) {
             throw call.isWithinGroup()
@@ -297,8 +306,8 @@ record ExpressionBinder(
         List<Expression> arguments = bindArguments(call);
         Expression result = TableFunctions.isTableFunction(name)
                 ? bindTableFunction(name, arguments)
-                : (clause.equals(SYSTEM_FUNCTION_BODY) && name.equals("pg_raise_error"))
-                        ? call("$raise_error", arguments.getFirst(), arguments.getLast())
+                : (clause.equals(SYSTEM_FUNCTION_BODY) && SYSTEM_PRIMITIVES.contains(name))
+                        ? call(name.replaceFirst("^pg_", "\\$"), arguments.getFirst(), arguments.getLast())
                         : inlineSystemFunction(name, arguments)
                                 .orElseGet(
                                         () -> SpecialFunctions.createFunction(name, arguments, call.argumentNames()));
@@ -312,8 +321,8 @@ record ExpressionBinder(
                     name);
         }
         return switch (name) {
-            case "coalesce", "greatest", "least" -> BindingSession.recordScaleSources(result, arguments);
-            case "nullif" -> BindingSession.recordScaleSources(result, arguments.subList(0, 1));
+            case "coalesce", "greatest", "least" -> BindingSession.recordModifierSources(result, arguments);
+            case "nullif" -> BindingSession.recordModifierSources(result, arguments.subList(0, 1));
             default -> result;
         };
     }

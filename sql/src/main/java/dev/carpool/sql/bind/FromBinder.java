@@ -13,6 +13,7 @@ import static dev.carpool.sql.value.SqlErrors.fail;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.sql.function.BindingSession;
 import dev.carpool.sql.function.Conditionals;
 import dev.carpool.sql.function.ExpressionFactory;
 import dev.carpool.sql.function.TableFunctions;
@@ -250,7 +251,13 @@ final class FromBinder {
         return switch (type) {
             case INNER, LEFT -> new Field(null, left.name(), values.getFirst(), false, left.primaryKey());
             case RIGHT -> new Field(null, left.name(), values.getLast(), false, right.primaryKey());
-            case FULL -> new Field(null, left.name(), coalesce(values), false, List.of());
+            case FULL ->
+                new Field(
+                        null,
+                        left.name(),
+                        BindingSession.recordModifierSources(coalesce(values), List.of(left.value(), right.value())),
+                        false,
+                        List.of());
         };
     }
 }

@@ -7,6 +7,7 @@ import static dev.carpool.sql.function.ExpressionFactory.nullOf;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.sql.function.AggregateExpander;
+import dev.carpool.sql.function.BindingSession;
 import dev.carpool.sql.function.Casts;
 import dev.carpool.sql.function.Comparisons;
 import dev.carpool.sql.function.ExpressionFactory;
@@ -67,7 +68,8 @@ final class GroupBuilder {
         }
         // The key is NULL in the grouping sets that omit it.
         return Comparisons.needsKey(value.type())
-                ? caseWhen(List.of(isNull(key), nullOf(value.type()), addMinimum(value)))
+                ? BindingSession.recordModifierSources(
+                        caseWhen(List.of(isNull(key), nullOf(value.type()), addMinimum(value))), List.of(value))
                 : key;
     }
 

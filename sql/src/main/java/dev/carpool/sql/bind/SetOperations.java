@@ -14,6 +14,7 @@ import dev.carpool.core.catalog.SqlType.Kind;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.sql.function.AggregateExpander;
+import dev.carpool.sql.function.BindingSession;
 import dev.carpool.sql.function.Comparisons;
 import dev.carpool.sql.function.Conditionals;
 import dev.carpool.sql.function.ExpressionFactory;
@@ -23,6 +24,7 @@ import dev.carpool.sql.parser.QueryBody;
 import dev.carpool.sql.plan.Relation;
 import dev.carpool.sql.plan.Relation.SetKind;
 import dev.carpool.sql.plan.Relation.SortKey;
+import dev.carpool.sql.rewrite.Predicates;
 import dev.carpool.sql.rewrite.Relations;
 import dev.carpool.sql.value.Types;
 import java.util.ArrayList;
@@ -149,6 +151,12 @@ final class SetOperations {
             } else {
                 values.add(addColumn.apply(Conditionals.convertToOneType(kind.name(), column)));
             }
+            int columnIndex = index;
+            BindingSession.recordModifierSources(
+                    values.getLast(),
+                    operands.stream()
+                            .map(operand -> operand.values().get(columnIndex))
+                            .toList());
         }
 
         boolean needsKeys = values.stream().anyMatch(value -> Comparisons.needsKey(value.type()));
@@ -156,6 +164,14 @@ final class SetOperations {
         Expression isLeft = isTagged
                 ? addColumn.apply(List.of(ExpressionFactory.TRUE, ExpressionFactory.FALSE))
                 : ExpressionFactory.TRUE;
+        boolean prefersFirstOperand = kind == SetKind.UNION
+                && !isAll
+                && values.stream().anyMatch(value -> value.type().equals(Types.CHARACTER));
+        Expression operandIndex = prefersFirstOperand
+                ? addColumn.apply(IntStream.range(0, operands.size())
+                        .<Expression>mapToObj(ExpressionFactory::literal)
+                        .toList())
+                : literal(0);
         List<Relation> inputs = selectOperands(operands, columns).stream()
                 .map(operand -> operand.materialize(context).relation())
                 .toList();
@@ -167,7 +183,30 @@ final class SetOperations {
         if (isTagged) {
             return filterTagged(plan, isLeft, kind, isAll);
         }
+        if (prefersFirstOperand) {
+            return keepFirstRows(plan, operandIndex);
+        }
         return needsKeys && !isAll ? GroupBuilder.removeDuplicates(context, plan) : plan;
+    }
+
+    /** Of equal rows, keeps one with the least operandIndex, so that a character value has the padding of that operand. */
+    private Plan keepFirstRows(Plan union, Expression operandIndex) {
+        List<Expression> indexedValues = Predicates.concat(union.values(), List.of(operandIndex));
+        Plan distinct = GroupBuilder.removeDuplicates(
+                context,
+                new Plan(union.relation(), Predicates.concat(union.names(), List.of("operand_index")), indexedValues));
+        List<Expression> values = distinct.values().subList(0, union.values().size());
+        WindowCalls windows = new WindowCalls(context);
+        Expression number = windows.add(
+                "row_number",
+                List.of(),
+                new WindowCalls.Over(
+                        values, List.of(new SortKey(distinct.values().getLast(), false, false)), null),
+                SqlType.BIGINT);
+        return new Plan(
+                new Relation.Filter(windows.attachTo(distinct.relation()), compare("=", number, literal(1))),
+                union.names(),
+                values);
     }
 
     /** PostgreSQL resolves the type for one operand after another, so an early value can be converted several times. */

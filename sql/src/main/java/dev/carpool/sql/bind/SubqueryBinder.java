@@ -86,7 +86,7 @@ final class SubqueryBinder {
                         List.of(plan.names().get(columnIndex)),
                         List.of(plan.values().get(columnIndex)))
                 .materialize(context);
-        return BindingSession.recordScaleSources(
+        return BindingSession.recordModifierSources(
                 binder.stage()
                         .addSubquery(
                                 ApplyKind.SCALAR,
@@ -104,7 +104,8 @@ final class SubqueryBinder {
         return new Plan(
                 group.build(plan.relation(), List.of(List.of())),
                 plan.names(),
-                List.of(coalesce(List.of(array, Literals.of(List.of(), array.type())))));
+                List.of(BindingSession.recordModifierSources(
+                        coalesce(List.of(array, Literals.of(List.of(), array.type()))), plan.values())));
     }
 
     Expression bind(Node.Quantified quantified) {

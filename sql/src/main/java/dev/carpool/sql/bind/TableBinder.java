@@ -200,7 +200,7 @@ final class TableBinder {
                 table.name(),
                 columns.stream()
                         .map(column -> new ScanColumn(
-                                BindingSession.recordScale(context.createColumn(column.type()), true), column.name()))
+                                createDeclaredColumn(column.type(), column.timePrecision()), column.name()))
                         .toList());
         List<Expression> primaryKey = table.primaryKey().stream()
                 .<Expression>flatMap(name -> Relations.findScanColumn(scan, name).stream())
@@ -225,7 +225,7 @@ final class TableBinder {
     private Plan bindRows(InlineTable table) {
         context.countSteps(table.rows().size() * table.columns().size());
         List<Column> output = table.columns().stream()
-                .map(column -> BindingSession.recordScale(context.createColumn(column.type()), true))
+                .map(column -> createDeclaredColumn(column.type(), column.timePrecision()))
                 .toList();
         List<List<Expression>> rows = table.rows().stream()
                 .map(row -> IntStream.range(0, output.size())
@@ -237,6 +237,12 @@ final class TableBinder {
                 new Relation.Values(rows, output),
                 table.columns().stream().map(ResultColumn::name).toList(),
                 List.copyOf(output));
+    }
+
+    private Column createDeclaredColumn(SqlType type, @Nullable Integer timePrecision) {
+        return BindingSession.recordModifiers(
+                context.createColumn(type),
+                timePrecision == null ? DeclaredTypes.getModifiers(type) : List.of(timePrecision));
     }
 
     private static Expression toLiteral(@Nullable String text, SqlType type) {

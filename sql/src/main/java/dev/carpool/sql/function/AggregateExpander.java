@@ -268,8 +268,7 @@ public final class AggregateExpander {
                 List.of(Comparisons.toTextKey(value), value),
                 SqlType.TEXT,
                 false);
-        String template =
-                "CAST(regexp_replace({0}, '^[^ ]* ', '') AS " + value.type().getDuckDbType() + ")";
+        String template = TextFormat.toParsingSql("regexp_replace({0}, '^[^ ]* ', '')", value.type());
         return new Call("unkeyed", template, List.of(aggregate.apply(keyed)), value.type(), false);
     }
 

@@ -6,6 +6,7 @@ import static dev.carpool.sql.value.SqlErrors.fail;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Literal;
+import dev.carpool.core.query.QueryContext;
 import dev.carpool.sql.value.DateTimes;
 import dev.carpool.sql.value.Types;
 import java.time.Duration;
@@ -34,19 +35,21 @@ public final class BindingSession {
 
     private final ZoneId zone;
     private final long nowMicros;
+    private final boolean escapesBytea;
     private final Map<Integer, SqlType> inferredParameterTypes = new HashMap<>();
     private final Set<Expression> namedValues = Collections.newSetFromMap(new IdentityHashMap<>());
-    private final IdentityHashMap<Expression, Boolean> scaleDeclarations = new IdentityHashMap<>();
-    private final IdentityHashMap<Expression, List<Expression>> scaleSources = new IdentityHashMap<>();
+    private final IdentityHashMap<Expression, List<Integer>> declaredModifiers = new IdentityHashMap<>();
+    private final IdentityHashMap<Expression, List<Expression>> modifierSources = new IdentityHashMap<>();
     private ZoneId literalZone;
     private boolean dependsOnTime;
     private long foldedLength;
     private long foldingNanos;
 
-    public BindingSession(String timeZone, long nowMicros) {
-        this.zone = DateTimes.parseSessionZone(timeZone);
-        literalZone = zone;
-        this.nowMicros = nowMicros;
+    public BindingSession(QueryContext context) {
+        zone = DateTimes.parseSessionZone(context.timeZone());
+        literalZone = context.literalTimeZone() == null ? zone : DateTimes.parseSessionZone(context.literalTimeZone());
+        nowMicros = context.nowMicros();
+        escapesBytea = context.escapesBytea();
     }
 
     /** Runs an action with this session as the current one. */
@@ -59,7 +62,7 @@ public final class BindingSession {
         return CURRENT.isBound() ? CURRENT.get().zone : ZoneOffset.UTC;
     }
 
-    /** Returns the zone of a timestamptz literal without an offset. In a view, it is that of the view's creator. */
+    /** Returns the zone of a timestamptz literal without an offset. A view or a prepared statement keeps the zone of its creation. */
     static ZoneId getLiteralZone() {
         return CURRENT.isBound() ? CURRENT.get().literalZone : ZoneOffset.UTC;
     }
@@ -85,26 +88,32 @@ public final class BindingSession {
         return namedValues;
     }
 
-    /** Records whether a column or a cast declares the precision and scale of a value. A removal prevails. */
-    public static <T extends Expression> T recordScale(T value, boolean isDeclared) {
-        CURRENT.get().scaleDeclarations.merge(value, isDeclared, Boolean::logicalAnd);
+    /** Records the type modifiers that a column or a cast gives to value. Two different lists cancel each other. */
+    public static <T extends Expression> T recordModifiers(T value, List<Integer> modifiers) {
+        CURRENT.get()
+                .declaredModifiers
+                .merge(value, modifiers, (first, second) -> first.equals(second) ? first : List.of());
         return value;
     }
 
-    /** Records that value has a declared precision and scale if all of its sources have the same. */
-    public static Expression recordScaleSources(Expression value, List<Expression> sources) {
-        if (value.type().isExactNumber() && !sources.contains(value)) {
-            CURRENT.get().scaleSources.putIfAbsent(value, sources);
+    /** Records that value has the type modifiers of its sources, if all have the same. */
+    public static Expression recordModifierSources(Expression value, List<Expression> sources) {
+        if (!sources.contains(value)) {
+            CURRENT.get().modifierSources.putIfAbsent(value, sources);
         }
         return value;
     }
 
-    public Optional<List<? extends Expression>> findScaleSources(Expression value) {
-        return Optional.ofNullable(scaleSources.get(value));
+    public Optional<List<? extends Expression>> findModifierSources(Expression value) {
+        return Optional.ofNullable(modifierSources.get(value));
     }
 
-    public Optional<Boolean> findScaleDeclaration(Expression value) {
-        return Optional.ofNullable(scaleDeclarations.get(value));
+    public Optional<List<Integer>> findModifiers(Expression value) {
+        return Optional.ofNullable(declaredModifiers.get(value));
+    }
+
+    static boolean escapesBytea() {
+        return CURRENT.isBound() && CURRENT.get().escapesBytea;
     }
 
     public static boolean isUtc() {

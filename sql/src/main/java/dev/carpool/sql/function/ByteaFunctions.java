@@ -6,6 +6,8 @@ import static dev.carpool.sql.value.SqlErrors.unsupported;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.expression.Expression;
 import dev.carpool.storage.value.ByteaText;
 import dev.carpool.storage.value.ValueParser;
 import java.nio.charset.Charset;
@@ -63,6 +65,16 @@ final class ByteaFunctions {
             }
             return Byte.toUnsignedLong(bytes[call.getInt(1)]);
         });
+        registry.define("$escape(bytea) text", call -> escapeBytes(getBytes(call, 0), true))
+                .neverFails();
+        registry.define(
+                        "$escape(bytea[]) text[]",
+                        call -> call.getArray(0).stream()
+                                .map(element -> element == null
+                                        ? null
+                                        : escapeBytes(ByteaText.parseBytes(element.toString()), true))
+                                .toList())
+                .neverFails();
         registry.define("encode(bytea, text) text", call -> encodeBytes(getBytes(call, 0), call.getText(1)));
         registry.define(
                 "decode(text, text) bytea",
@@ -82,6 +94,14 @@ final class ByteaFunctions {
             }
             return text;
         });
+    }
+
+    /** With {@code bytea_output = escape}, converts bytea to text and bytea[] to text[]. Returns other values unchanged. */
+    static Expression applyOutputFormat(Expression value) {
+        SqlType type = value.type();
+        return BindingSession.escapesBytea() && (type.isArray() ? type.toElementType() : type).equals(SqlType.BYTEA)
+                ? ExpressionFactory.call("$escape", value)
+                : value;
     }
 
     static byte[] computeDigest(String algorithm, byte[] bytes) {
@@ -109,16 +129,17 @@ final class ByteaFunctions {
             // PostgreSQL ends each full line, except one with padding, with a newline.
             case "base64" ->
                 Base64.getEncoder().encodeToString(bytes).replaceAll("\\G[^=]{" + BASE64_LINE_LENGTH + "}", "$0\n");
-            case "escape" -> escapeBytes(bytes);
+            case "escape" -> escapeBytes(bytes, false);
             default -> throw createFormatError(format);
         };
     }
 
-    private static String escapeBytes(byte[] bytes) {
+    private static String escapeBytes(byte[] bytes, boolean escapesControls) {
         StringBuilder result = new StringBuilder();
         for (byte value : bytes) {
+            boolean isOctal = value <= 0 || (escapesControls && Character.isISOControl(value));
             result.append(
-                    value <= 0 ? "\\%03o".formatted(value & 0xff) : value == '\\' ? "\\\\" : Character.toString(value));
+                    isOctal ? "\\%03o".formatted(value & 0xff) : value == '\\' ? "\\\\" : Character.toString(value));
             StringFunctions.checkGrowth(result.length(), bytes.length);
         }
         return result.toString();

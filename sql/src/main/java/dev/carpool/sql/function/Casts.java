@@ -18,8 +18,10 @@ import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.core.expression.Expression.Literal;
 import dev.carpool.sql.value.DateTimes;
+import dev.carpool.sql.value.EvaluationBudget;
 import dev.carpool.sql.value.Interval;
 import dev.carpool.sql.value.Numerics;
+import dev.carpool.sql.value.ObjectNames;
 import dev.carpool.sql.value.SystemTypes;
 import dev.carpool.sql.value.TypedText;
 import dev.carpool.sql.value.Types;
@@ -47,6 +49,8 @@ public final class Casts {
 
     private static final Map<String, Integer> RELATIVE_DAYS = Map.of("yesterday", -1, "today", 0, "tomorrow", 1);
 
+    public static final int MAX_TIME_PRECISION = 6;
+
     private Casts() {}
 
     static void register(FunctionRegistry registry) {
@@ -57,6 +61,19 @@ public final class Casts {
         registry.define(
                         "$round_seconds(anyelement, int8) anyelement",
                         call -> roundSeconds(call.get(0), call.getLong(1)))
+                .neverFails();
+        registry.define("$fit_elements(anyarray, int4, int4) anyarray", call -> {
+            EvaluationBudget.reserveText(
+                    Types.getElementType(call.resultType()).isBlankPadded()
+                            ? call.getArray(0).size() * call.getLong(1)
+                            : 0);
+            return call.getArray(0).stream()
+                    .map(element -> element == null ? null : fitElement(element, call.getInt(1), call.getInt(2)))
+                    .toList();
+        });
+        registry.define(
+                        "$parse_object_name(text, text) text",
+                        call -> ObjectNames.parseName(call.getText(0), call.getText(1)))
                 .neverFails();
         registry.define("$raise_error(text, text) text", call -> {
             throw new CarpoolException(ErrorCode.valueOf(call.getText(0)), call.getText(1));
@@ -123,9 +140,24 @@ public final class Casts {
         if (fractionDigits < 0) {
             throw fail(INVALID_PARAMETER_VALUE, "precision %d must not be negative", fractionDigits);
         }
-        return fractionDigits >= 6
+        return fractionDigits >= MAX_TIME_PRECISION
                 ? value
-                : call("$round_seconds", value, literal(Math.powExact(10L, (int) (6 - fractionDigits))));
+                : call("$round_seconds", value, literal(getUnitMicros((int) fractionDigits)));
+    }
+
+    private static long getUnitMicros(int fractionDigits) {
+        return Math.powExact(10L, Math.max(0, MAX_TIME_PRECISION - fractionDigits));
+    }
+
+    /** Applies type modifiers to an array element. precision is also the length of a string, or the fractional digits of a time. */
+    private static Object fitElement(Object element, int precision, int scale) {
+        return switch (element) {
+            case BigDecimal number -> Numerics.fit(number, precision, scale);
+            case String text -> StringFunctions.getSubstring(text, 1, precision);
+            case TypedText(String text, SqlType type) ->
+                new TypedText(StringFunctions.getSubstring(text + " ".repeat(precision), 1, precision), type);
+            default -> roundSeconds(element, getUnitMicros(precision));
+        };
     }
 
     private static Object roundSeconds(Object value, long unitMicros) {
@@ -143,7 +175,8 @@ public final class Casts {
     }
 
     private static Expression parseLiteral(Literal literal, SqlType target) {
-        if (literal.type().scale() > 0) {
+        boolean isParameter = literal.type().scale() > 0;
+        if (isParameter) {
             BindingSession.inferParameterType(literal.type().scale(), target);
         }
         String text = literal.text();
@@ -162,7 +195,8 @@ public final class Casts {
                 return convert(Literals.of(today.plusDays(RELATIVE_DAYS.get(word)), SqlType.DATE), target);
             }
         }
-        return Literals.of(Values.parseInput(text, target, BindingSession.getLiteralZone()), target);
+        return Literals.of(
+                Values.parseInput(text, target, isParameter ? zone : BindingSession.getLiteralZone()), target);
     }
 
     private static boolean isCastable(SqlType source, SqlType target) {
@@ -190,7 +224,9 @@ public final class Casts {
     }
 
     private static Expression convertKind(Expression input, SqlType target) {
-        Expression value = target.isString() ? input : MixedScale.getValue(input);
+        Expression value = (target.isArray() ? target.toElementType() : target).isString()
+                ? ByteaFunctions.applyOutputFormat(input)
+                : MixedScale.getValue(input);
         SqlType source = value.type();
         if (value instanceof Literal) {
             return createJavaCast(value, target, true);

@@ -377,11 +377,26 @@ final class DateTimeFunctions {
         return pattern.findStrftimeFormat()
                 .map(strftime -> new Call(
                         "strftime",
-                        "strftime({0}, {1})",
-                        List.of(removeDateCast(value), literal(strftime)),
+                        createStrftimeTemplate(strftime),
+                        List.of(removeDateCast(value), arguments.getLast(), literal(strftime)),
                         SqlType.TEXT,
                         false))
                 .orElse(null);
+    }
+
+    /** The arguments are the value and both formats. DuckDB writes the years before 1 and after 9999 differently. */
+    private static String createStrftimeTemplate(String strftimeFormat) {
+        String nativeSql = "strftime({0}, {2})";
+        if (!strftimeFormat.contains("%Y") && !strftimeFormat.contains("%G")) {
+            return nativeSql;
+        }
+        JavaCall javaCall = new JavaCall(
+                FunctionRegistry.BUILT_IN.getByKey("to_char(timestamp,text)"),
+                List.of(SqlType.TIMESTAMP, SqlType.TEXT),
+                SqlType.TEXT,
+                ZoneOffset.UTC);
+        return "(CASE WHEN {0} NOT BETWEEN DATE '0001-01-01' AND DATE '9999-12-31' THEN %s ELSE %s END)"
+                .formatted(javaCall.toTemplate(), nativeSql);
     }
 
     private static void registerFormats(FunctionRegistry registry) {

@@ -8,11 +8,16 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 
 /** The functions and operators that SQL can call, and PostgreSQL's choice among their overloads. */
 final class FunctionRegistry {
     /** Starts the names that only generated expressions can call. */
     static final String INTERNAL_PREFIX = "$";
+
+    /** The functions whose result contains the output text of an argument of any type. */
+    private static final Pattern OUTPUT_FUNCTION = Pattern.compile(
+            "concat(_ws)?|format|array_to_(string|json)|to_jsonb?|jsonb?_build_.*|\\$json_(element|array|member)");
 
     static final FunctionRegistry BUILT_IN = new FunctionRegistry();
 
@@ -56,7 +61,10 @@ final class FunctionRegistry {
         return requireNonNull(functionsByKey.get(key), key);
     }
 
-    Expression createCall(String name, List<Expression> arguments) {
+    Expression createCall(String name, List<Expression> operands) {
+        List<Expression> arguments = OUTPUT_FUNCTION.matcher(name).matches()
+                ? operands.stream().map(ByteaFunctions::applyOutputFormat).toList()
+                : operands;
         List<SqlType> types = arguments.stream().map(Expression::type).toList();
         Overload overload = OverloadResolver.resolve(name, types, overloadsByName.getOrDefault(name, List.of()));
         List<Expression> converted = new ArrayList<>();

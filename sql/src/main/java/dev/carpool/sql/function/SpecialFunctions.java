@@ -156,7 +156,9 @@ public final class SpecialFunctions {
             return Casts.convertExplicitly(argument, castTarget.get());
         }
         if (CLOCK_TYPES.containsKey(name) && Literals.findValue(argument) instanceof Long digits) {
-            return Casts.roundSeconds(requireNonNull(createWithoutArguments(name)), digits);
+            return BindingSession.recordModifiers(
+                    Casts.roundSeconds(requireNonNull(createWithoutArguments(name)), digits),
+                    digits < Casts.MAX_TIME_PRECISION ? List.of(digits.intValue()) : List.of());
         }
         return switch (name) {
             case "pg_typeof" -> literal(Types.describe(argument.type()));

@@ -8,6 +8,7 @@ import dev.carpool.core.catalog.SqlType.Kind;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.core.expression.Expression.Literal;
+import dev.carpool.core.query.QueryContext;
 import dev.carpool.sql.value.SystemTypes;
 import dev.carpool.sql.value.Types;
 import java.util.List;
@@ -22,13 +23,14 @@ public final class TextFormat {
 
     private TextFormat() {}
 
-    /** Returns a text expression. A timestamptz is shown in timeZone. */
-    public static Expression toText(Expression value, String timeZone) {
-        return new BindingSession(timeZone, 0).run(() -> toText(value));
+    /** Returns a text expression. The context gives the time zone and the format of bytea. */
+    public static Expression toText(Expression value, QueryContext context) {
+        return new BindingSession(context).run(() -> toText(value));
     }
 
     /** Returns a text expression. A timestamptz is shown in the time zone of the current session. */
-    static Expression toText(Expression value) {
+    static Expression toText(Expression input) {
+        Expression value = ByteaFunctions.applyOutputFormat(input);
         SqlType type = value.type();
         if (type.isBlankPadded()) {
             return padCharacter(value);
@@ -67,6 +69,18 @@ public final class TextFormat {
         return value.type().isBlankPadded()
                 ? call("rpad", value, literal(value.type().precision()))
                 : value;
+    }
+
+    /** Returns SQL that reads a value of type from textSql, which is DuckDB's own text of it. */
+    public static String toParsingSql(String textSql, SqlType type) {
+        // DuckDB writes up to ten digits of hours, but reads only nine before a colon. The sign of the
+        // clock time also applies to the hours before it.
+        return "CAST(%s AS %s)"
+                .formatted(
+                        type.kind() == Kind.INTERVAL
+                                ? "regexp_replace(" + textSql + ", '(-?)(\\d+):', '\\2 hours \\100:')"
+                                : textSql,
+                        type.getDuckDbType());
     }
 
     /** DuckDB omits the zero before the point if a decimal type has no integer digits. */

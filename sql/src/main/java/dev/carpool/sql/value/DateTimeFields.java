@@ -29,9 +29,9 @@ public final class DateTimeFields {
             case MONTH -> BigDecimal.valueOf(timestamp.getMonthValue());
             case QUARTER -> BigDecimal.valueOf(timestamp.get(IsoFields.QUARTER_OF_YEAR));
             case YEAR -> BigDecimal.valueOf(DateTimes.skipYearZero(year));
-            case DECADE -> BigDecimal.valueOf(year / 10);
-            case CENTURY -> BigDecimal.valueOf(DateTimes.skipYearZero((year + 99) / 100));
-            case MILLENNIUM -> BigDecimal.valueOf(DateTimes.skipYearZero((year + 999) / 1000));
+            case DECADE -> BigDecimal.valueOf(Math.floorDiv(year, 10));
+            case CENTURY -> BigDecimal.valueOf(DateTimes.skipYearZero(Math.ceilDiv(year, 100)));
+            case MILLENNIUM -> BigDecimal.valueOf(DateTimes.skipYearZero(Math.ceilDiv(year, 1000)));
             case DOW -> BigDecimal.valueOf(timestamp.getDayOfWeek().getValue() % 7);
             case ISODOW -> BigDecimal.valueOf(timestamp.getDayOfWeek().getValue());
             case DOY -> BigDecimal.valueOf(timestamp.getDayOfYear());
@@ -109,7 +109,7 @@ public final class DateTimeFields {
             case MONTH -> date.withDayOfMonth(1);
             case QUARTER -> date.with(IsoFields.DAY_OF_QUARTER, 1);
             case YEAR -> date.withDayOfYear(1);
-            case DECADE -> LocalDate.of(year / 10 * 10, 1, 1);
+            case DECADE -> LocalDate.of(Math.floorDiv(year, 10) * 10, 1, 1);
             case CENTURY -> LocalDate.of(Math.floorDiv(year - 1, 100) * 100 + 1, 1, 1);
             case MILLENNIUM -> LocalDate.of(Math.floorDiv(year - 1, 1000) * 1000 + 1, 1, 1);
             default -> throw fail(INVALID_PARAMETER_VALUE, "unit \"%s\" not recognized", unit.getName());

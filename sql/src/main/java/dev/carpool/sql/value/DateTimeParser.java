@@ -18,11 +18,15 @@ import java.time.temporal.ChronoUnit;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Parses date and time input under {@code DateStyle = ISO, MDY}. */
 public final class DateTimeParser {
     private static final Pattern DATE_PREFIX = Pattern.compile("^\\s*+\\d{4}-\\d{2}-\\d{2}\\s++");
+
+    private static final Pattern DISTANT_DATE =
+            Pattern.compile("(?<year>\\d{4,7})(?<day>-\\d\\d-\\d\\d)(?<era> \\(BC\\))?(?<time>.*)");
 
     private DateTimeParser() {}
 
@@ -50,7 +54,7 @@ public final class DateTimeParser {
     /** Parses DuckDB's text, whose fields have fixed positions in the years 1 to 9999. */
     static LocalDateTime parseStored(String text) {
         if (text.length() < 10 || text.charAt(4) != '-' || text.contains("(BC)")) {
-            throw createRangeError(text);
+            return parseDistantYear(text);
         }
         LocalDate date = LocalDate.of(
                 Integer.parseInt(text, 0, 4, 10), Integer.parseInt(text, 5, 7, 10), Integer.parseInt(text, 8, 10, 10));
@@ -65,6 +69,18 @@ public final class DateTimeParser {
                 Integer.parseInt(text, 14, 16, 10),
                 Integer.parseInt(text, 17, 19, 10),
                 nanos);
+    }
+
+    /** Arithmetic can give a date before year 1 or after year 9999. */
+    private static LocalDateTime parseDistantYear(String text) {
+        Matcher parts = DISTANT_DATE.matcher(text);
+        if (!parts.matches()) {
+            throw createRangeError(text);
+        }
+        int year = Integer.parseInt(parts.group("year"));
+        // 2000 is a leap year, so it has every month and day.
+        return parseStored("2000" + parts.group("day") + parts.group("time"))
+                .withYear(parts.group("era") == null ? year : 1 - year);
     }
 
     public static LocalTime parseTime(String text) {

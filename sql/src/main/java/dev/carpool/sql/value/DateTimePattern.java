@@ -173,16 +173,18 @@ public record DateTimePattern(List<Element> elements) {
         int isoYear = Math.abs(DateTimes.skipYearZero(date.get(IsoFields.WEEK_BASED_YEAR)));
         int isoWeek = date.get(IsoFields.WEEK_OF_WEEK_BASED_YEAR);
         return switch (element.field()) {
-            case "YYYY", "YYY", "YY", "Y" -> formatNumber(element, year % Math.powExact(10, width), width);
-            case "IYYY", "IYY", "IY", "I" -> formatNumber(element, isoYear % Math.powExact(10, width), width);
+            case "YYYY" -> formatNumber(element, year, width);
+            case "IYYY" -> formatNumber(element, isoYear, width);
+            case "YYY", "YY", "Y" -> formatNumber(element, year % Math.powExact(10, width), width);
+            case "IYY", "IY", "I" -> formatNumber(element, isoYear % Math.powExact(10, width), width);
             case "Y,YYY" -> year / 1000 + "," + formatNumber(element, year % 1000, 3);
             case "MONTH" -> formatName(element, date.getMonth().name(), 9);
             case "MON" -> formatName(element, date.getMonth().name().substring(0, 3), 0);
             case "RM" -> formatName(element, ROMAN_MONTHS.get(date.getMonthValue() - 1), 4);
             case "DAY" -> formatName(element, date.getDayOfWeek().name(), 9);
             case "DY" -> formatName(element, date.getDayOfWeek().name().substring(0, 3), 0);
-            case "AD", "BC" -> formatName(element, "AD", 0);
-            case "A.D.", "B.C." -> formatName(element, "A.D.", 0);
+            case "AD", "BC" -> formatName(element, date.getYear() < 1 ? "BC" : "AD", 0);
+            case "A.D.", "B.C." -> formatName(element, date.getYear() < 1 ? "B.C." : "A.D.", 0);
             case "MM" -> formatNumber(element, date.getMonthValue(), 2);
             case "DDD" -> formatNumber(element, date.getDayOfYear(), 3);
             case "IDDD" -> formatNumber(element, (isoWeek - 1) * 7L + weekday, 3);
@@ -192,7 +194,7 @@ public record DateTimePattern(List<Element> elements) {
             case "W" -> formatNumber(element, (date.getDayOfMonth() + 6) / 7, 1);
             case "WW" -> formatNumber(element, (date.getDayOfYear() + 6) / 7, 2);
             case "IW" -> formatNumber(element, isoWeek, 2);
-            case "CC" -> formatNumber(element, DateTimes.skipYearZero((date.getYear() + 99) / 100), 2);
+            case "CC" -> formatNumber(element, DateTimes.skipYearZero(Math.ceilDiv(date.getYear(), 100)), 2);
             case "J" -> formatNumber(element, date.getLong(JulianFields.JULIAN_DAY), 1);
             case "Q" -> formatNumber(element, date.get(IsoFields.QUARTER_OF_YEAR), 1);
             default -> throw new IllegalArgumentException("Not a date field: " + element.field());

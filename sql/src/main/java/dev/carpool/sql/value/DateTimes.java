@@ -183,12 +183,12 @@ public final class DateTimes {
         return date.toString();
     }
 
-    /** Formats a non-negative duration as hours, minutes and seconds, without trailing fractional zeros. */
+    /** Formats the magnitude of a duration as hours, minutes and seconds, without trailing fractional zeros. */
     public static String formatTime(long micros) {
-        long seconds = micros / Interval.MICROS_PER_SECOND;
+        long seconds = Math.abs(micros / Interval.MICROS_PER_SECOND);
         String text =
                 padNumber(seconds / 3600, 2) + ":" + padNumber(seconds / 60 % 60, 2) + ":" + padNumber(seconds % 60, 2);
-        long fraction = micros % Interval.MICROS_PER_SECOND;
+        long fraction = Math.abs(micros % Interval.MICROS_PER_SECOND);
         return fraction == 0
                 ? text
                 : text
@@ -206,18 +206,6 @@ public final class DateTimes {
     static String formatStoredInstant(LocalDateTime utc) {
         String dateText = BOUNDARY_DATE_TEXTS.get(utc.toLocalDate());
         return dateText == null ? formatTimestamp(utc) : dateText + " " + formatTime(toMicros(utc.toLocalTime()));
-    }
-
-    /** Parses DuckDB's text of a timestamptz. */
-    static LocalDateTime parseStoredInstant(String text) {
-        for (Map.Entry<LocalDate, String> boundary : BOUNDARY_DATE_TEXTS.entrySet()) {
-            if (text.startsWith(boundary.getValue())) {
-                return boundary.getKey()
-                        .atTime(LocalTime.parse(
-                                text.substring(boundary.getValue().length() + 1)));
-            }
-        }
-        return DateTimeParser.parseStored(text);
     }
 
     /** Converts a year of the ISO calendar, in which 1 BC is 0, to PostgreSQL's numbering, in which it is -1. */

@@ -99,7 +99,7 @@ public record Interval(int months, int days, long micros) implements Comparable<
         }
         if (micros != 0 || parts.isEmpty()) {
             String positiveSign = followsNegative ? "+" : "";
-            parts.add((micros < 0 ? "-" : positiveSign) + DateTimes.formatTime(Math.abs(micros)));
+            parts.add((micros < 0 ? "-" : positiveSign) + DateTimes.formatTime(micros));
         }
         return String.join(" ", parts);
     }

@@ -53,7 +53,7 @@ public final class PosixRegex {
     }
 
     public boolean test(String text) {
-        return createMatcher(text).findNext();
+        return createMatcher(text).hasMatch();
     }
 
     public RegexMatcher createMatcher(String text) {

@@ -19,7 +19,10 @@ import dev.carpool.sql.value.RegexNode.Preference;
 import dev.carpool.sql.value.RegexNode.Repetition;
 import dev.carpool.sql.value.RegexNode.Sequence;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +35,9 @@ final class RegexAutomaton {
 
     private final List<List<Edge>> outgoingEdges = new ArrayList<>();
     private final List<List<Edge>> incomingEdges = new ArrayList<>();
+    private final Map<Anchor, Condition> anchorConditions = new HashMap<>();
     private final RegexFragment root;
+    private boolean hasLookaround;
 
     /** Positive while a group is copied for a back reference, to which the group's constraints do not apply. */
     private int referenceDepth;
@@ -56,6 +61,14 @@ final class RegexAutomaton {
         return root;
     }
 
+    Collection<Condition> getAnchorConditions() {
+        return anchorConditions.values();
+    }
+
+    boolean hasLookaround() {
+        return hasLookaround;
+    }
+
     int getStateCount() {
         return outgoingEdges.size();
     }
@@ -68,8 +81,13 @@ final class RegexAutomaton {
         return switch (node) {
             case CharacterSet set -> addEdge(new Edge(entry, exit, set.members(), null));
             case Anchor anchor ->
-                addConstraint(entry, exit, (simulator, index) -> anchor.test().holdsAt(simulator.getText(), index));
+                addConstraint(
+                        entry,
+                        exit,
+                        anchorConditions.computeIfAbsent(
+                                anchor, _ -> (simulator, index) -> anchor.test().holdsAt(simulator.getText(), index)));
             case Lookaround lookaround -> {
+                hasLookaround = true;
                 RegexFragment body = addNode(lookaround.body(), addState(), addState());
                 yield addConstraint(
                         entry,

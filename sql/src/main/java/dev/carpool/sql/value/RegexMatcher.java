@@ -35,6 +35,10 @@ public final class RegexMatcher {
         this.groups = new Span[groupCount + 1];
     }
 
+    boolean hasMatch() {
+        return root.traits().hasBackReference() ? findNext() : simulator.hasMatch(root);
+    }
+
     /** Advances to the next match, and returns whether there is one. */
     public boolean findNext() {
         int firstIndex = searchIndex;

@@ -17,6 +17,8 @@ final class RegexSimulator {
     /** For each state, the step count at the start of the last position at which it was reached. */
     private final long[] visitMarks;
 
+    private final @Nullable RegexTransitionCache cache;
+
     private long stepCount;
     private long nextCheckStep = DEADLINE_CHECK_STEPS;
 
@@ -26,6 +28,7 @@ final class RegexSimulator {
         this.automaton = automaton;
         this.text = text;
         this.visitMarks = new long[automaton.getStateCount()];
+        this.cache = RegexTransitionCache.isUsable(automaton, text) ? new RegexTransitionCache(automaton) : null;
     }
 
     String getText() {
@@ -50,6 +53,25 @@ final class RegexSimulator {
     /** Returns the leftmost match from {@code startIndex} on, and of those the shortest or the longest. */
     @Nullable
     Span findLeftmost(RegexFragment fragment, int startIndex, boolean prefersShortest) {
+        if (cache == null) {
+            return simulateLeftmost(fragment, startIndex, prefersShortest);
+        }
+        Span candidate = cache.findFirstCandidate(this, fragment, startIndex);
+        if (candidate == null) {
+            return null;
+        }
+        int end = cache.findEnd(this, fragment, candidate.start(), prefersShortest);
+        return end >= 0
+                ? new Span(candidate.start(), end)
+                : simulateLeftmost(fragment, candidate.start(), prefersShortest);
+    }
+
+    boolean hasMatch(RegexFragment fragment) {
+        return (cache == null ? simulateLeftmost(fragment, 0, true) : cache.findFirstCandidate(this, fragment, 0))
+                != null;
+    }
+
+    private @Nullable Span simulateLeftmost(RegexFragment fragment, int startIndex, boolean prefersShortest) {
         Run run = new Run(fragment, startIndex, true);
         Span best = null;
         int maxStart = text.length();
@@ -91,6 +113,9 @@ final class RegexSimulator {
 
     /** Returns the lengths of the matches within the range that start at {@code start}, or else end at {@code end}. */
     BitSet findLengths(RegexFragment fragment, int start, int end, boolean isForward) {
+        if (cache != null) {
+            return cache.findLengths(this, fragment, start, end, isForward);
+        }
         int origin = isForward ? start : end;
         Run run = new Run(fragment, origin, isForward);
         BitSet lengths = new BitSet();
@@ -100,6 +125,30 @@ final class RegexSimulator {
             }
         } while (run.index != (isForward ? end : start) && run.consumeCharacter(origin));
         return lengths;
+    }
+
+    /** Returns whether empty edges lead from states to the final state of fragment at index. */
+    boolean reachesFinalState(RegexFragment fragment, BitSet states, int index, boolean isForward) {
+        return resumeRun(fragment, states, index, isForward).followEmptyEdges() >= 0;
+    }
+
+    /** Returns the states that follow from states by the character at index, or before it if not isForward. */
+    BitSet computeSuccessors(RegexFragment fragment, BitSet states, int index, boolean isForward) {
+        Run run = resumeRun(fragment, states, index, isForward);
+        run.followEmptyEdges();
+        run.consumeCharacter(index);
+        BitSet successors = new BitSet();
+        for (int seed = 0; seed < run.seeds.size; seed++) {
+            successors.set(run.seeds.getState(seed));
+        }
+        return successors;
+    }
+
+    private Run resumeRun(RegexFragment fragment, BitSet states, int index, boolean isForward) {
+        Run run = new Run(fragment, index, isForward);
+        run.seeds.size = 0;
+        states.stream().forEach(state -> run.seeds.addPair(state, index));
+        return run;
     }
 
     /** The threads of one simulation. A thread is a state with the index at which its match began, earliest first. */

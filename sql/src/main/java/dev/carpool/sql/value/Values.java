@@ -102,8 +102,7 @@ public final class Values {
             case SMALLINT, INTEGER, BIGINT -> Long.parseLong(text);
             case NUMERIC -> new BigDecimal(text);
             case DATE -> DateTimeParser.parseStored(text).toLocalDate();
-            case TIMESTAMP -> DateTimeParser.parseStored(text);
-            case TIMESTAMPTZ -> DateTimes.parseStoredInstant(text);
+            case TIMESTAMP, TIMESTAMPTZ -> DateTimeParser.parseStored(text);
             default -> parseInput(text, type, ZoneOffset.UTC);
         };
     }
@@ -135,7 +134,11 @@ public final class Values {
             case Long number -> Long.toString(checkRange(number, type));
             case BigDecimal number -> Numerics.normalize(number).toPlainString();
             case LocalDateTime utc when type.kind() == Kind.TIMESTAMPTZ -> DateTimes.formatStoredInstant(utc);
-            case Interval(int months, int days, long micros) -> months + " months " + days + " days " + micros + " us";
+            case Interval(int months, int days, long micros) ->
+                // DuckDB reads the sign and the digits separately, so the least long needs two fields.
+                months + " months " + days + " days "
+                        + (micros == Long.MIN_VALUE ? micros / 1000 + " ms " + micros % 1000 : Long.toString(micros))
+                        + " us";
             case SystemTypes.ObjectId object -> object.toString();
             case List<?> objects
             when SystemTypes.isObjectId(type.toElementType()) -> ArrayText.format(objects, Object::toString);

@@ -5,6 +5,7 @@ import dev.carpool.core.expression.Conditions;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.sql.function.TextFormat;
 import dev.carpool.sql.plan.Relation.Scan;
 import dev.carpool.sql.rewrite.Predicates;
 import dev.carpool.sql.rewrite.Substitution;
@@ -48,6 +49,6 @@ record Domain(List<Column> outerColumns, Scan table) {
     private static Expression fromIdentity(Column key, SqlType type) {
         return Predicates.hasExactEquality(type)
                 ? key
-                : new Call("$value", "CAST({0} AS " + type.getDuckDbType() + ")", List.of(key), type, false);
+                : new Call("$value", TextFormat.toParsingSql("{0}", type), List.of(key), type, false);
     }
 }

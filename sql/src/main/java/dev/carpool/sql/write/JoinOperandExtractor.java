@@ -49,7 +49,7 @@ record JoinOperandExtractor(Decorrelator decorrelator) {
                 break;
             }
         }
-        return join;
+        return new OuterJoinSplitter(decorrelator).splitJoin(join, this::extractOperands);
     }
 
     private Relation extractOperand(Join join, int conjunctIndex, boolean isLeft) {
@@ -106,7 +106,7 @@ record JoinOperandExtractor(Decorrelator decorrelator) {
     }
 
     /** Returns the operand over source, if conjunct compares it with an operand over opposite. */
-    private static Optional<Expression> findOperand(Expression conjunct, Relation source, Relation opposite) {
+    static Optional<Expression> findOperand(Expression conjunct, Relation source, Relation opposite) {
         boolean isComparison =
                 isEquality(conjunct) || (conjunct instanceof Call call && Comparisons.isComparison(call.name()));
         if (!isComparison
@@ -116,11 +116,11 @@ record JoinOperandExtractor(Decorrelator decorrelator) {
             return Optional.empty();
         }
         return conjunct.getChildren().stream()
-                .filter(child -> usesOnly(child, source.getOutput()))
+                .filter(child -> usesOnly(child, source.getOutput()) && !usesOnly(child, opposite.getOutput()))
                 .findFirst();
     }
 
-    private static boolean isEquality(Expression conjunct) {
+    static boolean isEquality(Expression conjunct) {
         return conjunct.isCall("=") || conjunct.isCall("is_not_distinct_from");
     }
 }

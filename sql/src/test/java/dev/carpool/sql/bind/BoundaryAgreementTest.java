@@ -2,6 +2,7 @@ package dev.carpool.sql.bind;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.carpool.core.query.Namespace;
 import dev.carpool.core.query.QueryContext;
 import dev.carpool.sql.bind.TestingEngines.Outcome;
 import java.sql.SQLException;
@@ -104,6 +105,81 @@ final class BoundaryAgreementTest {
                 "SELECT order_id, EXISTS (SELECT FROM shops s WHERE %s) FROM orders o ORDER BY 1")) {
             assertAgreement(template.formatted(predicate), template.formatted(expectedPredicate), "UTC");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "b.q BETWEEN a.q - 1 AND a.q + 1",
+                "(a.q + b.q > 4 OR b.q IS NULL)",
+                "a.q IS NULL",
+                "b.q <> 1 AND 6 / (b.q - 1) > a.q",
+                "a.w::text < b.w::text || a.q"
+            })
+    void splitsAnOuterJoinWithoutChangingItsRows(String condition) {
+        assertAgreement(
+                "WITH t AS (SELECT shop_id k, quantity q, (quantity % 2 * 29 + 1) * interval '1 day' w FROM orders {{;UNION ALL SELECT NULL, NULL, NULL UNION ALL SELECT 1, 2, '1 month' FROM shops}})"
+                        + " SELECT * FROM t a {{LEFT;RIGHT;FULL}} JOIN t b ON a.k = b.k AND " + condition
+                        + " ORDER BY a.k, a.q, a.w::text, b.k, b.q, b.w::text",
+                "UTC");
+    }
+
+    @Test
+    void unionKeepsThePaddingOfItsFirstOperand() {
+        assertAgreement(
+                "SELECT vc::char(5) FROM samples UNION SELECT vc{{;::text;::char(4);::char(7)}} FROM samples WHERE id IN (1, 3, 8) {{;UNION SELECT 'Z'}} ORDER BY 1",
+                "UTC");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "to_char(d, '{{YYYY;YYYY-MM-DD;IYYY-IW;YYYY YYY Y,YYY CC BC b.c. J}}')",
+                "extract({{decade;century;millennium}} FROM d)"
+            })
+    void readsFieldsOfDatesOutsideTheSupportedYears(String expression) {
+        assertAgreement(
+                "SELECT " + expression + " FROM (SELECT da + {{-800000;-739600;4000000}} d FROM samples) t ORDER BY d",
+                "UTC");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT interval '-9223372036854775808 us', iv * 0 + interval '-9223372036854775808 us' FROM samples ORDER BY id",
+                "SELECT {{max(x) OVER ();(SELECT x FROM shops LIMIT 1)}} FROM (SELECT id, iv * 0 + interval '1 day {{;-}}9223372036854775807 us' x FROM samples) t ORDER BY id",
+                "SELECT interval '-2147483648 days' - iv FROM samples WHERE id = 1"
+            })
+    void keepsTheLargestIntervals(String sql) {
+        assertAgreement(sql, "UTC");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{{b;b::text;ARRAY[b];ARRAY[b]::text[];concat(b, ARRAY[b]);format('%L', b);to_json(b);jsonb_build_object(b, b);array_to_string(ARRAY[b], '')}}",
+                "{{b || b;encode(b, 'escape');b::text::bytea = b;'\\x01'::bytea::text;json_agg(b) OVER (ORDER BY id)}}"
+            })
+    void writesByteaInTheEscapeFormat(String expression) {
+        engines.runInPostgres("SELECT set_config('bytea_output', 'escape', false)", "UTC");
+        try {
+            for (String sql : TestingEngines.expandAlternatives("SELECT " + expression
+                    + " AS x FROM (SELECT id, convert_to(tx, 'UTF8') || '\\x00017f' b FROM samples) t ORDER BY id")) {
+                assertThat(engines.runInDuckDb(sql, new QueryContext(0, "UTC", List.of(), Namespace.TABLES, null, true))
+                                .lines())
+                        .as(sql)
+                        .isEqualTo(engines.runInPostgres(sql, "UTC").lines());
+            }
+        } finally {
+            engines.runInPostgres("SELECT set_config('bytea_output', 'hex', false)", "UTC");
+        }
+    }
+
+    @Test
+    void castAppliesModifiersToArrayElements() {
+        assertAgreement(
+                "SELECT {{ARRAY[n3, NULL]::numeric(9, 1)[];ARRAY[n2]::numeric(3)[];ARRAY[tx]::varchar(3)[];ARRAY[tx]::char(3)[];ARRAY[ts]::timestamp(0)[];ARRAY[iv]::interval(0)[]}} AS x FROM samples ORDER BY id",
+                "UTC");
     }
 
     @Test

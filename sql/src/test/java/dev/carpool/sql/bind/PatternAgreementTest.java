@@ -55,6 +55,25 @@ final class PatternAgreementTest {
     }
 
     @Test
+    void randomCapturesInLongTextsAgree() {
+        assertRandomAgreement(() ->
+                "SELECT %1$s ~ %2$s, regexp_match(%1$s, %2$s), regexp_replace(%1$s, %2$s, '<\\&\\1>', 'gn')"
+                        .formatted(
+                                SqlText.quoteLiteral(Stream.generate(() -> chooseToken("a a a b b c c \n 😀"))
+                                        .limit(260)
+                                        .collect(Collectors.joining())),
+                                SqlText.quoteLiteral(createRegex(2, false))));
+    }
+
+    /** A simulation of all states takes more than the 200,000,000 steps that one value may take. */
+    @Test
+    void longTextTakesOneStepForEachCharacter() {
+        assertAgreement(
+                Stream.of(
+                        "SELECT regexp_replace(repeat('lorem ipsum ', 300000 * id) || 'order 17.', '^(.*)order (\\d+)(.*)$', '\\2') FROM samples WHERE id = 1"));
+    }
+
+    @Test
     void randomSyntaxAgrees() {
         assertRandomAgreement(() -> createRegexQuery(
                 createText(SYNTAX_TOKENS, 6),

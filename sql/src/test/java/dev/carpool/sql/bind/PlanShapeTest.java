@@ -11,7 +11,6 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Checks the generated SQL for forms that take DuckDB quadratic or exponential time. */
 final class PlanShapeTest {
@@ -26,13 +25,25 @@ final class PlanShapeTest {
                 "WHERE EXISTS (SELECT FROM orders b WHERE b.shop_id = a.shop_id AND b.quantity = a.order_id + 1)"
             })
     void hashJoinUsesComputedOperands(String clause) {
-        assertUsesOnlyHashJoins(clause);
+        assertThat(assertUsesOnlyHashJoins(clause))
+                .as("SQL without guarded conjuncts")
+                .doesNotContain("IS false THEN false");
     }
 
-    @Test
-    @ExpectedToFail(value = "outer_join_with_computed_range_is_quadratic", withExceptions = AssertionError.class)
-    void hashJoinUsesComputedRange() {
-        assertUsesOnlyHashJoins(LEFT_JOIN + "b.quantity BETWEEN a.order_id - 1 AND a.order_id + 1");
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "b.quantity BETWEEN a.order_id - 1 AND a.order_id + 1",
+                "b.quantity + a.quantity > 5",
+                "(b.quantity > 1 OR a.quantity > 1)",
+                "a.kind LIKE b.kind",
+                "a.kind || b.kind = 'webweb'",
+                "a.quantity > 1",
+                "b.kind::int > 5"
+            })
+    void outerJoinUsesItsKeyBesideAnyCondition(String condition) {
+        assertUsesOnlyHashJoins(LEFT_JOIN + condition);
+        assertUsesOnlyHashJoins(LEFT_JOIN.replace("LEFT", "FULL") + condition);
     }
 
     @Test
@@ -48,7 +59,8 @@ final class PlanShapeTest {
                 + " ORDER BY a";
     }
 
-    private static void assertUsesOnlyHashJoins(String clause) {
+    /** Returns the SQL. */
+    private static String assertUsesOnlyHashJoins(String clause) {
         try (Database database = Database.openInMemory()) {
             database.run(PostgresFunctions::install);
             database.execute(TestingEngines.readResource("fixture.sql"));
@@ -56,7 +68,7 @@ final class PlanShapeTest {
             assertThat(database.query(sql, row -> row.getString(2)).getFirst())
                     .contains("HASH_JOIN")
                     .doesNotContain("NL_JOIN", "NESTED_LOOP_JOIN");
-            assertThat(sql).as("SQL without guarded conjuncts").doesNotContain("IS false THEN false");
+            return sql;
         }
     }
 

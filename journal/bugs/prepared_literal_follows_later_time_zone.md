@@ -1,0 +1,15 @@
+# A prepared statement's timestamptz literal followed a later time zone
+
+**Found by:** the clients tester.
+
+**Symptom:** After `SET TimeZone`, `tz < '2026-01-01 12:00'` in a prepared statement selected other rows than in PostgreSQL.
+
+**Cause:** Each execution compiles the text again, in the current zone.
+
+**Fix:** A prepared statement records its zone, in which its literals are parsed. Parameters, casts and results use the current one.
+
+**What failed on the way:** Nothing.
+
+**Cost:** The query log has a new field, only in entries whose two zones differ.
+
+**Test:** `SessionStateTest.preparedStatementKeepsTheTimeZoneOfItsLiterals`.
