@@ -6,10 +6,12 @@
 
 **Cause:** Users reach a site only through a hub.
 
-**Fix:** Partial. An operator can now remove a user at the site itself, with `DELETE /v1/users/{name}`. The rest has no fix while sites write offline: a site that receives no message cannot tell a cluster that has removed the user from one that has not, so it would have to refuse every till.
+**Fix:** Partial. An operator can now remove a user at the site itself, with `DELETE /v1/users/{name}`. A hub also sends its users as soon as a site connects. Before, it waited for a coordinator's call, so a connected site kept the user while no coordinator ran.
+
+The rest has no fix while sites write offline. Take two runs in which a site receives no message from time t on, and the user is removed after t in only one. The site has the same state and inputs in both, so it answers the user's transaction alike. It must accept it in the run without the removal, at any time after t, and therefore accepts it in the other. A lease would refuse it in both. Undoing the transaction later would lose an acknowledged write. The cluster can only report that the removal is incomplete, and `remove-user` names the site.
 
 **What failed on the way:** nothing.
 
 **Cost:** The bug stays open for a removal that is made only at the coordinators.
 
-**Test:** `HttpServerTest.operatorRemovesAUserAtTheSiteItself`. `AccessIT.offlineSiteRefusesARemovedUser` is expected to fail.
+**Test:** `HttpServerTest.operatorRemovesAUserAtTheSiteItself` and `AccessIT.hubTellsAReturningSiteOfARemovalWhileNoCoordinatorRuns`. `AccessIT.offlineSiteRefusesARemovedUser` is expected to fail.

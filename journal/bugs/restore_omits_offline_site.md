@@ -8,7 +8,7 @@
 
 **Fix:** Partial. Hubs store a signed list of the counted sites at every site (`SiteListRelay`). The leader adds the sites of the newest list that is above its log's version (`LostSites`), so a query on the offline site waits and names it. A site that never connected is not in the list, and blocks nothing.
 
-Two paths raised the version to the clock before the sites had reported, which outranked their evidence: completing a pending change, and adopting a restored hub's topology. The first now waits for the sites, and the second advances the version by 1.
+Completing a pending change raises the version to the clock, which outranks that evidence. It now waits until the sites have reported.
 
 The rest has no fix. If every running node was restored, or was offline since before the addition, their disks equal those of a cluster that never added the site. That cluster must answer, and no message distinguishes the two.
 

@@ -22,6 +22,7 @@ import java.util.Objects;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -208,6 +209,38 @@ class AccessIT {
                     .isEqualTo(401);
         } finally {
             testing.cluster.start();
+        }
+    }
+
+    @Test
+    @Timeout(180)
+    void hubTellsAReturningSiteOfARemovalWhileNoCoordinatorRuns() throws Exception {
+        users.setUser(createAnalyst("left"));
+        UserFile.Entry left = getEntry("left");
+        awaitStatusCode("site-1", left, 200);
+        testing.cluster.stopNode(testing.cluster.readClusterFile().getNode("site-1"));
+        try {
+            users.removeUser("left");
+            awaitStatusCode("hub-1", left, 401);
+            testing.cluster.stopNode(testing.cluster.readClusterFile().getNode("coordinator-1"));
+
+            testing.cluster.startNode("site-1");
+
+            awaitStatusCode("site-1", left, 401);
+        } finally {
+            testing.cluster.start();
+        }
+    }
+
+    private static void awaitStatusCode(String nodeName, UserFile.Entry user, int expectedCode) throws Exception {
+        HttpRequest request = HttpRequest.newBuilder(URI.create(
+                        testing.cluster.readClusterFile().getNode(nodeName).httpUrl() + "/metrics"))
+                .header("Authorization", "Bearer " + user.token())
+                .build();
+        try (HttpClient client = HttpClient.newHttpClient()) {
+            while (client.send(request, HttpResponse.BodyHandlers.discarding()).statusCode() != expectedCode) {
+                Thread.sleep(100);
+            }
         }
     }
 

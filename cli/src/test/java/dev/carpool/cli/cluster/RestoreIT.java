@@ -54,16 +54,9 @@ class RestoreIT {
 
         testing.cluster.stopNode(getNode(COORDINATOR));
         restoreNode(COORDINATOR);
-        Thread starter = Thread.ofVirtual().start(() -> startNode(COORDINATOR));
-        try (ClusterClient client = new ClusterClient(testing.cluster.readClusterFile())) {
-            while (!client.findUnhealthyReason(getNode(COORDINATOR))
-                    .orElseThrow()
-                    .contains("POST /v1/recovery")) {
-                Thread.sleep(100);
-            }
-            testing.send(getNode(COORDINATOR), "/v1/recovery", Map.of("mode", "accept"));
-            starter.join();
+        startAndAcceptLoss();
 
+        try (ClusterClient client = new ClusterClient(testing.cluster.readClusterFile())) {
             assertThat(testing.querySum()).isEqualTo(3);
             assertThat(client.getUsers().userNames()).containsExactly("carpool");
         }
@@ -230,6 +223,48 @@ class RestoreIT {
         assertThat(testing.getMembership().membership().getSites().contains(2)).isTrue();
     }
 
+    @Test
+    void siteReturnsAlthoughTheRestoredHubIsNewerThanTheCoordinator() throws Exception {
+        backUpNode(COORDINATOR);
+        testing.membership.addSite(2, testing.writeSite(2, 2), null);
+        backUpNode("hub-1");
+        testing.membership.addSite(4, testing.writeSite(4, 4), null);
+        awaitSiteList();
+        for (String name : List.of("hub-1", COORDINATOR)) {
+            testing.cluster.stopNode(getNode(name));
+            restoreNode(name);
+        }
+        startNode("hub-1");
+        startAndAcceptLoss();
+
+        while (!testing.getMembership().membership().getSites().contains(4)) {
+            Thread.sleep(100);
+        }
+        assertThat(testing.querySum()).isEqualTo(7);
+    }
+
+    private void startAndAcceptLoss() throws Exception {
+        Thread starter = Thread.ofVirtual().start(() -> startNode(COORDINATOR));
+        try (ClusterClient client = new ClusterClient(testing.cluster.readClusterFile())) {
+            while (!client.findUnhealthyReason(getNode(COORDINATOR))
+                    .orElseThrow()
+                    .contains("POST /v1/recovery")) {
+                Thread.sleep(100);
+            }
+        }
+        testing.send(getNode(COORDINATOR), "/v1/recovery", Map.of("mode", "accept"));
+        starter.join();
+    }
+
+    private void awaitSiteList() throws Exception {
+        String version = Long.toString(testing.getMembership().membership().version());
+        Path siteList =
+                testing.clusterDirectory.getNodeDirectory("site-1").resolve("bootstrap.marker.signed-sites.json");
+        while (!Files.exists(siteList) || !Files.readString(siteList).contains(version)) {
+            Thread.sleep(100);
+        }
+    }
+
     /** Adds site 2 after a backup, stops it, restores the named nodes, and returns after the first answer. */
     private void restoreWithOfflineAddedSite(List<String> names) throws Exception {
         testing.cluster.stop();
@@ -238,12 +273,7 @@ class RestoreIT {
         }
         testing.cluster.start();
         testing.membership.addSite(2, testing.writeSite(2, 2), null);
-        String version = Long.toString(testing.getMembership().membership().version());
-        Path siteList =
-                testing.clusterDirectory.getNodeDirectory("site-1").resolve("bootstrap.marker.signed-sites.json");
-        while (!Files.exists(siteList) || !Files.readString(siteList).contains(version)) {
-            Thread.sleep(100);
-        }
+        awaitSiteList();
         testing.cluster.stop();
         for (String name : names) {
             restoreNode(name);

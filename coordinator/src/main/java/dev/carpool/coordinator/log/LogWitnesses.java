@@ -25,6 +25,9 @@ import org.apache.ratis.server.protocol.TermIndex;
 final class LogWitnesses {
     static final Duration GRACE_PERIOD = Duration.ofSeconds(2);
 
+    /** The time that a peer with a longer log has to load it and to win the election, from its first report. */
+    static final Duration ELECTION_PERIOD = Duration.ofSeconds(10);
+
     /** Exceeds the terms that the lost log can have reached after its last mark. */
     static final long TERM_INCREMENT = 100;
 
@@ -38,6 +41,7 @@ final class LogWitnesses {
     private final Map<String, HubWitness.Marks> marksByHub = new HashMap<>();
     private int hubCount;
     private long firstMarkNanos;
+    private long lastNewPeerNanos;
     private boolean isRefused;
     private boolean isLossAccepted;
     private boolean isLossHarmless;
@@ -72,7 +76,9 @@ final class LogWitnesses {
     }
 
     synchronized void addReport(String peerName, Report report) {
-        reportsByPeer.put(peerName, report);
+        if (reportsByPeer.put(peerName, report) == null) {
+            lastNewPeerNanos = nanoClock.getAsLong();
+        }
         isLossAccepted |= report.isLossAccepted() && isLost();
     }
 
@@ -95,6 +101,7 @@ final class LogWitnesses {
         if (isTrusted) {
             gate.addCommittedEntry(getMark());
             gate.trustDisk();
+            gate.setIgnoresPeersAhead(nanoClock.getAsLong() - lastNewPeerNanos >= ELECTION_PERIOD.toNanos());
         }
         boolean hasEnoughPeers = !peerNames.get().isEmpty() && gate.hasEnoughPositions();
         if (hasEnoughPeers && isAnyPeerRunning()) {

@@ -19,13 +19,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A disk that looks intact is trusted once a hub has replied, since two nodes of three must be able to restart without
  * the third. It may still have been rolled back together with its marker, so the gate then passes only the candidates
- * and leaders that reach the latest entry that a hub knows to be committed.
+ * and leaders that reach the latest entry that a hub knows to be committed. That mark trails the log, so for a while the
+ * gate also refuses a candidate that is behind an intact peer.
  */
 final class RecoveryGate {
     private final Supplier<Set<String>> peerNames;
     private final Map<String, PeerPosition> positionsByPeer = new HashMap<>();
     private TermIndex committedEntry = TermIndex.INITIAL_VALUE;
     private boolean isDiskTrusted;
+    private boolean ignoresPeersAhead;
     private boolean isOpen;
 
     /**
@@ -65,6 +67,11 @@ final class RecoveryGate {
         isDiskTrusted = true;
     }
 
+    /** Lets a trusted disk vote for a candidate that is behind a peer, which may have failed since its report. */
+    synchronized void setIgnoresPeersAhead(boolean value) {
+        ignoresPeersAhead = value;
+    }
+
     synchronized void open() {
         isOpen = true;
     }
@@ -85,7 +92,7 @@ final class RecoveryGate {
 
     /** Returns whether this node may vote for a candidate, which may be this node itself. */
     synchronized boolean allowsVote(boolean isPreVote, long candidateTerm, TermIndex candidateLastEntry) {
-        if (isDiskTrusted && candidateLastEntry.compareTo(committedEntry) >= 0) {
+        if (isDiskTrusted && candidateLastEntry.compareTo(committedEntry) >= 0 && (ignoresPeersAhead || !isAnyIntactPeerAhead(candidateLastEntry))) {
             return true;
         }
         return allowsAll(position -> candidateLastEntry.compareTo(position.getLastEntry()) >= 0
@@ -105,6 +112,11 @@ final class RecoveryGate {
                 .filter(position -> position != null && !position.hasLostState())
                 .count();
         return nodeCount - intactCount < nodeCount / 2 + 1;
+    }
+
+    private boolean isAnyIntactPeerAhead(TermIndex entry) {
+        return positionsByPeer.values().stream()
+                .anyMatch(position -> !position.hasLostState() && position.getLastEntry().compareTo(entry) > 0);
     }
 
     private boolean allowsAll(Predicate<PeerPosition> condition) {

@@ -9,6 +9,7 @@ import dev.carpool.protocol.HubWitness.Marks;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
 
 class LogWitnessesTest {
@@ -45,6 +46,22 @@ class LogWitnessesTest {
 
         assertThat(canStartAfterAnHour()).isTrue();
         assertThat(witnesses.isAnyPeerAhead()).isTrue();
+    }
+
+    @Test
+    void restoredNodePrefersAReportedLogThatIsBeyondTheMark() {
+        createNode(OLD, "a", "b");
+        addPeer("a", CURRENT);
+        addPeer("b", new PeerPosition(1, 1, 10, false, List.of()));
+        witnesses.addMark("hub-1", 1, MARK);
+        nowNanos += 2 * LogWitnesses.GRACE_PERIOD.toNanos();
+        assertThat(witnesses.findWaitReason()).isEmpty();
+
+        assertThat(gate.allowsVote(false, 2, CURRENT.getLastEntry())).isFalse();
+        assertThat(gate.allowsVote(false, 2, TermIndex.valueOf(1, 10))).isTrue();
+
+        assertThat(canStartAfterAnHour()).isTrue();
+        assertThat(gate.allowsVote(false, 2, CURRENT.getLastEntry())).isTrue();
     }
 
     @Test

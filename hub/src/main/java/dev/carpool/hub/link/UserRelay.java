@@ -25,7 +25,6 @@ import java.util.stream.Collectors;
 /** Follows the users that the coordinators publish, and sends each version once to every connected site. */
 public final class UserRelay implements ConnectionListener {
     private static final int MAX_VIEWS_PER_REPLY = 4;
-    private static final Publication NO_PUBLICATION = new Publication(-1, CompletableFuture.completedFuture(false));
 
     private final Map<RpcConnection, Publication> publications = new HashMap<>();
 
@@ -51,10 +50,12 @@ public final class UserRelay implements ConnectionListener {
                 relay::getRevokingViews);
     }
 
+    /** It does not wait for a coordinator's call, so that a removal reaches the site while no coordinator runs. */
     @Override
     public synchronized void onConnected(RpcConnection connection) {
         if (connection.getPeerName().startsWith(SiteLink.NAME_PREFIX)) {
-            publications.put(connection, NO_PUBLICATION);
+            UserList users = liveUsers.get();
+            publications.put(connection, new Publication(users.version(), sendUsers(connection, users)));
         }
     }
 
@@ -63,7 +64,7 @@ public final class UserRelay implements ConnectionListener {
         publications.remove(connection);
     }
 
-    /** The coordinators call this several times a second, which also reaches new connections and repeats failed calls. */
+    /** The coordinators call this several times a second, which also repeats failed calls. */
     private synchronized IntRanges relayUsers(UserList users) {
         publications.replaceAll((connection, last) ->
                 last.version() >= users.version() && !last.reply().isCompletedExceptionally()

@@ -109,7 +109,7 @@ public final class HubLinks implements AutoCloseable {
         catalog = LiveCatalog.from(config.catalog());
         PublishCatalog.register(handlers, catalog);
         PublishUsers.register(handlers, users, _ -> IntRanges.EMPTY);
-        SignedState.register(handlers, config, topology, users, catalog);
+        SignedState.register(handlers, config);
         RpcOptions options = RpcOptions.of(config).withByteListener(new LedgerListener());
         dialer = new HubDialer(
                 () -> getDialedHubs(config), hub -> RpcClient.start(hub, options, handlers), this::isHubIdle);

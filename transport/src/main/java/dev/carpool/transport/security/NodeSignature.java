@@ -5,6 +5,7 @@ import java.io.ByteArrayInputStream;
 import java.security.GeneralSecurityException;
 import java.security.KeyException;
 import java.security.Signature;
+import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.Base64;
@@ -32,13 +33,7 @@ record NodeSignature(String value, String certificatePath) {
     /** Returns the signer's node name, if the signature covers content and a trusted authority issued its certificate. */
     Optional<String> findSigner(TlsFiles files, byte[] content) {
         try {
-            List<X509Certificate> chain = CertificateFactory.getInstance("X.509")
-                    .generateCertPath(
-                            new ByteArrayInputStream(Base64.getDecoder().decode(certificatePath)))
-                    .getCertificates()
-                    .stream()
-                    .map(X509Certificate.class::cast)
-                    .toList();
+            List<X509Certificate> chain = decodeChain();
             if (chain.isEmpty() || !TrustMonitor.isTrusted(chain, TrustMonitor.readAuthorities(files.caFile()))) {
                 return Optional.empty();
             }
@@ -54,5 +49,27 @@ record NodeSignature(String value, String certificatePath) {
                 | SSLPeerUnverifiedException _) {
             return Optional.empty();
         }
+    }
+
+    /** Returns the name of the authority that issued the signer's certificate. Call it only if there is a signer. */
+    String getIssuer() {
+        try {
+            return getIssuer(decodeChain());
+        } catch (CertificateException e) {
+            throw new IllegalStateException("certificatePath is not a certificate path", e);
+        }
+    }
+
+    static String getIssuer(List<X509Certificate> chain) {
+        return chain.getFirst().getIssuerX500Principal().getName();
+    }
+
+    private List<X509Certificate> decodeChain() throws CertificateException {
+        return CertificateFactory.getInstance("X.509")
+                .generateCertPath(new ByteArrayInputStream(Base64.getDecoder().decode(certificatePath)))
+                .getCertificates()
+                .stream()
+                .map(X509Certificate.class::cast)
+                .toList();
     }
 }

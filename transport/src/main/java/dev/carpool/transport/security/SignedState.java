@@ -1,11 +1,8 @@
 package dev.carpool.transport.security;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.SerializationFeature;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
-import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeConfig;
@@ -21,16 +18,15 @@ import dev.carpool.transport.rpc.RpcHandlers;
 import dev.carpool.transport.rpc.RpcMethod;
 import dev.carpool.transport.rpc.RpcOptions;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -47,7 +43,7 @@ public final class SignedState<T> {
     public static final SignedState<CatalogSnapshot> CATALOG =
             new SignedState<>("catalog", CatalogSnapshot.class, CatalogSnapshot::version);
 
-    /** The sites that snapshots cover. A site has no other copy of it, so the hub sends the value with its signature. */
+    /** The sites that snapshots cover. */
     public static final SignedState<LiveTopology.Versioned> SITES =
             new SignedState<>("sites", LiveTopology.Versioned.class, LiveTopology.Versioned::version);
 
@@ -66,12 +62,14 @@ public final class SignedState<T> {
 
     record ReadRequest(String kind, long version) {}
 
-    /** The site's signed version, or 0, and its document if that version is above the request's. */
-    record ReadReply(long version, @Nullable Document document) {}
+    /**
+     * The site's signed version, or 0, and its document if that version is above the request's.
+     *
+     * @param issuer the authority of the signer's certificate; empty for version 0
+     */
+    record ReadReply(long version, String issuer, @Nullable Document document) {}
 
-    /** {@code json} is null if the signature is for the site's current value. */
-    record SignRequest(
-            String kind, NodeSignature signature, @Nullable String json) {}
+    record SignRequest(String kind, Document document) {}
 
     private SignedState(String kind, Class<T> type, ToLongFunction<T> versionFunction) {
         this.kind = kind;
@@ -80,19 +78,17 @@ public final class SignedState<T> {
     }
 
     /** Makes a site store and return the signed versions of its configuration. */
-    public static void register(
-            RpcHandlers handlers, NodeConfig config, LiveTopology topology, LiveUsers users, Catalog catalog) {
+    public static void register(RpcHandlers handlers, NodeConfig config) {
         Map<String, SignedState<?>.SiteCopy> copiesByKind = new HashMap<>();
-        copiesByKind.put(TOPOLOGY.kind, TOPOLOGY.new SiteCopy(config, topology::getVersioned));
-        copiesByKind.put(USERS.kind, USERS.new SiteCopy(config, users::get));
-        copiesByKind.put(CATALOG.kind, CATALOG.new SiteCopy(config, catalog::getSnapshot));
-        copiesByKind.put(SITES.kind, SITES.new SiteCopy(config, null));
+        for (SignedState<?> state : List.of(TOPOLOGY, USERS, CATALOG, SITES)) {
+            copiesByKind.put(state.kind, state.new SiteCopy(config));
+        }
         handlers.register(
                         READ,
                         (request, _) -> Objects.requireNonNull(copiesByKind.get(request.kind()))
                                 .readDocument(request.version()))
                 .register(SIGN, (request, _) -> {
-                    Objects.requireNonNull(copiesByKind.get(request.kind())).storeSignature(request);
+                    Objects.requireNonNull(copiesByKind.get(request.kind())).storeDocument(request.document());
                     return Empty.INSTANCE;
                 });
     }
@@ -103,23 +99,32 @@ public final class SignedState<T> {
                 .thenApply(reply -> decodeReply(site, tls, reply, version));
     }
 
-    /** Signs a value that the site has received, unless it has a signature, and returns as {@link #findNewerValue} does. */
+    /** Stores a signed value at a site that lacks it, and returns as {@link #findNewerValue} does. */
     public CompletableFuture<Optional<T>> exchangeValue(RpcCaller site, TlsFiles tls, T value) {
         long version = versionFunction.applyAsLong(value);
         return site.call(READ, new ReadRequest(kind, version), TIMEOUT)
                 .thenComposeAsync(
-                        reply -> reply.version() >= version
-                                ? CompletableFuture.completedFuture(decodeReply(site, tls, reply, version))
-                                : site.call(SIGN, createSignRequest(site.getPeerName(), tls, value), TIMEOUT)
-                                        .thenApply(_ -> Optional.<T>empty()),
+                        reply -> needsSignature(reply, tls, version)
+                                ? site.call(SIGN, createSignRequest(site.getPeerName(), tls, value), TIMEOUT)
+                                        .thenApply(_ -> Optional.<T>empty())
+                                : CompletableFuture.completedFuture(decodeReply(site, tls, reply, version)),
                         EventLoops.VIRTUAL_THREADS);
     }
 
+    /** A signature of another authority is renewed, since no connection need close when that authority is retired. */
+    private static boolean needsSignature(ReadReply reply, TlsFiles tls, long version) {
+        return reply.version() < version
+                || (reply.version() == version
+                        && version > 0
+                        && NodeKey.read(tls)
+                                .filter(key -> !NodeSignature.getIssuer(key.certificates()).equals(reply.issuer()))
+                                .isPresent());
+    }
+
     private SignRequest createSignRequest(String siteName, TlsFiles tls, T value) {
-        String json = encodeValue(value);
+        String json = Json.toText(value);
         try {
-            return new SignRequest(
-                    kind, NodeSignature.signContent(tls, createContent(siteName, json)), equals(SITES) ? json : null);
+            return new SignRequest(kind, new Document(json, NodeSignature.signContent(tls, createContent(siteName, json))));
         } catch (GeneralSecurityException e) {
             throw new CarpoolException(
                     ErrorCode.CONFIG_FILE_ERROR, "Cannot sign with %s: %s".formatted(tls.keyFile(), e), e);
@@ -147,53 +152,39 @@ public final class SignedState<T> {
         return String.join("\n", "carpool", kind, siteName, json).getBytes(StandardCharsets.UTF_8);
     }
 
-    /** The hub and the site encode the value separately, so the order of map entries must not depend on the process. */
-    private String encodeValue(T value) {
-        try {
-            return Json.MAPPER
-                    .writer(SerializationFeature.ORDER_MAP_ENTRIES_BY_KEYS)
-                    .writeValueAsString(value);
-        } catch (JsonProcessingException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
     private final class SiteCopy {
         private final NodeConfig config;
-        private final @Nullable Supplier<T> currentValue;
         private final NodeStateFile<Document> file;
 
-        SiteCopy(NodeConfig config, @Nullable Supplier<T> currentValue) {
+        SiteCopy(NodeConfig config) {
             this.config = config;
-            this.currentValue = currentValue;
             file = new NodeStateFile<>(config, "signed-" + kind, Document.class);
         }
 
         /** A damaged file or a retired authority gives version 0, for which the hub signs again. */
         synchronized ReadReply readDocument(long callerVersion) {
-            Optional<Document> stored = file.readIfIntact();
-            long version = stored.flatMap(document -> verifyDocument(config.name(), config.tls(), document))
-                    .map(versionFunction::applyAsLong)
-                    .orElse(0L);
-            return new ReadReply(
-                    version, stored.filter(_ -> version > callerVersion).orElse(null));
+            Document stored = file.readIfIntact().orElse(null);
+            long version = stored == null ? 0 : getSignedVersion(stored);
+            return stored == null || version == 0
+                    ? new ReadReply(0, "", null)
+                    : new ReadReply(version, stored.signature().getIssuer(), version > callerVersion ? stored : null);
         }
 
-        /** Ignores the signature of a value that another hub has replaced meanwhile. */
-        synchronized void storeSignature(SignRequest request) {
-            Document document = new Document(
-                    currentValue == null ? Objects.requireNonNull(request.json()) : encodeValue(currentValue.get()),
-                    request.signature());
+        /** Ignores a version that another hub has replaced meanwhile. */
+        synchronized void storeDocument(Document document) {
             try {
-                if (verifyDocument(config.name(), config.tls(), document)
-                        .filter(value -> versionFunction.applyAsLong(value)
-                                > readDocument(0).version())
-                        .isPresent()) {
+                if (getSignedVersion(document) >= Math.max(1, readDocument(0).version())) {
                     file.write(document);
                 }
             } catch (IOException e) {
                 throw new CarpoolException(ErrorCode.IO_ERROR, "Cannot write %s: %s".formatted(file, e), e);
             }
+        }
+
+        private long getSignedVersion(Document document) {
+            return verifyDocument(config.name(), config.tls(), document)
+                    .map(versionFunction::applyAsLong)
+                    .orElse(0L);
         }
     }
 }

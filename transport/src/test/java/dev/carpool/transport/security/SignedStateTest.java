@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.carpool.core.Json;
 import dev.carpool.core.catalog.Catalog;
-import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.Role;
@@ -21,7 +20,9 @@ import dev.carpool.transport.rpc.RpcOptions;
 import dev.carpool.transport.rpc.RpcServer;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -48,32 +49,33 @@ class SignedStateTest {
         siteTls = issueCertificate("trusted", "site-1");
     }
 
+    /** The site's own users differ from the signed ones, as they do if an earlier release has stored them. */
     @Test
     void restartedSiteReturnsOnlyTheSignedVersion() {
-        NodeConfig config = new NodeConfig(
-                "site-1",
-                Role.SITE,
-                1,
-                "127.0.0.1",
-                0,
-                0,
-                directory,
-                null,
-                directory.resolve("marker"),
-                siteTls,
-                List.of(),
-                Catalog.of(List.of()),
-                new Topology(List.of(), List.of(), List.of(), 0),
-                Settings.EMPTY);
-        new LiveUsers(config).update(USERS);
+        NodeConfig config = createSiteConfig();
+        new LiveUsers(config).update(new UserList(8, List.of()));
         assertThat(callSite(createHandlers(config), site -> SignedState.USERS.exchangeValue(site, hubTls, USERS)))
                 .isEmpty();
-        new LiveUsers(config).update(new UserList(8, List.of()));
 
         assertThat(callSite(createHandlers(config), site -> SignedState.USERS.findNewerValue(site, hubTls, 6)))
                 .contains(USERS);
         assertThat(callSite(createHandlers(config), site -> SignedState.USERS.findNewerValue(site, hubTls, 7)))
                 .isEmpty();
+    }
+
+    @Test
+    void signatureIsRenewedBeforeItsAuthorityIsRetired() throws IOException {
+        TlsFiles rotatedHubTls = issueCertificate("next", "hub-2");
+        String nextAuthority = Files.readString(rotatedHubTls.caFile());
+        Files.writeString(siteTls.caFile(), nextAuthority, StandardOpenOption.APPEND);
+        NodeConfig config = createSiteConfig();
+        new LiveUsers(config).update(USERS);
+        callSite(createHandlers(config), site -> SignedState.USERS.exchangeValue(site, hubTls, USERS));
+
+        callSite(createHandlers(config), site -> SignedState.USERS.exchangeValue(site, rotatedHubTls, USERS));
+
+        assertThat(callSite(createHandlers(config), site -> SignedState.USERS.findNewerValue(site, rotatedHubTls, 6)))
+                .contains(USERS);
     }
 
     @ParameterizedTest
@@ -99,15 +101,33 @@ class SignedStateTest {
                                 SignedState.ReadRequest.class,
                                 SignedState.ReadReply.class,
                                 Priority.DELTA),
-                        (_, _) -> new SignedState.ReadReply(7, document));
+                        (_, _) -> new SignedState.ReadReply(7, "", document));
 
         assertThat(callSite(handlers, site -> SignedState.USERS.findNewerValue(site, hubTls, 5)))
                 .isEqualTo(isAccepted ? Optional.of(USERS) : Optional.empty());
     }
 
+    private NodeConfig createSiteConfig() {
+        return new NodeConfig(
+                "site-1",
+                Role.SITE,
+                1,
+                "127.0.0.1",
+                0,
+                0,
+                directory,
+                null,
+                directory.resolve("marker"),
+                siteTls,
+                List.of(),
+                Catalog.of(List.of()),
+                new Topology(List.of(), List.of(), List.of(), 0),
+                Settings.EMPTY);
+    }
+
     private static RpcHandlers createHandlers(NodeConfig config) {
         RpcHandlers handlers = new RpcHandlers();
-        SignedState.register(handlers, config, new LiveTopology(config), new LiveUsers(config), config.catalog());
+        SignedState.register(handlers, config);
         return handlers;
     }
 
