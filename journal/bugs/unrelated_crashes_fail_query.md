@@ -4,12 +4,12 @@
 
 **Symptom:** With seeds 173, 414, 464 and 540, a harmless query failed with 54000 after crashes that it had not caused.
 
-**Cause:** `CrashSuspects` blames a query that was the only suspect when a third hub ended. It has no evidence of why a hub ended.
+**Cause:** `CrashSuspects` blamed a query that was the only suspect when a third hub ended. It had no evidence of why a hub ended.
 
-**Fix:** None was tried, so the bug is open. A higher count would let a [fatal query](fatal_query_ends_several_hubs.md) end more hubs. A restarted hub could instead report whether it ran out of memory or crashed in native code.
+**Fix:** A restarted hub reports the cause (`ProcessFile`). `bin/carpool` makes the JVM write to a file before it ends for lack of heap or a native crash, and the hub compares the kernel's count of out-of-memory kills. Four crashes without such a trace do not count against a query.
 
-**What failed on the way:** Nothing.
+**What failed on the way:** Excusing every such crash was rejected. A native stack overflow, `abort()` and a kill by `systemd-oomd` leave no trace either, and only the parent process sees the signal. Such a query would end hubs until its timeout.
 
-**Cost:** None.
+**Cost:** A query that ends hubs without a trace ends up to four more of them. A lone harmless query still fails at its seventh killed hub, or if three of its hubs stay down.
 
-**Test:** `SchedulerSimulationTest.answersAQueryAfterThreeUnrelatedCrashes` is expected to fail.
+**Test:** `SchedulerSimulationTest.answersAQueryAfterThreeUnrelatedCrashes`, `CrashSuspectsTest.answersALoneQueryAfterSixKills`, `failsAQueryWhoseHubsReportNoFault` and `ProcessFileTest`.

@@ -17,8 +17,8 @@ statement ended a node in the same way.
 **What failed on the way:** nothing.
 
 **Cost:** A query that is fatal for an unknown reason still ends three to six hub processes, or three of each site that
-it reads. After two unrelated crashes, the affected queries are planned again, and run 32 at a time. A query that runs
-alone through three real crashes fails although it is innocent.
+it reads. After two unrelated crashes, the affected queries are planned again, and run 32 at a time. A query that ran
+alone through three real crashes [failed although it was innocent](unrelated_crashes_fail_query.md).
 
 **Test:** `ChunkIoTest.splitsAVectorOfWideRowsIntoBoundedBatches`, `CrashSuspectsTest`,
 `ScanQueueTest.scanThatEndsTheProcessRunsAloneAfterTwoCrashesAndIsRefusedAfterThree` and

@@ -82,6 +82,7 @@ public final class HubNode implements Node {
                         ErrorCode.CONFIG_FILE_ERROR, "The topology does not list this hub: name=" + config.name()));
         // The registry that serves the metrics must exist before any component registers one.
         Routes routes = new Routes().addMetrics();
+        ProcessFile processFile = components.push(ProcessFile.open());
         Settings settings = config.settings();
         long threadCount = settings.get(ClusterSettings.HUB_THREADS);
         DatabaseMemory databaseMemory = DatabaseMemory.from(settings);
@@ -116,7 +117,7 @@ public final class HubNode implements Node {
                 new HubExecutor.Resources(database, parallelDatabase, workers, memory, System::nanoTime),
                 new HubExecutor.Sources(gateway, references, store),
                 peers));
-        executor.registerMethods(handlers);
+        executor.registerMethods(handlers, processFile.getPreviousExit());
         failureChecks.add(executor::findStorageFailure);
         LiveUsers users = new LiveUsers(config);
         UserRelay.register(handlers, topology, users, config.tls());

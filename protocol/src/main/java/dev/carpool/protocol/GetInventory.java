@@ -26,6 +26,7 @@ public record GetInventory(long statisticsTag, long retainedTag) {
      *
      * @param confirmationAgesMs by site id, the time since the site last confirmed a version
      * @param sourceHealth by site id, the sources that are stalled or lack a table
+     * @param previousExit why the hub's previous process ended
      */
     public record Reply(
             long statisticsTag,
@@ -35,5 +36,6 @@ public record GetInventory(long statisticsTag, long retainedTag) {
             List<HeldColumns> heldColumns,
             Map<Integer, Long> confirmationAgesMs,
             Map<Integer, SourceHealth> sourceHealth,
-            LinkTraffic traffic) {}
+            LinkTraffic traffic,
+            ExitCause previousExit) {}
 }

@@ -3,6 +3,7 @@ package dev.carpool.coordinator.schedule;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.query.CompiledQuery;
+import dev.carpool.protocol.ExitCause;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -21,10 +22,14 @@ import java.util.function.Consumer;
  * After the third it runs as the only one. It fails if a hub ends while it is the only suspect and the hub's only query, or
  * twice while it is the only suspect. A loss stops counting when the same process of the hub replies again.
  * A hub that has announced its stop is no loss.
+ *
+ * <p>A restarted hub reports why it had ended. Two faults of hubs that ran nothing else identify a query. An external cause
+ * does not count, but only {@link #MAX_EXCUSED_LOSS_COUNT} times, since some native crashes leave no trace either.
  */
 final class CrashSuspects {
     static final int MAX_RUNNING_SUSPECTS = 32;
     private static final int SUSPECT_LOSS_COUNT = 2;
+    private static final int MAX_EXCUSED_LOSS_COUNT = 4;
 
     /** A lost hub that has not replied for this long has ended. */
     private static final Duration RETURN_TIMEOUT = Duration.ofSeconds(15);
@@ -72,7 +77,7 @@ final class CrashSuspects {
                         ? isMerged
                         : monitor.hasRepliedAfter(hub, losses.getLast().atNanos())) {
                     boolean isSoleSuspect = hasSoleSuspect && running.contains(query) && isSuspect(query);
-                    losses.add(new Loss(hub, monitor.getProcessId(hub), loop.getNanos(), isSoleSuspect, isAlone));
+                    query.hubLosses.add(new Loss(hub, monitor.getProcessId(hub), loop.getNanos(), isSoleSuspect, isAlone));
                     hasNewSuspect |= isSuspect(query);
                 }
             }
@@ -98,13 +103,12 @@ final class CrashSuspects {
     void releaseQueries(Consumer<PendingQuery> onAdmitted, BiConsumer<PendingQuery, CarpoolException> onIdentified) {
         boolean isFull = false;
         for (PendingQuery query : List.copyOf(waiting)) {
+            if (isAwaitingExitCause(query)) {
+                continue;
+            }
             if (isIdentified(query)) {
-                Loss last = getLosses(query).getLast();
-                if (monitor.getProcessId(last.hub()) != last.processId()
-                        || loop.getNanos() - last.atNanos() > RETURN_TIMEOUT.toNanos()) {
-                    waiting.remove(query);
-                    onIdentified.accept(query, createError(query));
-                }
+                waiting.remove(query);
+                onIdentified.accept(query, createError(query));
             } else if (!isSuspect(query) || (!isFull && canRun(query))) {
                 waiting.remove(query);
                 if (isSuspect(query)) {
@@ -143,13 +147,43 @@ final class CrashSuspects {
     private boolean isIdentified(PendingQuery query) {
         List<Loss> soleLosses =
                 getLosses(query).stream().filter(Loss::wasSoleSuspect).toList();
-        return mustRunAlone(query)
-                && (soleLosses.size() > 1 || soleLosses.stream().anyMatch(Loss::wasAlone));
+        long loneFaultCount = getLosses(query).stream()
+                .filter(loss -> loss.wasAlone() && hasCause(loss, ExitCause.FAULT))
+                .count();
+        return loneFaultCount >= SUSPECT_LOSS_COUNT
+                || (mustRunAlone(query)
+                        && (soleLosses.size() > 1 || soleLosses.stream().anyMatch(Loss::wasAlone)));
+    }
+
+    /** Returns whether the report of a hub that may still return decides if the query is identified. */
+    private boolean isAwaitingExitCause(PendingQuery query) {
+        List<Loss> losses = getLosses(query);
+        if (isIdentified(query)) {
+            return mayReturn(losses.getLast());
+        }
+        return losses.stream()
+                        .filter(loss -> loss.wasAlone() && (mayReturn(loss) || hasCause(loss, ExitCause.FAULT)))
+                        .count()
+                >= SUSPECT_LOSS_COUNT;
+    }
+
+    private boolean mayReturn(Loss loss) {
+        return monitor.findExitCause(loss.hub(), loss.atNanos()).isEmpty()
+                && loop.getNanos() - loss.atNanos() <= RETURN_TIMEOUT.toNanos();
+    }
+
+    private boolean hasCause(Loss loss, ExitCause cause) {
+        return monitor.findExitCause(loss.hub(), loss.atNanos()).orElse(ExitCause.UNKNOWN) == cause;
     }
 
     private List<Loss> getLosses(PendingQuery query) {
         query.hubLosses.removeIf(loss -> monitor.hasSurvived(loss.hub(), loss.processId(), loss.atNanos()));
-        return query.hubLosses;
+        List<Loss> losses = new ArrayList<>(query.hubLosses);
+        query.hubLosses.stream()
+                .filter(loss -> hasCause(loss, ExitCause.EXTERNAL))
+                .limit(MAX_EXCUSED_LOSS_COUNT)
+                .forEach(losses::remove);
+        return losses;
     }
 
     /** Identical queries run as one attempt, and so count once. The count stops at 2. */

@@ -8,6 +8,7 @@ import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.Topology;
 import dev.carpool.planner.ClusterView;
 import dev.carpool.planner.Placement;
+import dev.carpool.protocol.ExitCause;
 import dev.carpool.protocol.Failure;
 import dev.carpool.protocol.GetInventory;
 import dev.carpool.protocol.Heartbeat;
@@ -188,6 +189,11 @@ final class HubMonitor {
     boolean hasSurvived(String hub, long processId, long nanos) {
         HubState state = hubs.get(hub);
         return state != null && state.processId == processId && state.processSeenAtNanos - nanos > 0;
+    }
+
+    /** Returns why a hub that was lost at an instant had ended, once it has restarted. */
+    Optional<ExitCause> findExitCause(String hub, long nanos) {
+        return Optional.ofNullable(hubs.get(hub)).flatMap(state -> state.findExitCause(nanos));
     }
 
     boolean hasAnnouncedStop(String hub) {
@@ -387,7 +393,7 @@ final class HubMonitor {
                 INVENTORY_TIMEOUT,
                 reply -> {
                     scheduleNext.run();
-                    hub.processId = reply.traffic().counterId();
+                    hub.observeProcess(reply.traffic().counterId(), reply.previousExit(), loop.getNanos());
                     hub.processSeenAtNanos = sentAtNanos;
                     applyInventory(hub, reply);
                 },

@@ -9,6 +9,7 @@ import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.planner.ClusterView;
 import dev.carpool.planner.Planner;
 import dev.carpool.planner.WarmUp;
+import dev.carpool.protocol.ExitCause;
 import dev.carpool.protocol.GetInventory;
 import dev.carpool.protocol.Heartbeat;
 import dev.carpool.protocol.HubCaller;
@@ -97,7 +98,8 @@ final class SchedulerWarmUp implements HubCaller {
                         List.of(),
                         Map.of(),
                         Map.of(),
-                        new LinkTraffic(1, 0, Map.of()));
+                        new LinkTraffic(1, 0, Map.of()),
+                        ExitCause.UNKNOWN);
             case ListRuns _ -> new ListRuns.Reply(List.of());
             case ResolveFilters resolve ->
                 new ResolveFilters.Reply(

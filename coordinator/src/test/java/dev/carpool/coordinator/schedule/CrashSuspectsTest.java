@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.carpool.coordinator.schedule.TestingSimulation.Sites;
 import dev.carpool.coordinator.schedule.TestingSimulation.Submission;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.protocol.ExitCause;
 import dev.carpool.protocol.Failure;
 import java.time.Duration;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -30,7 +32,37 @@ class CrashSuspectsTest {
         simulation.runFor(Duration.ofSeconds(30));
 
         assertThat(fatal).allSatisfy(CrashSuspectsTest::assertIdentified);
-        assertThat(simulation.hubs.fatalCrashCount).isEqualTo(3);
+        assertThat(simulation.hubs.fatalCrashCount).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"UNKNOWN, 3", "EXTERNAL, 7"})
+    void failsAQueryWhoseHubsReportNoFault(ExitCause reportedCause, int expectedCrashCount) {
+        TestingSimulation simulation = new TestingSimulation(1, 3, Map.of());
+        simulation.hubs.fatalExitCause = reportedCause;
+        Submission fatal = simulation.submit(TestingHubs.FATAL_SQL, Sites.ALL);
+
+        simulation.runFor(Duration.ofSeconds(30));
+
+        assertIdentified(fatal);
+        assertThat(simulation.hubs.fatalCrashCount).isEqualTo(expectedCrashCount);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void answersALoneQueryAfterSixKills(int hubCount) {
+        TestingSimulation simulation = new TestingSimulation(1, hubCount, Map.of());
+        simulation.hubs.transferTime = Duration.ofSeconds(20);
+        Submission submission = simulation.submit("SELECT 1", Sites.ALL);
+        for (int kill = 0; kill < 6; kill++) {
+            simulation.runFor(Duration.ofSeconds(3));
+            simulation.hubs.hubs.keySet().forEach(simulation.hubs::crashHub);
+            simulation.runFor(SECOND);
+            simulation.hubs.hubs.keySet().forEach(simulation.hubs::recoverHub);
+        }
+        simulation.runFor(Duration.ofMinutes(1));
+
+        assertThat(submission.outcome).isCompleted();
     }
 
     @ParameterizedTest

@@ -17,7 +17,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Random queries under random faults. {@code -Dsimulation.seed=N} replays one seed, and {@code -Dsimulation.count=N}
@@ -51,10 +51,10 @@ class SchedulerSimulationTest {
         assertThat(simulation.scheduler.getBlockedQueryCount()).isZero();
     }
 
-    @Test
-    @ExpectedToFail(value = "journal/bugs/unrelated_crashes_fail_query.md", withExceptions = AssertionError.class)
-    void answersAQueryAfterThreeUnrelatedCrashes() {
-        LongStream.of(173, 414, 464, 540).forEach(this::endsEveryQueryWithItsOwnAnswerAndReleasesEveryWindow);
+    @ParameterizedTest(name = "seed {0}")
+    @ValueSource(longs = {173, 414, 464, 540})
+    void answersAQueryAfterThreeUnrelatedCrashes(long seed) {
+        endsEveryQueryWithItsOwnAnswerAndReleasesEveryWindow(seed);
     }
 
     @Test

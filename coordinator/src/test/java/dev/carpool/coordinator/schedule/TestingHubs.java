@@ -10,6 +10,7 @@ import dev.carpool.core.query.WindowPlan;
 import dev.carpool.core.statistics.TableStatistics;
 import dev.carpool.protocol.AwaitRun;
 import dev.carpool.protocol.Confirmation;
+import dev.carpool.protocol.ExitCause;
 import dev.carpool.protocol.Failure;
 import dev.carpool.protocol.GetInventory;
 import dev.carpool.protocol.Heartbeat;
@@ -100,6 +101,7 @@ final class TestingHubs implements HubCaller {
     int announcementCount;
     int resolutionCount;
     int fatalCrashCount;
+    ExitCause fatalExitCause = ExitCause.FAULT;
     int recoveryCount;
     Map<Integer, Long> futureCommitVersions = Map.of();
 
@@ -165,6 +167,7 @@ final class TestingHubs implements HubCaller {
 
         List<String> unreachableHubs = List.of();
         long processId = 1;
+        ExitCause previousExit = ExitCause.EXTERNAL;
         long term;
         long termStartNanos;
         Heartbeat lastHeartbeat;
@@ -335,7 +338,8 @@ final class TestingHubs implements HubCaller {
                         List.of(),
                         Map.of(),
                         sourceHealth,
-                        new LinkTraffic(hub.processId, 0, Map.of())));
+                        new LinkTraffic(hub.processId, 0, Map.of()),
+                        hub.previousExit));
             case ResultPage.Key key -> {
                 // The only key that a key query finds is the version that it read.
                 String version = Long.toString(answers.get(key.resultId()).version());
@@ -452,6 +456,7 @@ final class TestingHubs implements HubCaller {
             if (request.residualSql().equals(FATAL_SQL)) {
                 fatalCrashCount++;
                 crashHub(name);
+                hubs.get(name).previousExit = fatalExitCause;
                 loop.schedule(Duration.ofSeconds(2), () -> recoverHub(name));
                 return;
             }

@@ -17,6 +17,7 @@ import dev.carpool.hub.result.ResultRepairer;
 import dev.carpool.hub.result.ResultReplicator;
 import dev.carpool.hub.store.AggregateStore;
 import dev.carpool.protocol.AwaitRun;
+import dev.carpool.protocol.ExitCause;
 import dev.carpool.protocol.Heartbeat;
 import dev.carpool.protocol.HubCaller;
 import dev.carpool.protocol.HubMethods;
@@ -158,13 +159,13 @@ public final class HubExecutor implements AutoCloseable {
     }
 
     /** Registers the methods, each for the role that calls it. A site may call none of them. */
-    public void registerMethods(RpcHandlers handlers) {
+    public void registerMethods(RpcHandlers handlers, ExitCause previousExit) {
         handlers.addListener(traffic);
         RpcHandlers forCoordinators = handlers.restrictTo(topology::isCoordinator);
         PublishCatalog.register(forCoordinators, catalog);
         PublishTopology.register(handlers, topology, gateway::getConnectedSites);
         forCoordinators.register(HubMethods.HEARTBEAT, this::handleHeartbeat);
-        forCoordinators.register(HubMethods.GET_INVENTORY, (request, _) -> inventory.getInventory(request));
+        forCoordinators.register(HubMethods.GET_INVENTORY, (request, _) -> inventory.getInventory(request, previousExit));
         forCoordinators.registerAsync(HubMethods.RESOLVE_FILTERS, (request, _) -> filters.resolveFilters(request));
         forCoordinators.registerAsync(
                 HubMethods.PROBE_SITE,

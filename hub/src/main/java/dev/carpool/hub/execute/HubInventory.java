@@ -4,6 +4,7 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.statistics.TableStatistics;
 import dev.carpool.hub.store.AggregateStore;
+import dev.carpool.protocol.ExitCause;
 import dev.carpool.protocol.GetInventory;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -31,7 +32,7 @@ final class HubInventory {
         this.store = store;
     }
 
-    synchronized GetInventory.Reply getInventory(GetInventory request) {
+    synchronized GetInventory.Reply getInventory(GetInventory request, ExitCause previousExit) {
         Map<Integer, Map<String, TableStatistics>> currentStatistics = gateway.getStatistics();
         if (!currentStatistics.equals(statistics)) {
             statistics = Map.copyOf(currentStatistics);
@@ -46,7 +47,8 @@ final class HubInventory {
                 store.getHeldColumns(),
                 gateway.getConfirmationAgesMs(),
                 gateway.getSourceHealth(),
-                traffic.getTraffic());
+                traffic.getTraffic(),
+                previousExit);
     }
 
     /** Returns null if the caller has the current slices, or a recent enough listing. */

@@ -22,6 +22,7 @@ import dev.carpool.hub.store.AggregateStore;
 import dev.carpool.hub.store.AggregateStore.CoverDemand;
 import dev.carpool.hub.store.AggregateStore.CoverLease;
 import dev.carpool.hub.store.AggregateStore.FragmentCells;
+import dev.carpool.protocol.ExitCause;
 import dev.carpool.protocol.HubCaller;
 import dev.carpool.storage.ChunkIo;
 import dev.carpool.storage.Database;
@@ -79,7 +80,7 @@ final class TestingHub implements AggregateStore, ReferenceStore, SiteGateway, A
                 new HubExecutor.Sources(new ObservedSiteGateway(this), this, this),
                 peers);
         RpcHandlers handlers = new RpcHandlers();
-        executor.registerMethods(handlers);
+        executor.registerMethods(handlers, ExitCause.UNKNOWN);
         server = RpcServer.start("127.0.0.1", 0, RpcOptions.of(config), handlers);
         port = server.getPort();
     }
