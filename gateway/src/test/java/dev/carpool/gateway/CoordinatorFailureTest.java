@@ -95,6 +95,34 @@ class CoordinatorFailureTest {
         }
     }
 
+    @Test
+    void historySurvivesTheReplacementOfEveryDiskInTurn() throws IOException {
+        try (TestingCoordinators cluster =
+                new TestingCoordinators(directory, 3, Map.of("raft.snapshot_entries", "10"))) {
+            List<String> queryIds = runQueries(cluster, 0, 5);
+            fillSegment(cluster, 0);
+            while (IntStream.range(0, 3)
+                    .anyMatch(index -> !findLogFiles(cluster, index, "log_(inprogress_0|0-.*)")
+                            .isEmpty())) {
+                runQueries(cluster, 0, 1);
+            }
+            for (int index = 0; index < 3; index++) {
+                Path dataDirectory = cluster.getConfig(index).dataDirectory();
+                cluster.stopNode(index);
+                FileUtils.deleteFully(dataDirectory);
+                cluster.startNode(index);
+                cluster.awaitHealthy(index);
+                TestingCoordinators.waitUntil(
+                        "the copy of the history", () -> !Files.exists(dataDirectory.resolve("history-gap.json")));
+            }
+
+            assertThat(cluster.send(2, "ann", "GET", "/v1/history?max_query_id=" + queryIds.getLast(), "")
+                            .body()
+                            .findValuesAsText("query_id"))
+                    .containsExactlyInAnyOrderElementsOf(queryIds);
+        }
+    }
+
     /** The only two copies of a query are on a node that is down and on a node that loses them. */
     @ParameterizedTest
     @CsvSource({"true, true", "false, true", "false, false"})

@@ -34,7 +34,10 @@ final class ProcessFile implements AutoCloseable {
             }
             DurableFiles.replacePrivateFile(file, String.join("\n", kernelState).getBytes(StandardCharsets.ISO_8859_1));
         } catch (IOException e) {
-            LOG.warn("Cannot record the start in {}, so the next process will not know why this one ended: {}", file, e.toString());
+            LOG.warn(
+                    "Cannot record the start in {}, so the next process will not know why this one ended: {}",
+                    file,
+                    e.toString());
             deleteFile();
         }
     }
@@ -70,13 +73,15 @@ final class ProcessFile implements AutoCloseable {
         if (lines.equals(List.of(FAULT_LINE))) {
             return ExitCause.FAULT;
         }
-        boolean hasRebooted = lines.size() == kernelState.size() && !lines.getFirst().equals(kernelState.getFirst());
+        boolean hasRebooted =
+                lines.size() == kernelState.size() && !lines.getFirst().equals(kernelState.getFirst());
         return hasRebooted || lines.equals(kernelState) ? ExitCause.EXTERNAL : ExitCause.UNKNOWN;
     }
 
     private static List<String> readKernelState(Path procDirectory) throws IOException {
         return List.of(
-                Files.readString(procDirectory.resolve("sys/kernel/random/boot_id")).strip(),
+                Files.readString(procDirectory.resolve("sys/kernel/random/boot_id"))
+                        .strip(),
                 Files.readAllLines(procDirectory.resolve("vmstat")).stream()
                         .filter(line -> line.startsWith("oom_kill "))
                         .findFirst()

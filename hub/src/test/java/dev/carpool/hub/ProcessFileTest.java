@@ -17,7 +17,8 @@ class ProcessFileTest {
 
     @ParameterizedTest
     @CsvSource({"boot-1, 3, EXTERNAL", "boot-2, 0, EXTERNAL", "boot-1, 4, UNKNOWN"})
-    void killIsExternalUnlessTheKernelRanOutOfMemory(String bootId, int killCount, ExitCause expected) throws IOException {
+    void killIsExternalUnlessTheKernelRanOutOfMemory(String bootId, int killCount, ExitCause expected)
+            throws IOException {
         assertThat(startProcess("boot-1", 3).getPreviousExit()).isEqualTo(ExitCause.UNKNOWN);
 
         assertThat(startProcess(bootId, killCount).getPreviousExit()).isEqualTo(expected);

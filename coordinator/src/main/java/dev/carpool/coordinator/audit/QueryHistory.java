@@ -28,6 +28,7 @@ public final class QueryHistory implements QueryLog.OutcomeListener, AutoCloseab
     private static final Duration REPLAY_OVERLAP = Duration.ofMinutes(10);
 
     private final RecordLog records;
+    private final HistoryRepair repair;
     private final SubmissionArchive submissions;
 
     /** A restarted coordinator applies its log again. It has recorded the outcomes before this time already. */
@@ -62,6 +63,7 @@ public final class QueryHistory implements QueryLog.OutcomeListener, AutoCloseab
                 false,
                 config,
                 peers);
+        repair = new HistoryRepair(records, config.dataDirectory().resolve("history-gap.json"), peers);
         submissions = new SubmissionArchive(config, peers);
         recordedUntilMs = Math.min(records.getLastWriteMs(), System.currentTimeMillis()) - REPLAY_OVERLAP.toMillis();
     }
@@ -79,6 +81,13 @@ public final class QueryHistory implements QueryLog.OutcomeListener, AutoCloseab
     @Override
     public void synchronizeOutcomes() {
         records.synchronizeFiles();
+    }
+
+    @Override
+    public void recordGap() {
+        long nowMs = System.currentTimeMillis();
+        long fromMs = records.findLatestHourMs(nowMs).orElse(0) - REPLAY_OVERLAP.toMillis();
+        repair.addGap(new HistoryRepair.Period(Math.max(0, fromMs), nowMs + REPLAY_OVERLAP.toMillis()));
     }
 
     /** Returns the matching queries. Those of {@code activeQueries} that still have no outcome count as running at nowMs. */
@@ -109,6 +118,7 @@ public final class QueryHistory implements QueryLog.OutcomeListener, AutoCloseab
 
     @Override
     public void close() {
+        repair.close();
         submissions.close();
         records.close();
     }

@@ -25,11 +25,13 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -46,10 +48,11 @@ final class RecordFiles {
     private static final Logger LOG = LoggerFactory.getLogger(RecordFiles.class);
     private static final DateTimeFormatter FILE_NAME =
             DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH'.v1.jsonl'").withZone(ZoneOffset.UTC);
+    private static final Pattern HOUR_PREFIX = Pattern.compile("\\d{4}-\\d\\d-\\d\\dT\\d\\d");
     private static final String COMPRESSED_SUFFIX = ".gz";
     private static final long MIN_PART_BYTES = 16 << 10;
     private static final long MAX_PART_BYTES = 16 << 20;
-    private static final long HOUR_MS = Duration.ofHours(1).toMillis();
+    static final long HOUR_MS = Duration.ofHours(1).toMillis();
 
     /** Keeps a reader from missing the records that compression moves from one file to another. */
     private final ReadWriteLock compressionLock = new ReentrantReadWriteLock();
@@ -107,6 +110,16 @@ final class RecordFiles {
     /** Returns the time of the latest write, or 0. */
     long getLastWriteMs() {
         return listFiles().stream().mapToLong(File::lastModified).max().orElse(0);
+    }
+
+    /** Returns the start of the latest hour that has a file and begins at or before maxMs. */
+    OptionalLong findLatestHourMs(long maxMs) {
+        return listFiles().stream()
+                .map(file -> HOUR_PREFIX.matcher(file.getName()))
+                .filter(Matcher::lookingAt)
+                .mapToLong(prefix -> Instant.parse(prefix.group() + ":00:00Z").toEpochMilli())
+                .filter(hourMs -> hourMs <= maxMs)
+                .max();
     }
 
     /** Returns the newest records that match, newest first. It throws PROGRAM_LIMIT_EXCEEDED if they are too large. */

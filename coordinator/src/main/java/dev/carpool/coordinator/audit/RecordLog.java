@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -100,6 +101,10 @@ public final class RecordLog implements AutoCloseable {
         return files.getLastWriteMs();
     }
 
+    OptionalLong findLatestHourMs(long maxMs) {
+        return files.findLatestHourMs(maxMs);
+    }
+
     Page findRecords(RecordFilter filter) throws IOException, InterruptedException {
         if (filter.limit() <= MAX_SMALL_LIMIT) {
             return mergeRecords(filter);
@@ -145,7 +150,7 @@ public final class RecordLog implements AutoCloseable {
         }
     }
 
-    private List<JsonNode> findLocalRecords(RecordFilter filter) throws InterruptedException {
+    List<JsonNode> findLocalRecords(RecordFilter filter) throws InterruptedException {
         acquirePermit(searchPermits);
         try {
             CompletableFuture.runAsync(this::writeQueued, writer).join();

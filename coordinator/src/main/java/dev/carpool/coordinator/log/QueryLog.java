@@ -92,6 +92,9 @@ public final class QueryLog implements AutoCloseable {
 
         /** Makes the recorded outcomes durable. After a snapshot, a restart no longer repeats them. */
         void synchronizeOutcomes();
+
+        /** This node skips entries, so that only the other coordinators have recorded their outcomes. */
+        default void recordGap() {}
     }
 
     private QueryLog(NodeConfig config, LiveTopology topology, OutcomeListener outcomeListener) throws IOException {
@@ -400,6 +403,11 @@ public final class QueryLog implements AutoCloseable {
                     completeWatch(query.queryId());
                 }
             }
+        }
+
+        @Override
+        public void beforeSnapshotInstallation() {
+            outcomeListener.recordGap();
         }
 
         @Override

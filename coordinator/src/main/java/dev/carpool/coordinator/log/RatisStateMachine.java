@@ -66,6 +66,9 @@ final class RatisStateMachine extends BaseStateMachine {
     interface Listener {
         void onQueryChanged(QueryRecord query);
 
+        /** The leader's snapshot is about to replace entries that this node has not applied. */
+        default void beforeSnapshotInstallation() {}
+
         void onSnapshotRestored();
 
         void onIndexApplied(long index);
@@ -143,7 +146,7 @@ final class RatisStateMachine extends BaseStateMachine {
             raftStorage.getMetadataFile().persist(RaftStorageMetadata.valueOf(minTerm, null));
         }
         storage.init(raftStorage);
-        reinitialize();
+        getLifeCycle().startAndTransition(this::loadSnapshot, IOException.class);
         if (table.lacksDigests()) {
             Map<QueryTable.UserKey, Set<UUID>> digestsByKey = new HashMap<>();
             StoredLog.readSubmissions(
@@ -169,6 +172,7 @@ final class RatisStateMachine extends BaseStateMachine {
 
     @Override
     public void reinitialize() throws IOException {
+        listener.beforeSnapshotInstallation();
         getLifeCycle().startAndTransition(this::loadSnapshot, IOException.class);
     }
 

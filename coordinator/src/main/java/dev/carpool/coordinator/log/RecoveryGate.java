@@ -92,7 +92,9 @@ final class RecoveryGate {
 
     /** Returns whether this node may vote for a candidate, which may be this node itself. */
     synchronized boolean allowsVote(boolean isPreVote, long candidateTerm, TermIndex candidateLastEntry) {
-        if (isDiskTrusted && candidateLastEntry.compareTo(committedEntry) >= 0 && (ignoresPeersAhead || !isAnyIntactPeerAhead(candidateLastEntry))) {
+        if (isDiskTrusted
+                && candidateLastEntry.compareTo(committedEntry) >= 0
+                && (ignoresPeersAhead || !isAnyIntactPeerAhead(candidateLastEntry))) {
             return true;
         }
         return allowsAll(position -> candidateLastEntry.compareTo(position.getLastEntry()) >= 0
@@ -116,7 +118,8 @@ final class RecoveryGate {
 
     private boolean isAnyIntactPeerAhead(TermIndex entry) {
         return positionsByPeer.values().stream()
-                .anyMatch(position -> !position.hasLostState() && position.getLastEntry().compareTo(entry) > 0);
+                .anyMatch(position ->
+                        !position.hasLostState() && position.getLastEntry().compareTo(entry) > 0);
     }
 
     private boolean allowsAll(Predicate<PeerPosition> condition) {

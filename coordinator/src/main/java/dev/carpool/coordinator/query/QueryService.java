@@ -91,7 +91,7 @@ public final class QueryService implements AutoCloseable {
         Settings settings = config.settings();
         this.log = log;
         this.catalog = catalog;
-        pageReader = new PageReader(resultReader);
+        pageReader = new PageReader(resultReader, System::nanoTime);
         recomputer = new ResultRecomputer(log, archive, this::commitRecomputation, clock);
         this.clock = clock;
         maxClockSkew = settings.get(ClusterSettings.QUERY_MAX_CLOCK_SKEW);

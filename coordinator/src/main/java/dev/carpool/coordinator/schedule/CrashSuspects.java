@@ -77,7 +77,8 @@ final class CrashSuspects {
                         ? isMerged
                         : monitor.hasRepliedAfter(hub, losses.getLast().atNanos())) {
                     boolean isSoleSuspect = hasSoleSuspect && running.contains(query) && isSuspect(query);
-                    query.hubLosses.add(new Loss(hub, monitor.getProcessId(hub), loop.getNanos(), isSoleSuspect, isAlone));
+                    query.hubLosses.add(
+                            new Loss(hub, monitor.getProcessId(hub), loop.getNanos(), isSoleSuspect, isAlone));
                     hasNewSuspect |= isSuspect(query);
                 }
             }

@@ -165,7 +165,8 @@ public final class HubExecutor implements AutoCloseable {
         PublishCatalog.register(forCoordinators, catalog);
         PublishTopology.register(handlers, topology, gateway::getConnectedSites);
         forCoordinators.register(HubMethods.HEARTBEAT, this::handleHeartbeat);
-        forCoordinators.register(HubMethods.GET_INVENTORY, (request, _) -> inventory.getInventory(request, previousExit));
+        forCoordinators.register(
+                HubMethods.GET_INVENTORY, (request, _) -> inventory.getInventory(request, previousExit));
         forCoordinators.registerAsync(HubMethods.RESOLVE_FILTERS, (request, _) -> filters.resolveFilters(request));
         forCoordinators.registerAsync(
                 HubMethods.PROBE_SITE,

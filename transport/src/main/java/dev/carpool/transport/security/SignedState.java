@@ -117,14 +117,16 @@ public final class SignedState<T> {
                 || (reply.version() == version
                         && version > 0
                         && NodeKey.read(tls)
-                                .filter(key -> !NodeSignature.getIssuer(key.certificates()).equals(reply.issuer()))
+                                .filter(key -> !NodeSignature.getIssuer(key.certificates())
+                                        .equals(reply.issuer()))
                                 .isPresent());
     }
 
     private SignRequest createSignRequest(String siteName, TlsFiles tls, T value) {
         String json = Json.toText(value);
         try {
-            return new SignRequest(kind, new Document(json, NodeSignature.signContent(tls, createContent(siteName, json))));
+            return new SignRequest(
+                    kind, new Document(json, NodeSignature.signContent(tls, createContent(siteName, json))));
         } catch (GeneralSecurityException e) {
             throw new CarpoolException(
                     ErrorCode.CONFIG_FILE_ERROR, "Cannot sign with %s: %s".formatted(tls.keyFile(), e), e);
