@@ -9,6 +9,7 @@ import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.value.ArrayText;
+import dev.carpool.storage.value.DecimalText;
 import dev.carpool.storage.value.RowParser;
 import dev.carpool.storage.value.ValueParser;
 import dev.carpool.storage.version.StagingTable;
@@ -92,7 +93,7 @@ final class ParquetReader {
 
     /** A type without a zone would get the time in UTC, which is not the one that the writer shows. */
     private static void checkTimeZone(String zone, ColumnSchema column) {
-        SqlType type = column.type().isArray() ? column.type().toElementType() : column.type();
+        SqlType type = getScalarType(column);
         if (isDate(type)
                 && type.kind() != SqlType.Kind.TIMESTAMPTZ
                 && !UTC_ZONE.matcher(zone).matches()) {
@@ -101,6 +102,10 @@ final class ParquetReader {
                     "column \"%s\" has the time zone %s, but the table has %s; declare it as timestamptz, or export it without a zone"
                             .formatted(column.declaredName(), ValueParser.quote(zone), type.getPostgresName()));
         }
+    }
+
+    private static SqlType getScalarType(ColumnSchema column) {
+        return column.type().isArray() ? column.type().toElementType() : column.type();
     }
 
     private Field createField(String sql, String scannedType, ParquetFile.Column source, ColumnSchema column)
@@ -124,6 +129,11 @@ final class ParquetReader {
                     scannedType.replace("BLOB", "VARCHAR"),
                     column,
                     scale);
+        }
+        if (sourceType.startsWith("FLOAT") && getScalarType(column).kind() == SqlType.Kind.DOUBLE) {
+            // A float's shortest text denotes another double than its value.
+            String widenedType = sourceType.replace("FLOAT", "DOUBLE");
+            return new Field("CAST(%s AS %s)".formatted(sql, widenedType), widenedType, column);
         }
         if (!source.isInt96()) {
             return new Field(sql, sourceType, column);
@@ -285,6 +295,9 @@ final class ParquetReader {
                     .formatted(toTextSql("element", getElementType(sourceType)));
             return "('{' || array_to_string(list_transform(%s, lambda element: coalesce(%s, 'NULL')), ',') || '}')"
                     .formatted(valueSql, quotedSql);
+        }
+        if (sourceType.startsWith("DECIMAL")) {
+            return DecimalText.getFormatSql(valueSql);
         }
         return sourceType.equals("BLOB") ? "('\\x' || hex(" + valueSql + "))" : "CAST(" + valueSql + " AS VARCHAR)";
     }

@@ -10,6 +10,7 @@ import dev.carpool.core.catalog.ColumnStates.State;
 import dev.carpool.core.catalog.ColumnStates.Status;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.storage.value.DecimalText;
 import dev.carpool.storage.value.ValueParser;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -159,10 +160,8 @@ final class TableMigration {
         if (from.getDuckDbType().equals(to.getDuckDbType())) {
             return valueSql;
         }
-        String castSql = "CAST(%s AS %s)".formatted(valueSql, to.getDuckDbType());
-        // DuckDB omits the leading zero of a decimal without integer digits.
         return to.scale() == SqlType.VARIABLE_SCALE && from.getIntegerDigits() == 0
-                ? "regexp_replace(%s, '^(-?)\\.', '\\10.')".formatted(castSql)
-                : castSql;
+                ? DecimalText.getFormatSql(valueSql)
+                : "CAST(%s AS %s)".formatted(valueSql, to.getDuckDbType());
     }
 }

@@ -101,6 +101,19 @@ class ExactImportTest {
     }
 
     @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            float8   | 123456792::FLOAT          | 123456792.0
+            float8[] | [0.1::FLOAT]              | {0.10000000149011612}
+            text     | 0.5::DECIMAL(2,2)         | 0.50
+            text[]   | [-0.5::DECIMAL(2,2), 0]::DECIMAL(2,2)[] | {-0.50,0.00}
+            """)
+    void keepsTheValueOfAnotherType(String type, String valueSql, String expected) {
+        writeParquet("SELECT 1 AS id, %s AS v".formatted(valueSql));
+
+        assertThat(importValues("id int, v " + type)).containsExactly(expected);
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"id;v\n1;2\n;\n3;4\n", "id,v\n1,2\n,\n", "id;v\n1;2\n;\n", "id\tv\n1\t2\n\t\n"})
     void refusesRowThatMayBeEmptyOrNulls(String content) throws IOException {
         Files.writeString(importDirectory.resolve("t.csv"), content);
