@@ -3,7 +3,6 @@ package dev.carpool.hub.store;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Scheduler;
-import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.hub.store.AggregateRevision.Pin;
@@ -15,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Finds the groups of aggregates that one query reads, in one window or in several stages, and pins their cells at the
@@ -25,9 +25,11 @@ final class ReadGroups {
     private static final Duration STAGE_TIMEOUT = Duration.ofSeconds(30);
 
     private final StoreServices services;
-    private final Cache<QueryVersion, List<CoverReads>> coversByQuery;
+    private final Cache<QueryVersion, Map<Integer, CoverReads>> coversByQuery;
 
     private record QueryVersion(long queryId, long version) {}
+
+    private record Group(int id, Set<CoverReads> members) {}
 
     ReadGroups(StoreServices services) {
         this.services = services;
@@ -38,36 +40,35 @@ final class ReadGroups {
                 .build();
     }
 
-    /** Returns the recorder of each cover's reads. */
+    /** Returns the recorder of each cover's reads. A repeated attempt's cover replaces the earlier one. */
     synchronized List<CoverReads> addCovers(List<CoverDemand> demands, long version) {
         List<CoverReads> added = new ArrayList<>();
-        Map<Long, List<CoverReads>> groupsByQueryId = new HashMap<>();
+        Map<Long, Map<Integer, CoverReads>> coversByQueryId = new HashMap<>();
         for (CoverDemand demand : demands) {
-            CoverReads reads = new CoverReads(computeAggregateId(demand.cover().slice()), version);
+            Slice slice = demand.cover().slice();
+            IntRanges sites = demand.fragments().stream().map(Slice::sites).reduce(IntRanges.EMPTY, IntRanges::union);
+            CoverReads reads = new CoverReads(computeAggregateId(slice), version, sites);
             added.add(reads);
+            int coverId = slice.hashCode();
             for (long queryId : demand.cover().queryIds()) {
-                groupsByQueryId
+                coversByQueryId
                         .computeIfAbsent(
                                 queryId,
-                                _ -> coversByQuery.get(new QueryVersion(queryId, version), _ -> new ArrayList<>()))
-                        .add(reads);
+                                _ -> coversByQuery.get(new QueryVersion(queryId, version), _ -> new HashMap<>()))
+                        .put(coverId, reads);
             }
         }
-        Map<CoverReads, Set<Integer>> groupIdsByCover = new HashMap<>();
-        for (List<CoverReads> group : groupsByQueryId.values()) {
-            List<Integer> aggregateIds = group.stream()
-                    .map(reads -> reads.aggregateId)
-                    .distinct()
-                    .sorted()
-                    .toList();
-            if (aggregateIds.size() > 1) {
-                int groupId = aggregateIds.hashCode();
-                group.forEach(reads -> groupIdsByCover
-                        .computeIfAbsent(reads, _ -> new HashSet<>())
-                        .add(groupId));
+        for (Map<Integer, CoverReads> covers : coversByQueryId.values()) {
+            if (covers.size() > 1) {
+                Set<CoverReads> members = Set.copyOf(covers.values());
+                List<Integer> aggregateIds = members.stream()
+                        .map(reads -> reads.aggregateId)
+                        .sorted()
+                        .toList();
+                Group group = new Group(aggregateIds.hashCode(), members);
+                members.forEach(reads -> reads.groups.add(group));
             }
         }
-        groupIdsByCover.forEach(CoverReads::addGroups);
         return added;
     }
 
@@ -86,50 +87,72 @@ final class ReadGroups {
     static final class CoverReads {
         private final int aggregateId;
         private final long version;
+        private final IntRanges sites;
+        private final Set<Group> groups = ConcurrentHashMap.newKeySet();
 
-        @GuardedBy("this")
-        private final Map<Read, IntRanges> datesByRead = new HashMap<>();
-
-        @GuardedBy("this")
-        private final Set<Integer> groupIds = new HashSet<>();
+        /** A site that was read from columns has an empty map. Each value is the dates on which the cells hold. */
+        private final Map<Integer, Map<Read, IntRanges>> readsBySite = new ConcurrentHashMap<>();
 
         private record Read(SiteAggregates aggregates, AggregateRevision revision) {}
 
-        private CoverReads(int aggregateId, long version) {
+        private CoverReads(int aggregateId, long version, IntRanges sites) {
             this.aggregateId = aggregateId;
             this.version = version;
+            this.sites = sites;
+        }
+
+        /** Records that a site was read without retained cells. */
+        void addSite(int siteId) {
+            if (readsBySite.putIfAbsent(siteId, Map.of()) == null) {
+                pinCompleteGroups(siteId);
+            }
         }
 
         /** Records revisions that hold for the version on some dates. Several partitions form a group by themselves. */
-        synchronized void addRevisions(SiteAggregates aggregates, List<AggregateRevision> revisions, IntRanges dates) {
+        void addRevisions(int siteId, SiteAggregates aggregates, List<AggregateRevision> revisions, IntRanges dates) {
+            Map<Read, IntRanges> added = new HashMap<>();
             for (AggregateRevision revision : revisions) {
-                Read read = new Read(aggregates, revision);
-                IntRanges validDates = revision.getVersion() == version && revision.description.pin() == null
-                        ? revision.description.dates()
-                        : revision.description.dates().intersect(dates);
-                IntRanges knownDates = datesByRead.getOrDefault(read, IntRanges.EMPTY);
-                if (!knownDates.containsAll(validDates)) {
-                    datesByRead.put(read, knownDates.union(validDates));
-                    pinRead(read, knownDates.union(validDates), groupIds);
-                }
-                if (revisions.size() > 1) {
-                    List<IntRanges> partitionDates = revisions.stream()
-                            .map(other -> other.description.dates())
-                            .toList();
-                    pinRead(read, validDates, Set.of(partitionDates.hashCode()));
-                }
+                boolean isWhole = revision.getVersion() == version && revision.description.pin() == null;
+                added.put(
+                        new Read(aggregates, revision),
+                        revision.description.dates().intersect(isWhole ? IntRanges.ALL : dates));
+            }
+            if (revisions.size() > 1) {
+                List<IntRanges> partitionDates = revisions.stream()
+                        .map(revision -> revision.description.dates())
+                        .toList();
+                pinReads(added, Set.of(partitionDates.hashCode()));
+            }
+            Map<Read, IntRanges> before = readsBySite.get(siteId);
+            Map<Read, IntRanges> after = readsBySite.merge(siteId, added, (known, _) -> {
+                Map<Read, IntRanges> merged = new HashMap<>(known);
+                added.forEach((read, validDates) -> merged.merge(read, validDates, IntRanges::union));
+                return merged;
+            });
+            if (!after.equals(before)) {
+                pinCompleteGroups(siteId);
             }
         }
 
-        private synchronized void addGroups(Set<Integer> addedIds) {
-            groupIds.addAll(addedIds);
-            datesByRead.forEach((read, dates) -> pinRead(read, dates, addedIds));
+        /** A pin releases the group's earlier one, so an attempt that has read only some members must not set any. */
+        private void pinCompleteGroups(int siteId) {
+            Map<CoverReads, Set<Integer>> groupIdsByMember = new HashMap<>();
+            for (Group group : groups) {
+                if (group.members().stream()
+                        .allMatch(member -> !member.sites.contains(siteId) || member.readsBySite.containsKey(siteId))) {
+                    group.members()
+                            .forEach(member -> groupIdsByMember
+                                    .computeIfAbsent(member, _ -> new HashSet<>())
+                                    .add(group.id()));
+                }
+            }
+            groupIdsByMember.forEach(
+                    (member, ids) -> member.pinReads(member.readsBySite.getOrDefault(siteId, Map.of()), ids));
         }
 
-        private void pinRead(Read read, IntRanges dates, Set<Integer> ids) {
-            if (!ids.isEmpty()) {
-                read.aggregates().pinRevision(read.revision().withPin(version, new Pin(dates, Set.copyOf(ids))));
-            }
+        private void pinReads(Map<Read, IntRanges> reads, Set<Integer> groupIds) {
+            reads.forEach((read, dates) -> read.aggregates()
+                    .pinRevision(read.revision().withPin(version, new Pin(dates, Set.copyOf(groupIds)))));
         }
     }
 }

@@ -83,6 +83,7 @@ final class SiteReader {
         Optional<Freshness> freshness = state.findFreshness(context.version(), isConnected);
         if (freshness.isPresent()
                 && state.findMissingDates(demand, dates, context.version()).isEmpty()) {
+            coverReads.addSite(site.store().siteId);
             return CompletableFuture.completedFuture(new SiteInput(
                     readRows(site.store().siteId, state, demand, dates), Optional.empty(), freshness.get(), false));
         }
@@ -90,6 +91,7 @@ final class SiteReader {
             for (int attempt = 0; ; attempt++) {
                 Optional<SiteInput> input = tryRead(site, demand, dates, attempt);
                 if (input.isPresent()) {
+                    coverReads.addSite(site.store().siteId);
                     return input.get();
                 }
             }
@@ -181,7 +183,7 @@ final class SiteReader {
         return awaitRevisions(updates).map(revisions -> {
             IntRanges cellDates = request.hasDateKey() ? missingDates : updates.getFirst().dates;
             if (retainsCells) {
-                coverReads.addRevisions(aggregates, revisions, cellDates);
+                coverReads.addRevisions(siteId, aggregates, revisions, cellDates);
             }
             return new SiteInput(
                     readRows(siteId, state, demand, dates.subtract(cellDates)),

@@ -3,6 +3,7 @@ package dev.carpool.hub.store;
 import static dev.carpool.hub.store.TestingDefinitions.FINE;
 import static dev.carpool.hub.store.TestingDefinitions.TOTAL;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.carpool.core.IntRanges;
@@ -106,6 +107,23 @@ class OfflineReadTest {
             sources.insert(2, 3);
             long version = readBothAggregates(hub);
             hub.store.advanceSites(SITE, sources.insert(1, 3)).join();
+
+            verifyCommonVersion(hub, version);
+        }
+    }
+
+    @Test
+    void attemptThatReadsOnlyOneAggregateKeepsTheCommonVersion() {
+        try (TestingHub hub = new TestingHub(sources, TestingHub.AGGREGATES, directory)) {
+            long version = readBothAggregates(hub);
+            for (int index = 0; index < 6; index++) {
+                hub.verifyRead(MAX_SLICE, sources.insert(1, 3));
+            }
+            hub.gateway.connectedSites = IntRanges.EMPTY;
+
+            assertThatThrownBy(() -> hub.verifyRead(MAX_TOTAL_SLICE, sources.getVersion()))
+                    .isInstanceOf(SitesUnavailableException.class);
+            hub.verifyRead(MAX_SLICE, sources.getVersion());
 
             verifyCommonVersion(hub, version);
         }
