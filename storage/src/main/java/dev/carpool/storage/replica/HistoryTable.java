@@ -4,7 +4,6 @@ import static dev.carpool.core.SqlText.quoteIdentifier;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
-import dev.carpool.core.SqlText;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression.Column;
@@ -108,11 +107,16 @@ public final class HistoryTable {
                 .formatted(ZeroSigns.getValuesSql(columns), nameSql, version);
     }
 
-    /** Returns a checksum of some columns at a version, which is never 0. */
+    /**
+     * Returns a checksum of some columns at a version, which is never 0. It hashes their text after a seed, since DuckDB
+     * hashes the integer 0 to 0, and some different values alike.
+     */
     public long computeChecksum(Database database, List<String> columnNames, long version) {
-        return database.queryLong("SELECT (coalesce(sum(hash(hash(%s))), 0) %% %d + 1)::BIGINT FROM %s"
+        return database.queryLong("SELECT (coalesce(sum(hash(hash(1, %s))), 0) %% %d + 1)::BIGINT FROM %s"
                 .formatted(
-                        columnNames.stream().map(SqlText::quoteIdentifier).collect(Collectors.joining(", ")),
+                        columnNames.stream()
+                                .map(name -> "CAST(%s AS VARCHAR)".formatted(quoteIdentifier(name)))
+                                .collect(Collectors.joining(", ")),
                         Long.MAX_VALUE,
                         getSnapshotSql(version)));
     }

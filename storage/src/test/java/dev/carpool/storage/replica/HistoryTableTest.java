@@ -97,6 +97,22 @@ class HistoryTableTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"INTEGER, 0, 1", "DOUBLE, 0, -0", "INTERVAL, 1 month, 30 days", "TEXT, '', a"})
+    void checksumTellsRowsApart(SqlType.Kind kind, String first, String second) {
+        List<ColumnSchema> columns = List.of(new ColumnSchema("value", SqlType.of(kind), true));
+        HistoryTable replica = database.call(connection -> schema.createTable(connection, columns));
+        String signedSql = """
+                (SELECT "$version", "$weight", CAST(value AS %s) AS value
+                FROM (VALUES (1, 1, '%s'), (2, 1, '%s'), (3, -1, '%2$s')) v("$version", "$weight", value))""".formatted(SqlType.of(kind).getDuckDbType(), first, second);
+        List<byte[]> chunks = HistoryTable.exportNetChanges(database, signedSql, columns, Compression.FAST);
+        database.runInTransaction(connection -> replica.applyChanges(connection, chunks, 0));
+
+        assertThat(IntStream.rangeClosed(0, 3)
+                        .mapToObj(version -> replica.computeChecksum(database, List.of("value"), version)))
+                .doesNotHaveDuplicates();
+    }
+
     @Test
     void pruningKeepsTheRetainedVersions() {
         applyRows("(1, 1, '1 day'), (1, 1, '2 days'), (2, -1, '1 day'), (3, -1, '2 days')", 0);
