@@ -2,14 +2,16 @@
 
 **Found by:** the project's own records.
 
-**Symptom:** A site was offline while a table or column was dropped and added again. With a slow clock, it deleted acknowledged writes to the new one. With a fast clock, it keeps writes to the old one.
+**Symptom:** A site was offline while a table or column was dropped and added again. With a slow clock, or a fast one at the coordinator, it deleted acknowledged writes to the new one. With a fast clock, it kept writes to the old one.
 
-**Cause:** It compared its versions with the time of the drop on the cluster's clock.
+**Cause:** It compared its versions with the time of the drop on the coordinator's clock.
 
-**Fix:** The loss is fixed. Each handshake has the hub's time, from which the site finds the drop among the monotonic times of its commits. It keeps what is later by either clock. The fast clock stays open: a site that is ahead of its hub cannot tell that from a hub that is behind, and believing the hub would then delete acknowledged writes. A site that gets the change from a new `node.json`, before it reaches a hub, still has only its own clock.
+**Fix:** A hub bounds the instant of each catalog version on its monotonic clock: after a heartbeat of the leader that came without it, and before its arrival. The handshake has those ages, and the site finds them among the monotonic times of its commits. Within the bounds, or without them, it keeps what is later by its own wall clock or by the hub's.
 
-**What failed on the way:** Shifting the time by the clocks' difference is wrong, since a slow site's versions follow the closed versions and not its clock.
+The bug stays open where no monotonic clock spans the time from the drop to the migration: the hub has restarted, the site has rebooted, or the site gets the change from a new `node.json`. A site alone cannot solve that. Take a run with right clocks, a write at 10:05 and a drop at 10:03, and a run with a site that is 5 minutes ahead, a write at 10:00 and the same drop. The site has the same commit and the same catalog in both, but must keep the write in the first and delete it in the second. It keeps the write, since deleting it would be a loss.
 
-**Cost:** About 35 bytes in each handshake, and link protocol 6. A hub whose clock is ahead has the effect of a site's fast clock.
+**What failed on the way:** Shifting the time by the clocks' difference is wrong, since a slow site's versions follow the closed versions and not its clock. Believing the hub's wall clock would delete acknowledged writes if that clock is behind.
 
-**Test:** `StoreSchemaChangeTest.keepsTheLateRowsOfASiteWhoseClockIsBehind` fails without the fix. `dropsTheEarlyRowsOfASiteWhoseClockIsAhead` is expected to fail.
+**Cost:** Each handshake has the hub's time, and two numbers for each of up to 64 schema changes.
+
+**Test:** `StoreSchemaChangeTest.keepsTheLateRowsOfASiteWhoseClockIsBehind` and `placesAMissedDropByItsAgeWhateverTheClocksSay`, `CatalogChangeAgesTest` and `CommitTimelineTest`. `dropsTheEarlyRowsOfASiteWhoseClockIsAheadWithoutTheAgeOfTheDrop` is expected to fail.

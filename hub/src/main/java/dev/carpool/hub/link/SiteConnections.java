@@ -5,6 +5,7 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.CatalogSnapshot;
+import dev.carpool.core.catalog.LiveCatalog;
 import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeConfig;
@@ -341,7 +342,8 @@ final class SiteConnections implements ConnectionListener {
                 evidence.marks(),
                 evidence.imports(),
                 evidence.hasAllReplies() || !evidence.marks().isEmpty() || addedSiteIds.contains(siteId),
-                closedVersion.get());
+                closedVersion.get(),
+                LiveCatalog.from(catalog).getChangeAges().getAges());
     }
 
     private static void runLater(Duration delay, Runnable task) {

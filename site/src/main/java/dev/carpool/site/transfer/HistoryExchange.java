@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -31,7 +32,7 @@ final class HistoryExchange implements ConnectionListener {
 
     private final VersionedStore store;
     private final CompletableFuture<Boolean> firstVerification = new CompletableFuture<>();
-    private final Set<RpcConnection> connections = ConcurrentHashMap.newKeySet();
+    private final Map<RpcConnection, Long> connectedAtNanos = new ConcurrentHashMap<>();
     private final Set<RpcConnection> refusedConnections = ConcurrentHashMap.newKeySet();
     private final Map<RpcConnection, SentReport> lastReports = new ConcurrentHashMap<>();
 
@@ -62,7 +63,7 @@ final class HistoryExchange implements ConnectionListener {
                     .completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS)
                     .join();
         } while (!isVerified
-                && !connections.isEmpty()
+                && !connectedAtNanos.isEmpty()
                 && store.findUnavailableReason().isEmpty()
                 && System.nanoTime() - startNanos < MAX_VERIFICATION_WAIT.toNanos());
     }
@@ -76,6 +77,8 @@ final class HistoryExchange implements ConnectionListener {
                             .formatted(handshake.protocolVersion(), LinkProtocol.VERSION));
         }
         store.observeClusterTime(handshake.createdAtMicros());
+        Optional.ofNullable(connectedAtNanos.get(connection))
+                .ifPresent(nanos -> store.observeCatalogAges(handshake.catalogAges(), nanos));
         refusedConnections.remove(connection);
         store.getWriteTracker().findStall().ifPresent(reason -> refuseHub(connection, reason));
         HistoryVerifier verifier = store.getVerifier();
@@ -129,12 +132,12 @@ final class HistoryExchange implements ConnectionListener {
 
     @Override
     public void onConnected(RpcConnection connection) {
-        connections.add(connection);
+        connectedAtNanos.put(connection, System.nanoTime());
     }
 
     @Override
     public void onDisconnected(RpcConnection connection) {
-        connections.remove(connection);
+        connectedAtNanos.remove(connection);
         refusedConnections.remove(connection);
         lastReports.remove(connection);
     }

@@ -1,8 +1,11 @@
 package dev.carpool.storage.version;
 
 import dev.carpool.core.WriteTracker;
+import dev.carpool.core.catalog.CatalogChangeAges;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
@@ -30,6 +33,11 @@ final class CommitQueue {
 
     /** The System.nanoTime of the Unix epoch, at the latest, according to a hub's clock. */
     private OptionalLong clusterEpochNanos = OptionalLong.empty();
+
+    private final Map<Long, ChangeInterval> intervalsByCatalogVersion = new HashMap<>();
+
+    /** The instants between which a catalog version was committed, on System.nanoTime. */
+    private record ChangeInterval(@Nullable Long startNanos, long endNanos) {}
 
     /** Pending commits, and the external source's position after the last of them. */
     record Batch(List<Commit> commits, @Nullable String sourcePosition) {}
@@ -130,11 +138,28 @@ final class CommitQueue {
         clusterEpochNanos = OptionalLong.of(System.nanoTime() - TimeUnit.MICROSECONDS.toNanos(epochMicros));
     }
 
-    /** Returns the version above which commits followed a time of the cluster, by the site's clock or by the hub's. */
-    synchronized long findVersionAt(long epochMicros) {
-        return clusterEpochNanos.stream()
+    synchronized void observeCatalogAges(Map<Long, CatalogChangeAges.Age> agesByVersion, long connectedAtNanos) {
+        agesByVersion.forEach((catalogVersion, age) -> intervalsByCatalogVersion.put(
+                catalogVersion,
+                new ChangeInterval(
+                        age.maxNanos() == null ? null : connectedAtNanos - age.maxNanos(),
+                        System.nanoTime() - age.minNanos())));
+    }
+
+    /**
+     * Returns the version above which commits followed a schema change at {@code epochMicros}, by the site's clock or by the
+     * hub's. The monotonic clocks overrule both where they can.
+     */
+    synchronized long findVersionAt(long catalogVersion, long epochMicros) {
+        long version = clusterEpochNanos.stream()
                 .map(epochNanos -> timeline.findVersionAt(epochNanos + TimeUnit.MICROSECONDS.toNanos(epochMicros)))
                 .reduce(epochMicros, Math::min);
+        ChangeInterval interval = intervalsByCatalogVersion.get(catalogVersion);
+        if (interval == null) {
+            return version;
+        }
+        long earlierVersion = interval.startNanos == null ? 0 : timeline.findVersionBefore(interval.startNanos);
+        return Math.min(Math.max(version, earlierVersion), timeline.findVersionAt(interval.endNanos));
     }
 
     synchronized long getCompleteAtNanos(long version) {

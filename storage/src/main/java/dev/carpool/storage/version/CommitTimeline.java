@@ -41,6 +41,8 @@ final class CommitTimeline {
     private final TreeMap<Long, Long> nanosByVersion = new TreeMap<>();
     private int nextRecordIndex;
     private boolean hasDiscardedMarks;
+    /** The marks up to this version may overstate their age, since the machine has rebooted or its clock was set. */
+    private long lastEstimatedVersion = -1;
 
     CommitTimeline(Path file, LongSupplier wallMicros) {
         this.file = file;
@@ -91,6 +93,19 @@ final class CommitTimeline {
                 .orElse(Long.MAX_VALUE);
     }
 
+    /**
+     * Returns a version up to which every commit was made before {@code nanos}, or 0 if the marks cannot show one. It needs
+     * a call of {@link #addMark} at the time of each commit.
+     */
+    long findVersionBefore(long nanos) {
+        // A commit is less than the resolution after the last mark below it.
+        long markNanos = nanos - RESOLUTION_NANOS;
+        boolean hasExactMark = nanosByVersion.entrySet().stream()
+                .skip(hasDiscardedMarks ? 1 : 0)
+                .anyMatch(mark -> mark.getKey() > lastEstimatedVersion && mark.getValue() - markNanos < 0);
+        return hasExactMark ? findVersionAt(markNanos) : 0;
+    }
+
     private void writeMark(long version, long nanos) {
         long ageMicros = TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - nanos);
         ByteBuffer record = ByteBuffer.allocate(RECORD_BYTES)
@@ -123,7 +138,11 @@ final class CommitTimeline {
             long version = record.getLong();
             long monotonicAgeNanos = nowNanos - record.getLong();
             long wallAgeNanos = TimeUnit.MICROSECONDS.toNanos(nowMicros - record.getLong());
-            long ageNanos = Math.abs(wallAgeNanos - monotonicAgeNanos) <= MAX_CLOCK_DRIFT_NANOS
+            boolean isExact = Math.abs(wallAgeNanos - monotonicAgeNanos) <= MAX_CLOCK_DRIFT_NANOS;
+            if (!isExact) {
+                lastEstimatedVersion = Math.max(lastEstimatedVersion, version);
+            }
+            long ageNanos = isExact
                     ? monotonicAgeNanos
                     : Math.max(MIN_WALL_CLOCK_AGE_NANOS, Math.max(wallAgeNanos, monotonicAgeNanos));
             nanosByVersion.merge(version, nowNanos - ageNanos, (left, right) -> left - right > 0 ? left : right);

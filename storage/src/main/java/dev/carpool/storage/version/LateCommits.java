@@ -24,7 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.function.LongUnaryOperator;
+import java.util.function.LongBinaryOperator;
 import java.util.stream.IntStream;
 import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +43,7 @@ final class LateCommits {
     private final DuckDBConnection connection;
     private final StoreOptions options;
     private final CatalogSnapshot catalog;
-    private final LongUnaryOperator findVersionAt;
+    private final LongBinaryOperator findVersionAt;
     private final List<CommitBatch.Producer> restorers = new ArrayList<>();
 
     /** {@code findVersionAt} is {@link CommitQueue#findVersionAt}. */
@@ -51,7 +51,7 @@ final class LateCommits {
             DuckDBConnection connection,
             StoreOptions options,
             CatalogSnapshot catalog,
-            LongUnaryOperator findVersionAt) {
+            LongBinaryOperator findVersionAt) {
         this.findVersionAt = findVersionAt;
         this.connection = connection;
         this.options = options;
@@ -179,8 +179,9 @@ final class LateCommits {
     /** Returns a version between the drop of a name and its addition in {@code addedVersion}, if the catalog has its time. */
     private long findDropVersion(long addedVersion) {
         Map<Long, Long> times = catalog.changeTimesMicros();
-        Long micros = times.getOrDefault(addedVersion - 1, times.get(addedVersion));
-        return micros == null ? Long.MAX_VALUE : findVersionAt.applyAsLong(micros);
+        long catalogVersion = times.containsKey(addedVersion - 1) ? addedVersion - 1 : addedVersion;
+        Long micros = times.get(catalogVersion);
+        return micros == null ? Long.MAX_VALUE : findVersionAt.applyAsLong(catalogVersion, micros);
     }
 
     private String saveRows(String selectSql) throws SQLException {

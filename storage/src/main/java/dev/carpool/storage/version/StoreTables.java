@@ -21,7 +21,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.function.LongUnaryOperator;
+import java.util.function.LongBinaryOperator;
 import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -78,7 +78,7 @@ final class StoreTables {
     }
 
     /** Alters the tables. No commit may be pending, and no reader open. */
-    void changeCatalog(CatalogSnapshot next, LongUnaryOperator findVersionAt) {
+    void changeCatalog(CatalogSnapshot next, LongBinaryOperator findVersionAt) {
         Layout nextLayout = createLayout(options, next);
         if (state.isLoaded()) {
             write(next, connection -> {

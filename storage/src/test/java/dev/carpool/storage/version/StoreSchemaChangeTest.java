@@ -4,6 +4,7 @@ import static dev.carpool.storage.TestingErrors.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.catalog.CatalogChangeAges;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.SchemaChange;
@@ -282,9 +283,26 @@ class StoreSchemaChangeTest {
         assertThat(readRowsAfterMissedDrop(Duration.ofMinutes(5))).containsExactly("7|2");
     }
 
+    @ParameterizedTest
+    @CsvSource({"-5, -5", "0, 5", "5, 0"})
+    void placesAMissedDropByItsAgeWhateverTheClocksSay(int coordinatorOffsetMinutes, int hubOffsetMinutes)
+            throws InterruptedException {
+        createStore("id int PRIMARY KEY");
+        upsertRow("1");
+        // The store records the time of a commit at most every 250 ms.
+        Thread.sleep(260);
+        long dropMicros = getEpochMicros(Duration.ofMinutes(coordinatorOffsetMinutes));
+        store.observeClusterTime(getEpochMicros(Duration.ofMinutes(hubOffsetMinutes)));
+        store.observeCatalogAges(Map.of(1L, new CatalogChangeAges.Age(0, 0L)), System.nanoTime());
+        long version = upsertRow("2");
+        changeOffline(dropMicros, "CREATE TABLE other (site_id int);", createDdl("id int PRIMARY KEY"));
+
+        assertThat(readRows(version)).containsExactly("7|2");
+    }
+
     @Test
     @ExpectedToFail(value = "late_commits_follow_site_clock", withExceptions = AssertionError.class)
-    void dropsTheEarlyRowsOfASiteWhoseClockIsAhead() throws InterruptedException {
+    void dropsTheEarlyRowsOfASiteWhoseClockIsAheadWithoutTheAgeOfTheDrop() throws InterruptedException {
         assertThat(readRowsAfterMissedDrop(Duration.ofMinutes(-5))).containsExactly("7|2");
     }
 
@@ -401,13 +419,17 @@ class StoreSchemaChangeTest {
     private List<String> readRowsAfterMissedDrop(Duration clusterClockOffset) throws InterruptedException {
         createStore("id int PRIMARY KEY");
         upsertRow("1");
-        long dropMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now().plus(clusterClockOffset));
+        long dropMicros = getEpochMicros(clusterClockOffset);
         store.observeClusterTime(dropMicros);
         // The store records the time of a commit at most every 250 ms.
         Thread.sleep(260);
         long version = upsertRow("2");
         changeOffline(dropMicros, "CREATE TABLE other (site_id int);", createDdl("id int PRIMARY KEY"));
         return readRows(version);
+    }
+
+    private static long getEpochMicros(Duration clockOffset) {
+        return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now().plus(clockOffset));
     }
 
     private CatalogSnapshot deriveCatalog(String ddl) {

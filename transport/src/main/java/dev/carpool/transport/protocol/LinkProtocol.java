@@ -3,6 +3,7 @@ package dev.carpool.transport.protocol;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import dev.carpool.core.ImportSummary;
 import dev.carpool.core.SourceHealth;
+import dev.carpool.core.catalog.CatalogChangeAges;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.transport.rpc.Empty;
 import dev.carpool.transport.rpc.MethodId;
@@ -11,6 +12,7 @@ import dev.carpool.transport.rpc.RpcMethod;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Map;
 
 /** The calls on the connection that a site dials to a hub. docs/internals/transfers.md describes the protocol. */
 public final class LinkProtocol {
@@ -70,6 +72,7 @@ public final class LinkProtocol {
      * @param imports what those hubs know of its imported rows
      * @param isComplete whether the absence of a commit from marks shows that the site has made none
      * @param closedVersion the highest version that any site has confirmed to this hub, or 0
+     * @param catalogAges how long ago the latest catalog versions were committed, by version
      * @param createdAtMicros the hub's time, in microseconds since the Unix epoch
      */
     public record Handshake(
@@ -78,19 +81,22 @@ public final class LinkProtocol {
             List<ImportSummary> imports,
             boolean isComplete,
             long closedVersion,
+            Map<Long, CatalogChangeAges.Age> catalogAges,
             long createdAtMicros) {
         public Handshake(
                 int protocolVersion,
                 List<HighWaterMark> marks,
                 List<ImportSummary> imports,
                 boolean isComplete,
-                long closedVersion) {
+                long closedVersion,
+                Map<Long, CatalogChangeAges.Age> catalogAges) {
             this(
                     protocolVersion,
                     marks,
                     imports,
                     isComplete,
                     closedVersion,
+                    catalogAges,
                     ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
         }
     }
