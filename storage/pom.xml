@@ -32,6 +32,11 @@
       <artifactId>parquet-format-structures</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.apache.arrow</groupId>
+      <artifactId>arrow-format</artifactId>
+      <version>19.0.0</version>
+    </dependency>
+    <dependency>
       <groupId>dev.carpool</groupId>
       <artifactId>carpool-core</artifactId>
       <version>${project.version}</version>

@@ -8,8 +8,8 @@
 
 **Fix:** The importer reads the zone, and refuses one other than UTC for a `timestamp` or `date` column. Arrays are read in UTC and the Gregorian calendar too.
 
-**What failed on the way:** Refusing every zoned timestamp was ruled out, since Spark and DuckDB write UTC instants without a zone, which import correctly. `ArrowSchema` reads its six FlatBuffers fields itself, to avoid two dependencies.
+**What failed on the way:** Refusing every zoned timestamp was ruled out, since Spark and DuckDB write UTC instants without a zone, which import correctly.
 
-**Cost:** Such a file needs a `timestamptz` column, or an export without the zone.
+**Cost:** Such a file needs a `timestamptz` column, or an export without the zone. `arrow-format` and FlatBuffers add 230 kB to the package.
 
 **Test:** `ExactImportTest.refusesToDropAZoneOtherThanUtc` and `readsArrayOfZonedTimestampsInUtcAndTheGregorianCalendar`, which fail on the earlier code.
