@@ -44,8 +44,11 @@ public final class LocalMembership {
             ClusterSpec.require(
                     spec.sites().stream().noneMatch(site -> site.siteId() == siteId),
                     name + " is already in the cluster");
+            Path siteDirectory = importDirectory == null
+                    ? null
+                    : importDirectory.toAbsolutePath().normalize();
             if (Files.exists(directory.getNodeDirectory(name).resolve(ClusterDirectory.BOOTSTRAP_MARKER))) {
-                checkImportOfReturningSite(name, importDirectory);
+                siteDirectory = chooseImportOfReturningSite(name, siteDirectory);
                 progress.accept(name + " was in this cluster before, so it resumes with the rows that it had");
             }
             Map<String, String> settings = new TreeMap<>(spec.settings());
@@ -59,9 +62,7 @@ public final class LocalMembership {
                     ClusterSpec.DEFAULT_REGION,
                     LinkProfile.UNSHAPED.bandwidthMbit(),
                     LinkProfile.UNSHAPED.roundTripMs(),
-                    importDirectory == null
-                            ? null
-                            : importDirectory.toAbsolutePath().normalize());
+                    siteDirectory);
             return addNode(
                     name,
                     spec,
@@ -70,18 +71,19 @@ public final class LocalMembership {
         }
     }
 
-    /** A site imports only into a new data directory. */
-    private void checkImportOfReturningSite(String name, @Nullable Path importDirectory) throws IOException {
+    /** A site that still has its data directory imports only added tables, from the directory that it had. */
+    private @Nullable Path chooseImportOfReturningSite(String name, @Nullable Path importDirectory) throws IOException {
         Path dataDirectory = directory.getNodeDirectory(name).resolve("data");
-        if (importDirectory != null && Files.exists(dataDirectory)) {
-            ClusterSpec.require(
-                    importDirectory
-                            .toAbsolutePath()
-                            .normalize()
-                            .equals(NodeFile.read(directory.getNodeFile(name)).importDirectory()),
-                    "%s was in this cluster before and still has its rows in %s, so it would not import --data=%s. Omit --data to keep those rows. To replace them, move that directory away, repeat this command, and follow the site's /health"
-                            .formatted(name, dataDirectory, importDirectory));
+        if (!Files.exists(dataDirectory)) {
+            return importDirectory;
         }
+        Path nodeFile = directory.getNodeFile(name);
+        Path previous = Files.exists(nodeFile) ? NodeFile.read(nodeFile).importDirectory() : null;
+        ClusterSpec.require(
+                importDirectory == null || importDirectory.equals(previous),
+                "%s was in this cluster before and still has its rows in %s, so it would not import --data=%s. Omit --data to keep those rows. To replace them, move that directory away, repeat this command, and follow the site's /health"
+                        .formatted(name, dataDirectory, importDirectory));
+        return previous;
     }
 
     /** Adds a hub or a coordinator under a name that the cluster has never used, and returns it. */

@@ -67,6 +67,23 @@ class LocalMembershipIT {
         }
     }
 
+    @Test
+    void returningSiteKeepsItsImportDirectory(@TempDir Path root) throws Exception {
+        try (TestingCluster testing = new TestingCluster(root)) {
+            testing.start(1, 1, 1);
+            Path importDirectory =
+                    getDirectory(testing).readSpec().sites().getLast().importDirectory();
+            testing.membership.removeNode("site-1");
+
+            testing.membership.addSite(1, null, null);
+
+            assertThat(NodeFile.read(getDirectory(testing).getNodeFile("site-1"))
+                            .importDirectory())
+                    .isNotNull()
+                    .isEqualTo(importDirectory);
+        }
+    }
+
     private static ClusterDirectory getDirectory(TestingCluster testing) {
         return new ClusterDirectory(testing.cluster.getClusterFile().resolveSibling(""));
     }

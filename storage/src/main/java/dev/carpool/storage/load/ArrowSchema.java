@@ -27,7 +27,8 @@ final class ArrowSchema {
                 try {
                     return findTimeZones(parseSchema(entry.getValue()));
                 } catch (RuntimeException _) {
-                    // FlatBuffers does not validate. The entry is optional, and the Parquet schema alone defines the values.
+                    // FlatBuffers does not validate. The entry is optional, and the Parquet schema alone defines the
+                    // values.
                     return Map.of();
                 }
             }
@@ -47,7 +48,9 @@ final class ArrowSchema {
         for (int index = 0; index < schema.fieldsLength(); index++) {
             Field field = schema.fields(index);
             Field element = field.childrenLength() == 0 ? field : field.children(0);
-            String zone = element.typeType() == Type.Timestamp ? ((Timestamp) element.type(new Timestamp())).timezone() : null;
+            String zone = element.typeType() == Type.Timestamp
+                    ? ((Timestamp) element.type(new Timestamp())).timezone()
+                    : null;
             if (zone != null && !zone.isEmpty()) {
                 zones.put(field.name(), zone);
             }
