@@ -26,6 +26,9 @@ final class Preaggregation {
     /** More cells than this are no gain over streaming the rows. */
     private static final long MAX_BYTES = 16 << 20;
 
+    /** The columns replace more operands, such as those of a long list of row values, since matching them is quadratic. */
+    private static final int MAX_OPERAND_COUNT = 64;
+
     final AggregateDefinition cover;
 
     /** Computes the fragment from the cover's cells. */
@@ -59,13 +62,7 @@ final class Preaggregation {
                 .filter(measure -> !measures.contains(measure))
                 .flatMap(Measure::streamExpressions)
                 .forEach(remaining::add);
-        AggregateDefinition cover = new AggregateDefinition(
-                source,
-                conjuncts,
-                remaining.stream()
-                        .flatMap(expression -> streamOperands(table, expression))
-                        .toList(),
-                measures);
+        AggregateDefinition cover = new AggregateDefinition(source, conjuncts, findKeys(table, remaining), measures);
         // The site's own tables are at hand, so a cell can look them up like reference tables.
         Catalog lookupCatalog = Catalog.of(fragment.getReadColumns().keySet().stream()
                 .map(name -> new TableSchema(name, List.of(), List.of(), null))
@@ -94,6 +91,20 @@ final class Preaggregation {
         } catch (UnsupportedAggregationException e) {
             return null;
         }
+    }
+
+    private static List<Expression> findKeys(ScanSource.StoredRows table, List<Expression> expressions) {
+        List<Expression> operands = expressions.stream()
+                .flatMap(expression -> streamOperands(table, expression))
+                .distinct()
+                .limit(MAX_OPERAND_COUNT + 1)
+                .toList();
+        return operands.size() <= MAX_OPERAND_COUNT
+                ? operands
+                : expressions.stream()
+                        .<Expression>flatMap(Expressions::streamColumns)
+                        .filter(column -> !column.equals(Cells.SITE))
+                        .toList();
     }
 
     private static Stream<Expression> streamOperands(ScanSource.StoredRows table, Expression expression) {

@@ -16,6 +16,7 @@ import dev.carpool.hub.compute.FragmentEvaluator.RowInput;
 import dev.carpool.hub.compute.TestingReads.Read;
 import dev.carpool.hub.compute.TestingSites.Snapshot;
 import dev.carpool.hub.memory.MemoryPool;
+import dev.carpool.storage.columnar.ColumnAggregator;
 import dev.carpool.storage.segment.ColumnBatches;
 import dev.carpool.storage.segment.Segment;
 import dev.carpool.storage.segment.SegmentWriter;
@@ -25,6 +26,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CancellationException;
 import java.util.function.BiFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -168,6 +170,21 @@ class FragmentEvaluatorTest {
 
         assertThat(reads.readRows(fragment, reads.evaluateRows(fragment, List.of(rows), null), "FROM %s"))
                 .containsExactly("[4, 3]");
+    }
+
+    @Test
+    void longListOfRowValuesIsGroupedByItsColumns() {
+        String sql = IntStream.range(0, 200)
+                .mapToObj(index -> "(%d, %d, %d)".formatted(1 + index % 2, index, index % 7))
+                .collect(Collectors.joining(
+                        ", ", "SELECT count(*) FROM sales WHERE (site_id, receipt, quantity) IN (", ")"));
+        AggregateDefinition fragment = reads.compileFragment(sql);
+        ComputeCaches caches = new ComputeCaches(new MemoryPool(64 << 20), false);
+        ComputeContext context = new ComputeContext(
+                sites.catalog, new ColumnAggregator(sites.database, sites.catalog, caches, 16 << 20), caches, null);
+
+        assertThat(Preaggregation.find(context, fragment).cover.keys()).hasSize(2);
+        reads.assertMatchesSql(new Read(sql, fragment, IntRanges.of(1), IntRanges.ALL), sites.advance());
     }
 
     @Test
