@@ -9,6 +9,7 @@ import dev.carpool.core.aggregate.Source;
 import dev.carpool.hub.store.disk.JsonSegments;
 import dev.carpool.hub.store.disk.SegmentDirectory;
 import dev.carpool.hub.store.table.ChangedDates;
+import dev.carpool.sql.function.StoredAggregates;
 import dev.carpool.storage.segment.Segment;
 import java.io.IOException;
 import java.time.Duration;
@@ -112,6 +113,11 @@ final class SiteFiles {
         site.importState(manifest.createState(content.segments(), createdAtNanos, true), _ -> true);
         site.policy.restoreHistory(manifest.policy());
         manifest.importAggregates(content.segments(), site.getState(), services.getNanos());
+        if (manifest.formatVersion() < SiteManifest.FORMAT_VERSION) {
+            site.getState()
+                    .aggregates()
+                    .removeRevisions(revision -> StoredAggregates.callsJavaFunction(revision.description.definition()));
+        }
         if (manifest.formatVersion() == SiteManifest.FIRST_FORMAT_VERSION) {
             site.getState()
                     .aggregates()

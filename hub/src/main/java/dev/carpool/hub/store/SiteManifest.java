@@ -37,7 +37,8 @@ record SiteManifest(
         ChangedDates changedDates,
         List<List<Long>> aggregates,
         MaterializationPolicy.History policy) {
-    static final int FORMAT_VERSION = 2;
+    /** The earlier versions have the same fields, but Java functions gave other results for their aggregates. */
+    static final int FORMAT_VERSION = 3;
 
     /** It has the same fields, but its aggregates of renamed tables and its distinct counts may be wrong. */
     static final int FIRST_FORMAT_VERSION = 1;

@@ -11,8 +11,10 @@ import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.core.query.QueryContext;
 import dev.carpool.hub.store.disk.JsonSegments;
 import dev.carpool.hub.store.disk.SegmentDirectory;
+import dev.carpool.sql.SqlCompiler;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -96,6 +98,36 @@ class RenamedTableTest {
                 : TestingDefinitions.TOTAL;
         Slice slice = isRenamed ? createRenamedSlice(definition) : new Slice(definition, SITES, IntRanges.ALL);
         hub.verifyRead(slice, 1);
+        restartFromFormat(formatVersion);
+
+        assertThat(hub.store.getRetained()).isEqualTo(isKept ? List.of(slice) : List.of());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, false", "2, false", "3, true"})
+    void upgradeDiscardsAggregatesOfJavaFunctions(int formatVersion, boolean isKept) throws IOException {
+        hub = new TestingHub(sources, TestingHub.AGGREGATES, directory);
+        hub.verifyRead(new Slice(TestingDefinitions.TOTAL, SITES, IntRanges.ALL), 1);
+        SiteAggregates aggregates =
+                hub.store.getSites().getSite(1).store().getState().aggregates();
+        AggregateRevision total = aggregates.getAllRevisions().getFirst();
+        AggregateDefinition definition = new SqlCompiler(hub.catalog)
+                .compile(
+                        "SELECT sum(amount) FROM sales WHERE channel::text ~ '[[:<:]]1'",
+                        new QueryContext(0, "UTC", List.of()))
+                .fragments()
+                .getFirst()
+                .definition();
+        AggregateRevision.Description description = new AggregateRevision.Description(
+                definition, IntRanges.ALL, IntRanges.ALL, 1, AggregateRevision.ReferenceVersion.NONE, null);
+        aggregates.importRevision(new AggregateRevision(description, total.base, null), 0);
+
+        restartFromFormat(formatVersion);
+
+        assertThat(hub.store.getRetained()).hasSize(isKept ? 2 : 1);
+    }
+
+    private void restartFromFormat(int formatVersion) throws IOException {
         hub.runMaintenance();
         CatalogSnapshot catalog = hub.catalog.getSnapshot();
         hub.close();
@@ -110,8 +142,6 @@ class RenamedTableTest {
         }
 
         hub = new TestingHub(sources, TestingHub.AGGREGATES, directory, catalog);
-
-        assertThat(hub.store.getRetained()).isEqualTo(isKept ? List.of(slice) : List.of());
     }
 
     private void renameSales() {

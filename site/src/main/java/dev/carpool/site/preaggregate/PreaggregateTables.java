@@ -13,6 +13,7 @@ import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.sql.function.StoredAggregates;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.version.StoreReader;
 import java.sql.Connection;
@@ -41,6 +42,9 @@ final class PreaggregateTables {
     /** DuckDB reads wider decimals several times slower, so a column with larger sums is not a measure. */
     static final int SUM_PRECISION = 18;
 
+    /** An empty table that gets a new name whenever the results of a Java function change. */
+    static final String FUNCTIONS_MARKER = "functions_v2";
+
     private static final Column WEIGHT = new Column(StoreReader.WEIGHT_COLUMN, SqlType.BIGINT);
 
     private final Database database;
@@ -57,10 +61,8 @@ final class PreaggregateTables {
                 CREATE SCHEMA IF NOT EXISTS %1$s;
                 CREATE TABLE IF NOT EXISTS %1$s.registry (id BIGINT, json VARCHAR);
                 CREATE TABLE IF NOT EXISTS %1$s.selections (incarnation BIGINT, table_name VARCHAR)""".formatted(SCHEMA));
-        List<Preaggregate> preaggregates =
-                database.query("SELECT json FROM %s.registry".formatted(SCHEMA), row -> row.getString(1)).stream()
-                        .flatMap(json -> parseMetadata(json, Preaggregate.class).stream())
-                        .toList();
+        unregisterOutdated();
+        List<Preaggregate> preaggregates = readRegistry();
         Set<Long> ids = preaggregates.stream().map(Preaggregate::id).collect(Collectors.toSet());
         database
                 .query(
@@ -70,6 +72,23 @@ final class PreaggregateTables {
                 .filter(id -> !ids.contains(id))
                 .forEach(this::drop);
         return preaggregates;
+    }
+
+    /** Removes, once, the pre-aggregates that an earlier release computed with other results of Java functions. */
+    private void unregisterOutdated() {
+        String markerSql = "FROM duckdb_tables() WHERE schema_name = ? AND table_name = ?";
+        if (database.query(markerSql, _ -> true, SCHEMA, FUNCTIONS_MARKER).isEmpty()) {
+            readRegistry().stream()
+                    .filter(preaggregate -> StoredAggregates.callsJavaFunction(preaggregate.definition()))
+                    .forEach(preaggregate -> unregister(preaggregate.id()));
+            database.execute("CREATE TABLE %s.%s (unused BOOLEAN)".formatted(SCHEMA, FUNCTIONS_MARKER));
+        }
+    }
+
+    private List<Preaggregate> readRegistry() {
+        return database.query("SELECT json FROM %s.registry".formatted(SCHEMA), row -> row.getString(1)).stream()
+                .flatMap(json -> parseMetadata(json, Preaggregate.class).stream())
+                .toList();
     }
 
     /** Returns whether a table's initial pre-aggregates were all built. */

@@ -2,11 +2,14 @@ package dev.carpool.site.preaggregate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.config.Settings;
 import dev.carpool.core.expression.Expression;
+import dev.carpool.core.query.QueryContext;
+import dev.carpool.sql.SqlCompiler;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.schema.SchemaParser;
 import dev.carpool.storage.version.Change;
@@ -51,6 +54,30 @@ class PreaggregateMaintenanceTest {
             store.getVerifier().confirmImport();
 
             assertThat(isBuilt).succeedsWithin(Duration.ofMinutes(2)).isEqualTo(true);
+        }
+    }
+
+    @Test
+    void upgradeDropsOnlyThePreaggregatesOfJavaFunctions() {
+        try (Database database = Database.openInMemory()) {
+            PreaggregateTables tables = new PreaggregateTables(database, CATALOG);
+            tables.load();
+            List<String> keys = List.of("flags", "flags::text ~ '[[:<:]]1'");
+            for (int index = 0; index < keys.size(); index++) {
+                String sql = "SELECT day, %s, count(*) FROM sales GROUP BY 1, 2".formatted(keys.get(index));
+                AggregateDefinition definition = new SqlCompiler(CATALOG)
+                        .compile(sql, new QueryContext(0, "UTC", List.of()))
+                        .fragments()
+                        .getFirst()
+                        .definition();
+                tables.build(new Preaggregate(index, 1, definition, 1, 0, 0), List.of(), _ -> "");
+            }
+            assertThat(tables.load()).hasSize(2);
+
+            database.execute(
+                    "DROP TABLE %s.%s".formatted(PreaggregateTables.SCHEMA, PreaggregateTables.FUNCTIONS_MARKER));
+
+            assertThat(tables.load()).extracting(Preaggregate::id).containsExactly(0L);
         }
     }
 
