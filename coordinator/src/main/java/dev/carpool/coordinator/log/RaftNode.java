@@ -403,7 +403,11 @@ final class RaftNode implements AutoCloseable {
                 .setType(RaftClientRequest.writeRequestType())
                 .build();
         try {
-            return getServer().submitClientRequestAsync(request).thenApply(reply -> {
+            return getServer().submitClientRequestAsync(request).handle((reply, error) -> {
+                if (error != null) {
+                    throw new CarpoolException(
+                            ErrorCode.CANNOT_CONNECT_NOW, "Cannot append to the query log: " + error, error);
+                }
                 checkReply(reply);
                 transport.triggerHeartbeats();
                 return new LogIndex(reply.getLogIndex());

@@ -149,7 +149,8 @@ final class LeaderTerm implements AutoCloseable {
                 submission.explainMode(),
                 submission.minVersion(),
                 submission.pinnedVersion(),
-                getRemainingTime(query, watch)));
+                getRemainingTime(query, watch),
+                Duration.ofMillis(submission.timeoutMs())));
         var _ = watch.completion().thenRun(() -> execution.cancel(false));
         List<ResultColumn> columns = ExplainPrefix.getResultColumns(submission.explainMode(), compiled.columns());
         return execution.thenApply(completion -> {

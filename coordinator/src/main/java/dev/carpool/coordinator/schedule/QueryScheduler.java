@@ -70,6 +70,7 @@ public interface QueryScheduler extends AutoCloseable {
      *
      * @param pinnedVersion the exact snapshot version to read, or 0 for the newest
      * @param timeout the time left until the query fails
+     * @param requestedTimeout the query's whole timeout, which its error names
      */
     record ScheduledQuery(
             long queryId,
@@ -78,7 +79,8 @@ public interface QueryScheduler extends AutoCloseable {
             ExplainMode explainMode,
             long minVersion,
             long pinnedVersion,
-            Duration timeout) {}
+            Duration timeout,
+            Duration requestedTimeout) {}
 
     /** A complete answer. {@code siteLinkBytes} is the query's share of the transfers that it caused. */
     record QueryOutcome(

@@ -409,8 +409,8 @@ final class QueryTracker {
     }
 
     private CarpoolException createTimeoutError(PendingQuery query) {
-        String prefix =
-                "Query timed out after timeout_ms=" + query.request.timeout().toMillis();
+        String prefix = "Query timed out after timeout_ms="
+                + query.request.requestedTimeout().toMillis();
         if (monitor.getLiveHubs().isEmpty()) {
             return new CarpoolException(ErrorCode.CONNECTION_FAILURE, prefix + ". No hub is reachable");
         }

@@ -60,7 +60,7 @@ final class SchedulerWarmUp implements HubCaller {
             for (CompiledQuery query : queries) {
                 outcomes.add(scheduler
                         .execute(new ScheduledQuery(
-                                outcomes.size() + 1L, "", query, ExplainMode.NONE, 0, 0, QUERY_TIMEOUT))
+                                outcomes.size() + 1L, "", query, ExplainMode.NONE, 0, 0, QUERY_TIMEOUT, QUERY_TIMEOUT))
                         .handle((_, error) -> error == null));
             }
             return (int) outcomes.stream().filter(CompletableFuture::join).count();

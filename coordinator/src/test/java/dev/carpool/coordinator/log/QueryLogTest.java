@@ -2,6 +2,8 @@ package dev.carpool.coordinator.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeAddress;
@@ -12,6 +14,7 @@ import dev.carpool.core.config.Topology;
 import dev.carpool.protocol.HubWitness;
 import dev.carpool.transport.security.CertificateAuthority;
 import java.io.File;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +54,25 @@ class QueryLogTest {
         }
 
         assertThat(snapshotFiles.join()).isEmpty();
+    }
+
+    @Test
+    void closedNodeRefusesAnAppendAsUnavailable() throws IOException {
+        NodeConfig config = createConfig();
+        try (ProgressMarker marker = new ProgressMarker(config.bootstrapMarker())) {
+            RaftNode node = new RaftNode(
+                    config,
+                    new LiveTopology(config),
+                    new RatisStateMachine(new QueryTable(), new RaftTransportTest.IgnoringListener(), 5),
+                    marker);
+            node.start();
+            node.close();
+
+            assertThat(node.append(config.name(), LogFormat.encodeEntry(List.of()))
+                            .handle((_, error) -> CarpoolException.from(error).getCode())
+                            .join())
+                    .isEqualTo(ErrorCode.CANNOT_CONNECT_NOW);
+        }
     }
 
     private NodeConfig createConfig() {

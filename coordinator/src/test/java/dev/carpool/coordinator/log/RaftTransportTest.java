@@ -47,7 +47,7 @@ class RaftTransportTest {
     private CoordinatorPeers leaderPeers;
     private RaftTransport leader;
 
-    private static final class IgnoringListener implements RatisStateMachine.Listener {
+    static final class IgnoringListener implements RatisStateMachine.Listener {
         @Override
         public void onQueryChanged(QueryRecord query) {}
 

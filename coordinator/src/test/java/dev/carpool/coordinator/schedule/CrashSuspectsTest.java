@@ -51,10 +51,20 @@ class CrashSuspectsTest {
     @ParameterizedTest
     @ValueSource(ints = {2, 3})
     void answersALoneQueryAfterSixKills(int hubCount) {
+        assertAnsweredAfterKills(hubCount, 6);
+    }
+
+    @Test
+    @ExpectedToFail(value = "unrelated_crashes_fail_query", withExceptions = AssertionError.class)
+    void answersALoneQueryAfterSevenKills() {
+        assertAnsweredAfterKills(2, 7);
+    }
+
+    private static void assertAnsweredAfterKills(int hubCount, int killCount) {
         TestingSimulation simulation = new TestingSimulation(1, hubCount, Map.of());
         simulation.hubs.transferTime = Duration.ofSeconds(20);
         Submission submission = simulation.submit("SELECT 1", Sites.ALL);
-        for (int kill = 0; kill < 6; kill++) {
+        for (int kill = 0; kill < killCount; kill++) {
             simulation.runFor(Duration.ofSeconds(3));
             simulation.hubs.hubs.keySet().forEach(simulation.hubs::crashHub);
             simulation.runFor(SECOND);

@@ -46,6 +46,9 @@ import java.util.stream.Stream;
 final class TestingSimulation {
     static final Duration TIMEOUT = Duration.ofMinutes(5);
 
+    /** A query has used some of its timeout before it reaches the scheduler. */
+    static final Duration REQUESTED_TIMEOUT = TIMEOUT.plusSeconds(1);
+
     static final Catalog CATALOG = Catalog.of(List.of(
             new TableSchema("stores", List.of(createColumn("id"), createColumn("region")), List.of("id"), null),
             new TableSchema(
@@ -144,8 +147,8 @@ final class TestingSimulation {
     }
 
     Submission submit(CompiledQuery compiled, ExplainMode mode, long minVersion) {
-        Submission submission = new Submission(
-                new ScheduledQuery(submissions.size() + 1, userName, compiled, mode, minVersion, 0, TIMEOUT));
+        Submission submission = new Submission(new ScheduledQuery(
+                submissions.size() + 1, userName, compiled, mode, minVersion, 0, TIMEOUT, REQUESTED_TIMEOUT));
         submissions.add(submission);
         execute(submission);
         return submission;
