@@ -6,10 +6,12 @@
 
 **Cause:** The message is only in WAL that the site never decodes, so the copy starts at the store's clock.
 
-**Fix:** Partly fixed. A lost message can only name a commit from before the copy. Each hub notes when it saw a new incarnation, and sends that instant with its parts. The merge hub reports an attempt as outdated if some site's confirmation is older, so the query runs again at that site's latest commit. It stays open for a query that cannot move: the named site is unreachable or more than `query.max_clock_skew_s` ahead, the snapshot is fixed by a transaction, or both reruns are used up.
+**Fix:** A lost message can only name a commit from before the copy. Each hub dates a site's copy by its incarnation, and sends that instant with the parts that read the site. If some site's confirmation is older, the query runs again at that site's latest commit. A query that cannot move, such as one in a transaction, fails with 72000 instead.
 
-**What failed on the way:** The site alone has no fix: two databases with the same rows and different lost messages look the same to it, and the only version that is safe for both is an hour ahead. Failing the queries that cannot move was rejected, since one offline store would then fail the chain's stale answers after any other store's copy.
+It stays open if the named site is unreachable, and its last confirmed version is above the copy's. That needs a clock that is ahead of the copied store's by more than the time from the outage to the copy.
 
-**Cost:** A query that runs while a site gets a new incarnation runs up to three times.
+**What failed on the way:** The site alone has no fix: two databases with the same rows and different lost messages look the same to it, and the only version that is safe for both is an hour ahead. Refusing an unreachable site's data too was rejected. A restarted hub overstates the age of that data, so it would refuse offline stores in a cluster with right clocks.
 
-**Test:** `HubExecutorTest.anAnswerThatMayOmitACommitFromBeforeACopyIsOutdated`, which fails without the fix. `SourceLimitsTest.newCopyFollowsMinVersion` is expected to fail.
+**Cost:** A query that runs while one of its sites copies runs up to three times. A transaction can fail if site 0 copies meanwhile, or if it began within 5 s of a copy.
+
+**Test:** `HubExecutorTest.anAnswerThatMayOmitACommitFromBeforeACopyIsOutdated` and `aFixedVersionThatMayOmitACommitFromBeforeACopyIsTooOld`, and `CopyTimeTest`. `HubExecutorTest.anUnreachableSiteThatMayHaveACommitFromBeforeACopyIsNotRead` is expected to fail.

@@ -108,8 +108,8 @@ public final class ObservedSiteGateway implements SiteGateway {
     }
 
     @Override
-    public @Nullable Long getCopiedAtNanos() {
-        return delegate.getCopiedAtNanos();
+    public @Nullable Long getCopiedAtNanos(IntRanges siteIds) {
+        return delegate.getCopiedAtNanos(siteIds);
     }
 
     @Override

@@ -151,10 +151,13 @@ final class PartReader {
                     }
 
                     long siteLinkBytes = lease.getTransferredBytes();
+                    // The query may also read the reference tables of site 0.
+                    Long copiedAtNanos =
+                            services.gateway().getCopiedAtNanos(part.sites().union(IntRanges.of(0)));
                     return PartCells.create(
                             part,
                             cells.chunks(),
-                            cells.freshness().withCopy(services.gateway().getCopiedAtNanos()),
+                            cells.freshness().withCopy(copiedAtNanos),
                             new RunQuery.InputProfile(
                                     cells.cellCount(), 0, siteLinkBytes, lease.getChargedBytes(part.sites())));
                 });

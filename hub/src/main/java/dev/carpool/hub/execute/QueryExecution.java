@@ -1,5 +1,7 @@
 package dev.carpool.hub.execute;
 
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
 import dev.carpool.core.query.PartitionedResidual;
 import dev.carpool.hub.link.Freshness;
 import dev.carpool.hub.link.ReferenceStore;
@@ -120,6 +122,7 @@ final class QueryExecution {
             if (freshness.isPresent() && isOutdated(freshness.get(), readyAtNanos)) {
                 return new RunQuery.Outdated(freshness.get().latestCommitVersion());
             }
+            freshness.ifPresent(this::checkCopyOrder);
             List<RunQuery.InputProfile> profiles = new ArrayList<>(window.summarizeInputs(inputs));
             List<List<String>> digests = inputs.stream()
                     .map(input -> input.stream().map(PartCells::digest).toList())
@@ -139,6 +142,16 @@ final class QueryExecution {
                             .map(known -> Replies.toConfirmation(known, receivedAtNanos))
                             .orElse(null),
                     profile);
+        }
+    }
+
+    /** Refuses a query that cannot run at a newer version. An unreachable site's age may be overstated, so it does not count. */
+    private void checkCopyOrder(Freshness freshness) {
+        if (freshness.mayOmitCommitBeforeCopy() && freshness.unreachableSites().isEmpty()) {
+            throw new CarpoolException(
+                    ErrorCode.SNAPSHOT_TOO_OLD,
+                    "Snapshot version %d may omit a commit from before a site's new copy of its source"
+                            .formatted(window.request.version()));
         }
     }
 

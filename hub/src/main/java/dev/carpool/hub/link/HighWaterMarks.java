@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.Nulls;
 import dev.carpool.core.ImportSummary;
 import dev.carpool.core.IntRanges;
 import dev.carpool.storage.version.VersionedStore;
+import dev.carpool.transport.protocol.LinkProtocol.CommitReport;
 import dev.carpool.transport.protocol.LinkProtocol.HighWaterMark;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -13,6 +14,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +32,7 @@ final class HighWaterMarks {
     private final HighWaterMarkFile<ImportContent> importFile;
     private final Map<String, Map<Integer, HighWaterMark>> marksByHub = new ConcurrentHashMap<>();
     private final Map<Integer, ImportSummary> imports = new ConcurrentHashMap<>();
-    private volatile @Nullable Long copiedAtNanos;
+    private final Map<Integer, Long> copiedAtNanosBySite = new ConcurrentHashMap<>();
 
     /** {@code sites} has this hub's marks, and {@code copies} those of the others, by hub name. */
     record MarkContent(
@@ -69,15 +71,24 @@ final class HighWaterMarks {
 
     /** See {@link SiteGateway#getCopiedAtNanos}. */
     @Nullable
-    Long getCopiedAtNanos() {
-        return copiedAtNanos;
+    Long getCopiedAtNanos(IntRanges siteIds) {
+        return copiedAtNanosBySite.entrySet().stream()
+                .filter(entry -> siteIds.contains(entry.getKey()))
+                .map(Map.Entry::getValue)
+                .max((left, right) -> Long.signum(left - right))
+                .orElse(null);
+    }
+
+    /** An incarnation's number is the site's time just after the snapshot of its copy. */
+    void observeCopy(int siteId, CommitReport report) {
+        if (report.incarnation() > getMark(siteId).incarnation()
+                && report.commitVersion() > VersionedStore.IMPORT_VERSION) {
+            long ageMicros = Math.max(0, report.epochMicros() - report.incarnation());
+            copiedAtNanosBySite.put(siteId, System.nanoTime() - TimeUnit.MICROSECONDS.toNanos(ageMicros));
+        }
     }
 
     void observeMark(int siteId, HighWaterMark mark) {
-        if (mark.incarnation() > getMark(siteId).incarnation()
-                && mark.latestCommitVersion() > VersionedStore.IMPORT_VERSION) {
-            copiedAtNanos = System.nanoTime();
-        }
         mergeMark(hubName, siteId, mark);
     }
 

@@ -86,8 +86,8 @@ final class RemoteSiteGateway implements SiteGateway {
     }
 
     @Override
-    public @Nullable Long getCopiedAtNanos() {
-        return marks.getCopiedAtNanos();
+    public @Nullable Long getCopiedAtNanos(IntRanges siteIds) {
+        return marks.getCopiedAtNanos(siteIds);
     }
 
     @Override

@@ -207,6 +207,7 @@ final class SiteConnections implements ConnectionListener {
     }
 
     private void observeCommit(int siteId, CommitReport report) {
+        highWaterMarks.observeCopy(siteId, report);
         observeMark(siteId, new HighWaterMark(report.incarnation(), report.commitVersion(), 0));
         clocks.addReport(siteId, report.epochMicros());
     }

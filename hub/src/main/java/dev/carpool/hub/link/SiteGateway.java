@@ -30,8 +30,8 @@ public interface SiteGateway {
         return 0;
     }
 
-    /** Returns when this hub last saw a new incarnation that is more than a first import; null if never. */
-    default @Nullable Long getCopiedAtNanos() {
+    /** Returns when one of the sites last copied its source, among the incarnations that were new to this hub; else null. */
+    default @Nullable Long getCopiedAtNanos(IntRanges siteIds) {
         return null;
     }
 

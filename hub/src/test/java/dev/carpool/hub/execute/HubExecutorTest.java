@@ -71,6 +71,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two hubs over TLS. hub-1 reads sites 1 and 2 and merges; hub-2 reads site 3. */
 @Timeout(60)
@@ -138,6 +139,24 @@ class HubExecutorTest {
         hubs.get("hub-2").copiedAtNanos = System.nanoTime();
         openWindow(3, IntRanges.of(5));
         assertThat(startQuery(3, SUM_SQL, limit).join()).isEqualTo(new RunQuery.Outdated(77));
+    }
+
+    @Test
+    void aFixedVersionThatMayOmitACommitFromBeforeACopyIsTooOld() {
+        hubs.get("hub-2").copiedAtNanos = System.nanoTime();
+        openWindow(2, IntRanges.of(4));
+
+        assertThat(runForFailure(2, SUM_SQL).code()).isEqualTo(ErrorCode.SNAPSHOT_TOO_OLD);
+    }
+
+    @Test
+    @ExpectedToFail(value = "new_copy_ignores_min_version", withExceptions = AssertionError.class)
+    void anUnreachableSiteThatMayHaveACommitFromBeforeACopyIsNotRead() {
+        hubs.get("hub-2").copiedAtNanos = System.nanoTime();
+        hubs.get("hub-1").unreachableSites = IntRanges.of(1);
+        openWindow(2, IntRanges.of(4));
+
+        assertThat(startQuery(2, SUM_SQL, null).join()).isInstanceOf(RunQuery.Failed.class);
     }
 
     @Test

@@ -141,7 +141,7 @@ final class TestingHub implements AggregateStore, ReferenceStore, SiteGateway, A
     }
 
     @Override
-    public Long getCopiedAtNanos() {
+    public Long getCopiedAtNanos(IntRanges siteIds) {
         return copiedAtNanos;
     }
 

@@ -5,25 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.carpool.storage.Database;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Open bugs, each of which lacks information that PostgreSQL does not keep. The journal has a file under each name. */
 class SourceLimitsTest extends TestingSourceBase {
     private static final String SCHEMA = "CREATE TABLE t (id int PRIMARY KEY)";
-
-    @Test
-    @ExpectedToFail(value = "new_copy_ignores_min_version", withExceptions = AssertionError.class)
-    void newCopyFollowsMinVersion() throws SQLException {
-        createSite(SCHEMA);
-        long minVersion = getCurrentVersion() + TimeUnit.MINUTES.toMicros(30);
-        site.execute("INSERT INTO t VALUES (1); SELECT pg_logical_emit_message(true, 'carpool.min_version', '%d')"
-                .formatted(minVersion));
-        site.start();
-
-        assertThat(site.awaitVersion()).isGreaterThan(minVersion);
-    }
 
     @Test
     @ExpectedToFail(value = "transient_partition_is_missed", withExceptions = AssertionError.class)
