@@ -2,7 +2,7 @@
 
 **Found by:** the clients tester.
 
-**Symptom:** Over 2,500 texts of 16 kB, `SIMILAR TO '%order 1%'` and `^(.*)order (\d+)(.*)$` took up to 50 times as long as at commit 9749675. On one text of 3.6 MB, the latter failed with 54001.
+**Symptom:** Over 2,500 texts of 16 kB, `SIMILAR TO '%order 1%'` and `^(.*)order (\d+)(.*)$` took up to 50 times as long as at commit 9749675. A choice of 500 words failed with 54001 on one text of 600 kB.
 
 **Cause:** The matcher simulated all active states for each character, in each of its passes.
 

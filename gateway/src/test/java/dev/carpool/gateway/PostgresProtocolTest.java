@@ -9,6 +9,7 @@ import java.lang.reflect.Field;
 import java.math.BigDecimal;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -36,6 +37,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.postgresql.PGConnection;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.QueryExecutorBase;
+import org.postgresql.util.PGBinaryObject;
+import org.postgresql.util.PGobject;
 
 class PostgresProtocolTest {
     private static TestingCoordinators cluster;
@@ -126,6 +129,45 @@ class PostgresProtocolTest {
                 assertThat((Object[]) result.getArray(1).getArray()).containsExactly(1, 3);
                 assertThat(result.getString(2)).isNull();
             }
+        }
+    }
+
+    @Test
+    void binaryArrayWithAnotherLowerBoundIsRefusedWhereTheBoundMatters() throws SQLException {
+        try (PreparedStatement membership = connection.prepareStatement("SELECT 5 = ANY (?)");
+                PreparedStatement subscript = connection.prepareStatement("SELECT (?::int[])[0]")) {
+            membership.setObject(1, new ZeroBasedArray());
+            subscript.setObject(1, new ZeroBasedArray());
+
+            try (ResultSet rows = membership.executeQuery()) {
+                assertThat(rows.next() && rows.getBoolean(1)).isTrue();
+            }
+            assertSqlState("0A000", subscript::executeQuery);
+        }
+    }
+
+    /** The integer array {@code [0:0]={5}} in the binary format. */
+    private static final class ZeroBasedArray extends PGobject implements PGBinaryObject {
+        private static final long serialVersionUID = 1;
+        private static final int[] WORDS = {1, 0, 23, 1, 0, 4, 5};
+
+        ZeroBasedArray() {
+            setType("_int4");
+        }
+
+        @Override
+        public void setByteValue(byte[] bytes, int offset) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public int lengthInBytes() {
+            return WORDS.length * Integer.BYTES;
+        }
+
+        @Override
+        public void toBytes(byte[] bytes, int offset) {
+            ByteBuffer.wrap(bytes, offset, lengthInBytes()).asIntBuffer().put(WORDS);
         }
     }
 

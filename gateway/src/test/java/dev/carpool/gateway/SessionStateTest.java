@@ -235,6 +235,14 @@ class SessionStateTest {
     }
 
     @Test
+    void characterKeyIgnoresItsPadding() throws SQLException {
+        execute("CREATE TEMP TABLE codes (code bpchar PRIMARY KEY)");
+
+        assertThatThrownBy(() -> execute("INSERT INTO codes VALUES ('a'), ('a ')"))
+                .hasMessageContaining("duplicate key");
+    }
+
+    @Test
     void catalogResolvesNamesAsQueriesDo() throws SQLException {
         assertThat(
                         queryRows(

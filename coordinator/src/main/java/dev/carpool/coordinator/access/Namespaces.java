@@ -197,7 +197,8 @@ public final class Namespaces {
         return new TableSchema(
                 table.declaredName(),
                 columns.stream()
-                        .map(column -> new ColumnSchema(column.declaredName(), column.type(), column.isNullable()))
+                        .map(column -> new ColumnSchema(column.declaredName(), column.type(), column.isNullable())
+                                .withTimePrecision(column.timePrecision()))
                         .toList(),
                 columns.containsAll(key)
                         ? key.stream().map(ColumnSchema::declaredName).toList()

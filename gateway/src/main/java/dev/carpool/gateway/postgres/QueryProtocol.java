@@ -154,6 +154,15 @@ final class QueryProtocol {
             String text = null;
             if (length != -1) {
                 ByteBuffer bytes = message.readBytes(length);
+                if (binaryParameters.get(index)
+                        && BinaryFormat.hasOtherLowerBound(
+                                prepared.parameterTypes().get(index), bytes)
+                        && prepared.mayReadBounds(index + 1)) {
+                    throw new CarpoolException(
+                            ErrorCode.FEATURE_NOT_SUPPORTED,
+                            "parameter $%d is an array whose lower bound is not 1, which only ANY, ALL and unnest accept"
+                                    .formatted(index + 1));
+                }
                 text = binaryParameters.get(index)
                         ? BinaryFormat.decode(prepared.parameterTypes().get(index), bytes)
                         : BinaryFormat.decodeText(bytes);

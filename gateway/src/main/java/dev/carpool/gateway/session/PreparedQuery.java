@@ -1,8 +1,11 @@
 package dev.carpool.gateway.session;
 
+import dev.carpool.core.syntax.Lexer;
+import dev.carpool.core.syntax.Token;
 import dev.carpool.gateway.types.Field;
 import dev.carpool.gateway.types.WireType;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,4 +23,19 @@ public record PreparedQuery(
         List<WireType> parameterTypes,
         @Nullable List<Field> fields,
         int sqlLength,
-        String timeZone) {}
+        String timeZone) {
+    /** Returns whether the statement uses a parameter other than as the array of ANY, ALL or unnest, which ignore its bounds. */
+    public boolean mayReadBounds(int parameterNumber) {
+        if (!(statement instanceof SessionStatement.Query query)) {
+            return true;
+        }
+        List<Token> tokens = Lexer.tokenize(query.sql());
+        return IntStream.range(0, tokens.size())
+                .filter(index -> tokens.get(index).type() == Token.Type.PARAMETER
+                        && tokens.get(index).text().matches("\\$?0*" + parameterNumber))
+                .anyMatch(index -> index < 2
+                        || !tokens.get(index - 2).isAnyOf("any", "some", "all", "unnest")
+                        || !tokens.get(index - 1).is("(")
+                        || !tokens.get(index + 1).isAnyOf(")", "::", ","));
+    }
+}

@@ -10,6 +10,7 @@ import dev.carpool.core.query.InlineTable;
 import dev.carpool.gateway.session.SessionStatement.ColumnDefinition;
 import dev.carpool.gateway.session.SessionStatement.CommitAction;
 import dev.carpool.gateway.types.WireType;
+import dev.carpool.sql.value.TypedText;
 import dev.carpool.sql.value.Values;
 import dev.carpool.storage.value.ArrayText;
 import java.time.ZoneOffset;
@@ -150,7 +151,7 @@ record TemporaryTable(
 
     private void insertKey(List<Object> keys, List<@Nullable String> row) {
         List<Object> key = keyIndexes.stream()
-                .map(index -> Values.parseInput(Objects.requireNonNull(row.get(index)), getType(index), ZoneOffset.UTC))
+                .map(index -> parseKeyValue(Objects.requireNonNull(row.get(index)), getType(index)))
                 .toList();
         int position = Collections.binarySearch(keys, key, Values::compare);
         if (position >= 0) {
@@ -162,6 +163,11 @@ record TemporaryTable(
                             .collect(Collectors.joining(", ")));
         }
         keys.add(-position - 1, key);
+    }
+
+    /** Character values that differ only in their padding are equal. */
+    private static Object parseKeyValue(String text, SqlType type) {
+        return type.isBlankPadded() ? new TypedText(text, type) : Values.parseInput(text, type, ZoneOffset.UTC);
     }
 
     private static boolean hasMaxLength(SqlType type) {

@@ -58,6 +58,16 @@ public final class BinaryFormat {
         }
     }
 
+    /** Returns whether a parameter is an array whose subscripts do not start at 1. {@link #decode} drops that bound. */
+    public static boolean hasOtherLowerBound(WireType type, ByteBuffer buffer) {
+        int start = buffer.position();
+        return type.isArray()
+                && buffer.remaining() >= 5 * Integer.BYTES
+                && buffer.getInt(start) == 1
+                && buffer.getInt(start + 3 * Integer.BYTES) > 0
+                && buffer.getInt(start + 4 * Integer.BYTES) != 1;
+    }
+
     /** Decodes UTF-8, and refuses malformed sequences and NUL as PostgreSQL does. */
     public static String decodeText(ByteBuffer buffer) {
         String message = "invalid byte sequence for encoding \"UTF8\"";

@@ -249,15 +249,18 @@ final class Aggregation {
             if (ExpressionBinder.isRow(argument)) {
                 return expander.countRows(binder.bindRow(argument));
             }
-            if (argument instanceof Node.Star star && !call.isDistinct()) {
+            List<String> qualifier = binder.findRowQualifier(argument);
+            if (!qualifier.isEmpty() && !call.isDistinct()) {
                 // The row is NULL only where an outer join has found no match, and so is its primary key.
-                List<Expression> primaryKey = binder.scope()
-                        .getFields()
-                        .get(binder.scope().expandStar(star.qualifier()).getFirst())
-                        .primaryKey();
-                if (!primaryKey.isEmpty()) {
-                    return expander.expand(name, primaryKey.subList(0, 1));
-                }
+                int fieldIndex = binder.scope().expandStar(qualifier).getFirst();
+                List<Expression> primaryKey =
+                        binder.scope().getFields().get(fieldIndex).primaryKey();
+                return expander.expand(
+                        name,
+                        List.of(
+                                primaryKey.isEmpty()
+                                        ? binder.scope().resolveRowMarker(fieldIndex)
+                                        : primaryKey.getFirst()));
             }
         }
         return expander.expand(name, binder.bindArguments(call));

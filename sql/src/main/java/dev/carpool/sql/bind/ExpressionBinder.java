@@ -164,9 +164,9 @@ record ExpressionBinder(
     private Expression bindConstruct(Node.Form form, List<Node> operands) {
         return switch (form) {
             case AND ->
-                and(operands.stream()
+                and(ExclusionLists.mergeExclusions(operands.stream()
                         .map(operand -> bindPredicate(operand, "AND"))
-                        .toList());
+                        .toList()));
             case OR ->
                 or(operands.stream()
                         .map(operand -> bindPredicate(operand, "OR"))
@@ -362,12 +362,7 @@ record ExpressionBinder(
     /** A whole row has no type here, so only the functions that convert it to JSON accept one. */
     List<Expression> bindArguments(Node.FunctionCall call) {
         if (JSON_ROW_FUNCTIONS.contains(call.name()) && call.arguments().size() == 1) {
-            List<String> qualifier = switch (call.arguments().getFirst()) {
-                case Node.Star star -> star.qualifier();
-                case Node.Name(List<String> parts)
-                when parts.size() == 1 && scope.findLevel(List.of(parts)).isEmpty() && scope.hasTable(parts) -> parts;
-                default -> List.of();
-            };
+            List<String> qualifier = findRowQualifier(call.arguments().getFirst());
             if (!qualifier.isEmpty()) {
                 List<Integer> indexes = scope.expandStar(qualifier);
                 List<Expression> operands =
@@ -380,6 +375,16 @@ record ExpressionBinder(
             }
         }
         return call.name().equals("coalesce") ? bindUntilNotNull(call.arguments()) : bindAll(call.arguments());
+    }
+
+    /** Returns the name of the table whose whole row node denotes, or else an empty list. */
+    List<String> findRowQualifier(Node node) {
+        return switch (node) {
+            case Node.Star star -> star.qualifier();
+            case Node.Name(List<String> parts)
+            when parts.size() == 1 && scope.findLevel(List.of(parts)).isEmpty() && scope.hasTable(parts) -> parts;
+            default -> List.of();
+        };
     }
 
     private List<Expression> bindUntilNotNull(List<Node> nodes) {

@@ -19,12 +19,16 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Divides a request among the inputs of an operator, and combines their answers. An input gets the largest expressions
  * over its own columns that cannot fail. Whatever remains is evaluated on the combined rows, times their weight.
  */
 final class RequestSplit {
+    /** Planning takes quadratic time in the keys, and a long list of conditions would give one key for each. */
+    private static final int MAX_COMPUTED_KEY_COUNT = 128;
+
     private final PartialRequest request;
     private final List<Set<Column>> inputColumns;
     private final List<List<Expression>> inputKeys = new ArrayList<>();
@@ -52,6 +56,18 @@ final class RequestSplit {
                             },
                             () -> measure.streamExpressions().forEach(this::addKeys));
         }
+        inputKeys.replaceAll(keys -> Set.copyOf(keys).size() > MAX_COMPUTED_KEY_COUNT
+                ? keys.stream()
+                        .flatMap(RequestSplit::streamStoredValues)
+                        .distinct()
+                        .toList()
+                : keys);
+    }
+
+    private static Stream<Expression> streamStoredValues(Expression value) {
+        return value instanceof Column || value instanceof Expression.Lookup
+                ? Stream.of(value)
+                : value.getChildren().stream().flatMap(RequestSplit::streamStoredValues);
     }
 
     PartialRequest getRequest(int inputIndex) {

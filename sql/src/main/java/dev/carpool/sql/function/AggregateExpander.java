@@ -391,6 +391,9 @@ public final class AggregateExpander {
         if (!(fraction instanceof Literal)) {
             throw unsupported(name + " with a fraction that is not constant");
         }
+        if (fraction.type().isArray() && Literals.isNull(fraction)) {
+            return nullOf(Types.toArrayType(expand(name, List.of(literal(0))).type()));
+        }
         if (fraction.type().isArray()
                 && Literals.findValue(cast(fraction, Types.toArrayType(SqlType.DOUBLE))) instanceof List<?> fractions) {
             Expression percentiles = call(

@@ -114,6 +114,10 @@ public final class Casts {
         if (Types.isUnknown(source)) {
             return convert(parseLiteral((Literal) value, Types.removeModifiers(target)), target);
         }
+        // A cast to bytea or json reads the output text, which has the padding.
+        if (source.isBlankPadded() && target.encodedType() != null) {
+            return convert(TextFormat.padCharacter(value), target);
+        }
         if (source.equals(Types.CHARACTER) && !target.equals(source)) {
             return convert(call("rtrim", relabel(value, SqlType.TEXT)), target);
         }

@@ -135,17 +135,27 @@ final class DateTimeFunctions {
                                                 getUnit(call), call.getDate(1).atStartOfDay())
                                         : extraction.apply(call)))
                 .neverFailsIf(arguments -> acceptsConstants("date_part", arguments, 1))
-                .withSpecialization(arguments -> findUnit(arguments.getFirst())
-                                .map(unit ->
-                                        isFloatSum(unit, arguments.getLast().type()))
-                                .orElse(true)
-                        ? null
-                        : cast(
-                                call(
-                                        "extract",
-                                        arguments.getFirst(),
-                                        isDate ? cast(arguments.getLast(), SqlType.TIMESTAMP) : arguments.getLast()),
-                                SqlType.DOUBLE));
+                .withSpecialization(DateTimeFunctions::specializeFloatField);
+    }
+
+    private static @Nullable Expression specializeFloatField(List<Expression> arguments) {
+        TimeUnit unit = findUnit(arguments.getFirst()).orElse(null);
+        Expression value = arguments.getLast();
+        Kind kind = value.type().kind();
+        if (unit == null || isFloatSum(unit, value.type())) {
+            return null;
+        }
+        if (unit == TimeUnit.EPOCH && (kind == Kind.TIMESTAMP || kind == Kind.TIMESTAMPTZ)) {
+            return new Call(
+                    "date_part_epoch",
+                    "(CAST(epoch_us({0}) AS DOUBLE) / 1000000)",
+                    List.of(value),
+                    SqlType.DOUBLE,
+                    false);
+        }
+        return cast(
+                call("extract", arguments.getFirst(), kind == Kind.DATE ? cast(value, SqlType.TIMESTAMP) : value),
+                SqlType.DOUBLE);
     }
 
     /** Returns whether date_part adds the parts of the field as floats, which can change the last digit. */
@@ -157,7 +167,8 @@ final class DateTimeFunctions {
 
     private static double toFloatField(Arguments call, BigDecimal field) {
         if (!isFloatSum(getUnit(call), call.types().getLast())) {
-            return field.doubleValue();
+            // The microseconds of an epoch are rounded to a float before the division.
+            return getUnit(call) == TimeUnit.EPOCH ? field.movePointRight(6).doubleValue() / 1e6 : field.doubleValue();
         }
         if (getUnit(call) == TimeUnit.EPOCH) {
             Interval interval = call.getInterval(1);

@@ -21,6 +21,9 @@ public final class ExpressionFactory {
     /** Each guard repeats the operands before it, so the SQL grows quadratically up to this count. */
     private static final int MAX_GUARDED_OPERANDS = 32;
 
+    /** DuckDB optimizes an OR in over quadratic time, and cannot be interrupted. It skips one inside {@code least()}. */
+    private static final int MAX_OPTIMIZED_DISJUNCTS = 64;
+
     private ExpressionFactory() {}
 
     /** Returns an integer literal, or a bigint literal if the value needs one. */
@@ -74,7 +77,13 @@ public final class ExpressionFactory {
                                     .collect(Collectors.joining("", "(CASE", " ELSE {" + index + "} END)"))
                             : "{" + index + "}");
         }
-        return new Call(name, "(" + String.join(separator, operandSql) + ")", terms, SqlType.BOOLEAN, false);
+        boolean isOpaque = name.equals("or") && terms.size() > MAX_OPTIMIZED_DISJUNCTS;
+        return new Call(
+                name,
+                (isOpaque ? "least(" : "(") + String.join(separator, operandSql) + ")",
+                terms,
+                SqlType.BOOLEAN,
+                false);
     }
 
     public static Expression not(Expression operand) {

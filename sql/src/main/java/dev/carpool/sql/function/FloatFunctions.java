@@ -106,6 +106,10 @@ final class FloatFunctions {
                     MathLibrary.invoke("pow", base, exponent), SqlType.DOUBLE, isFinite, isFinite && base != 0);
         });
         registry.defineAlias("||/", "cbrt");
+        // Unlike the function, the operator has no overload for numeric.
+        ScalarFunction sqrt = registry.getByKey("sqrt(float8)");
+        registry.define("|/(float8) float8", sqrt::evaluate)
+                .withSpecialization(arguments -> sqrt.createCall(arguments, SqlType.DOUBLE));
     }
 
     private static ScalarFunction defineUnary(FunctionRegistry registry, String name, DoubleUnaryOperator operation) {

@@ -56,7 +56,6 @@ final class NumericFunctions {
         registry.defineAlias("log10", "log");
         registry.defineAlias("pow", "power");
         registry.defineAlias("^", "power");
-        registry.defineAlias("|/", "sqrt");
 
         registry.define(
                         MixedScale.FUNCTION_NAME + "(numeric, int4) numeric",

@@ -1,6 +1,7 @@
 package dev.carpool.sql.function;
 
 import static dev.carpool.core.ErrorCode.INVALID_ESCAPE_SEQUENCE;
+import static dev.carpool.core.ErrorCode.INVALID_PARAMETER_VALUE;
 import static dev.carpool.sql.function.ExpressionFactory.literal;
 import static dev.carpool.sql.value.SqlErrors.fail;
 
@@ -14,6 +15,7 @@ import dev.carpool.sql.value.RegexMatcher;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** LIKE, SIMILAR TO and the regular expression functions. */
@@ -52,24 +54,44 @@ final class PatternFunctions {
                         "~(text, text) bool",
                         call -> PosixRegex.compile(call.getText(1), "").test(call.getText(0)))
                 .withSpecialization(arguments -> FunctionRegistry.BUILT_IN.createCall("regexp_like", arguments));
-        registry.define("substring(text, text) text", call -> {
-                    RegexMatcher matcher = createMatcher(call, "");
-                    return matcher.findNext() ? matcher.getGroup(Math.min(1, matcher.getGroupCount())) : null;
-                })
+        registry.define("substring(text, text) text", call -> findFirstGroup(createMatcher(call, "")))
                 .neverFailsIf(arguments -> hasValidPattern("substring", arguments));
-        registry.define("regexp_substr(text, text) text", call -> {
-            RegexMatcher matcher = createMatcher(call, "");
-            return matcher.findNext() ? matcher.getGroup(0) : null;
-        });
-        registry.define("regexp_count(text, text) int4", call -> {
-            long count = 0;
-            for (RegexMatcher matcher = createMatcher(call, ""); matcher.findNext(); ) {
-                count++;
-            }
-            return count;
-        });
+        registry.define(
+                        "substring(text, text, text) text",
+                        call -> findFirstGroup(PosixRegex.compile(
+                                        PosixRegex.translateSimilar(call.getText(1), checkEscape(call.getText(2))), "")
+                                .createMatcher(call.getText(0))))
+                .neverFailsIf(arguments -> hasValidPattern("substring", arguments));
+        for (String options : List.of("", ", int4", ", int4, int4", ", int4, int4, text", ", int4, int4, text, int4")) {
+            registry.define("regexp_substr(text, text" + options + ") text", PatternFunctions::findSubstring);
+        }
+        for (String options : List.of("", ", int4", ", int4, text")) {
+            registry.define("regexp_count(text, text" + options + ") int4", call -> {
+                RegexMatcher matcher = createMatcher(call, call.getText(3, ""), getOption(call, 2, 1));
+                long count = 0;
+                while (matcher.findNext()) {
+                    count++;
+                }
+                return count;
+            });
+        }
+        for (String options : List.of(", int4", ", int4, int4", ", int4, int4, text")) {
+            registry.define(
+                    "regexp_replace(text, text, text" + options + ") text",
+                    call -> replace(
+                            call,
+                            call.getText(5, ""),
+                            getOption(call, 3, 1),
+                            call.size() > 4 ? getOption(call, 4, 0) : 1));
+        }
         for (String flags : List.of("", ", text")) {
-            registry.define("regexp_replace(text, text, text" + flags + ") text", PatternFunctions::replace)
+            registry.define(
+                            "regexp_replace(text, text, text" + flags + ") text",
+                            call -> replace(
+                                    call,
+                                    call.getText(3, ""),
+                                    1,
+                                    call.getText(3, "").contains("g") ? 0 : 1))
                     .neverFailsIf(arguments -> hasValidPattern("regexp_replace", arguments));
             registry.define("regexp_match(text, text" + flags + ") text[]", PatternFunctions::findGroups);
             registry.define("regexp_split_to_array(text, text" + flags + ") text[]", PatternFunctions::split);
@@ -115,6 +137,41 @@ final class PatternFunctions {
         return PosixRegex.compile(call.getText(1), flags).createMatcher(call.getText(0));
     }
 
+    /** startPosition counts characters from 1. */
+    private static RegexMatcher createMatcher(Arguments call, String flags, int startPosition) {
+        RegexMatcher matcher = createMatcher(call, flags);
+        matcher.skipCharacters(startPosition - 1);
+        return matcher;
+    }
+
+    /** Returns an optional integer argument, whose default is its least valid value. */
+    private static int getOption(Arguments call, int index, int minValue) {
+        int value = index < call.size() ? call.getInt(index) : minValue;
+        if (value < minValue) {
+            throw fail(INVALID_PARAMETER_VALUE, "invalid value for argument %d: %d", index + 1, value);
+        }
+        return value;
+    }
+
+    /** Advances by matchCount matches, and returns whether there are so many. */
+    private static boolean findMatch(RegexMatcher matcher, int matchCount) {
+        return IntStream.range(0, matchCount).allMatch(_ -> matcher.findNext());
+    }
+
+    private static @Nullable String findFirstGroup(RegexMatcher matcher) {
+        return matcher.findNext() ? matcher.getGroup(Math.min(1, matcher.getGroupCount())) : null;
+    }
+
+    private static @Nullable String findSubstring(Arguments call) {
+        int matchNumber = getOption(call, 3, 1);
+        int groupNumber = getOption(call, 5, 0);
+        RegexMatcher matcher = createMatcher(call, call.getText(4, ""), getOption(call, 2, 1));
+        // In a pattern without groups, number 1 is the whole match.
+        return groupNumber <= Math.max(1, matcher.getGroupCount()) && findMatch(matcher, matchNumber)
+                ? matcher.getGroup(Math.min(groupNumber, matcher.getGroupCount()))
+                : null;
+    }
+
     private static @Nullable List<@Nullable String> findGroups(Arguments call) {
         RegexMatcher matcher = createMatcher(call, call.getText(2, ""));
         if (!matcher.findNext()) {
@@ -131,13 +188,15 @@ final class PatternFunctions {
         return groups;
     }
 
-    private static String replace(Arguments call) {
+    /** Replaces the match with the number matchNumber, or all matches if that is 0. */
+    private static String replace(Arguments call, String flags, int startPosition, int matchNumber) {
         String text = call.getText(0);
-        String flags = call.getText(3, "");
-        RegexMatcher matcher = createMatcher(call, flags.replace("g", ""));
+        RegexMatcher matcher = createMatcher(call, flags.replace("g", ""), startPosition);
         StringBuilder result = new StringBuilder();
         int end = 0;
-        for (boolean isFirst = true; (isFirst || flags.contains("g")) && matcher.findNext(); isFirst = false) {
+        for (boolean hasMatch = findMatch(matcher, Math.max(1, matchNumber));
+                hasMatch;
+                hasMatch = matchNumber == 0 && matcher.findNext()) {
             result.append(text, end, matcher.getStart());
             appendReplacement(result, call.getText(2), matcher);
             end = matcher.getEnd();

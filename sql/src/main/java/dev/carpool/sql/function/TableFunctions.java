@@ -20,6 +20,7 @@ import dev.carpool.storage.value.JsonText;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -39,7 +40,7 @@ public final class TableFunctions {
     private static final Set<String> NAMES =
             Set.of("generate_series", "generate_subscripts", "unnest", "regexp_split_to_table", "string_to_table");
 
-    /** Bounds the series that Java computes: those of numerics, and of timestamptz outside UTC. */
+    /** Bounds the series that Java computes: those of numerics, of timestamptz outside UTC, and with a step of mixed signs. */
     private static final int MAX_LISTED_SERIES_LENGTH = 100_000;
 
     private static final String ZERO_STEP_MESSAGE = "step size cannot equal zero";
@@ -68,12 +69,17 @@ public final class TableFunctions {
                 "$series(numeric, numeric, numeric) numeric[]",
                 call -> listSeries(
                         call, call.getNumeric(2).signum(), value -> ((BigDecimal) value).add(call.getNumeric(2))));
-        registry.define(
-                "$series(timestamptz, timestamptz, interval) timestamptz[]",
-                call -> listSeries(
-                        call,
-                        call.getInterval(2).compareTo(Interval.ZERO),
-                        value -> DateTimes.add((LocalDateTime) value, call.getInterval(2), call.zone())));
+        for (String type : List.of("timestamp", "timestamptz")) {
+            registry.define(
+                    "$series(%1$s, %1$s, interval) %1$s[]".formatted(type),
+                    call -> listSeries(
+                            call,
+                            call.getInterval(2).compareTo(Interval.ZERO),
+                            value -> DateTimes.add(
+                                    (LocalDateTime) value,
+                                    call.getInterval(2),
+                                    type.equals("timestamp") ? ZoneOffset.UTC : call.zone())));
+        }
     }
 
     private static List<Object> listSeries(Arguments call, int direction, UnaryOperator<Object> step) {
@@ -202,10 +208,16 @@ public final class TableFunctions {
         List<Expression> converted = IntStream.range(0, 3)
                 .mapToObj(index -> Casts.convert(operands.get(index), parameters.get(index)))
                 .toList();
-        if (type.kind() == Kind.NUMERIC || (type.kind() == Kind.TIMESTAMPTZ && !BindingSession.isUtc())) {
+        Object step = Literals.findValue(converted.getLast());
+        boolean hasMixedSigns = step instanceof Interval(int months, int days, long micros)
+                && (months < 0 || days < 0 || micros < 0)
+                && (months > 0 || days > 0 || micros > 0);
+        if (type.kind() == Kind.NUMERIC
+                || hasMixedSigns
+                || (type.kind() == Kind.TIMESTAMPTZ && !BindingSession.isUtc())) {
             return createUnnest(List.of(FunctionRegistry.BUILT_IN.createCall("$series", converted)), columnFactory);
         }
-        Object step = Literals.findValue(converted.getLast());
+
         if (step != null) {
             checkStep(Values.compare(step, isTemporal ? Interval.ZERO : (Object) 0L));
         }

@@ -71,6 +71,12 @@ final class CallParser {
             return List.of(expressions.parseOperand(), needle);
         }
         List<Node> arguments = tokens.parseList(expressions::parseExpression);
+        if (name.equals("substring") && tokens.accept("similar")) {
+            arguments.add(expressions.parseExpression());
+            tokens.expect("escape");
+            arguments.add(expressions.parseExpression());
+            return arguments;
+        }
         if (tokens.accept("placing")) {
             arguments.add(expressions.parseExpression());
         }

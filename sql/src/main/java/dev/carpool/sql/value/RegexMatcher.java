@@ -35,6 +35,13 @@ public final class RegexMatcher {
         this.groups = new Span[groupCount + 1];
     }
 
+    /** Starts the search after characterCount characters, which anchors and lookbehinds still see. */
+    public void skipCharacters(int characterCount) {
+        searchIndex = characterCount > text.codePointCount(0, text.length())
+                ? text.length() + 1
+                : text.offsetByCodePoints(0, characterCount);
+    }
+
     boolean hasMatch() {
         return root.traits().hasBackReference() ? findNext() : simulator.hasMatch(root);
     }

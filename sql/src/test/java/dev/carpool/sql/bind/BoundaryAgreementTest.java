@@ -8,6 +8,8 @@ import dev.carpool.sql.bind.TestingEngines.Outcome;
 import java.sql.SQLException;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -173,6 +175,53 @@ final class BoundaryAgreementTest {
         } finally {
             engines.runInPostgres("SELECT set_config('bytea_output', 'hex', false)", "UTC");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "|/ {{abs(n2);abs(f4);2.0}}",
+                "{{vc::char(5)::bytea;id::char(3)::json;coalesce(vc::char(5), tx)::bytea}}",
+                "date_part('epoch', {{ts + interval '7000 years';timestamp '9026-11-01 01:30:00.25';tm;da}})"
+            })
+    void choosesPostgresArithmeticAndCasts(String expression) {
+        assertAgreement("SELECT " + expression + " AS x FROM samples ORDER BY id", "UTC");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "regexp_count(tx, '{{[O,d];^.;x*}}', {{0;2;12;13}}{{;, 'i'}})",
+                "regexp_substr(tx, '{{[o,d];(.)([o,d])}}', {{1;6}}{{;, 0;, 2;, 1, 'g';, 1, 'i', 1;, 1, '', 2}})",
+                "regexp_replace(tx, '{{[o,d];x*}}', '<\\&>', {{1;6;13}}{{;, 0;, 2;, -1;, 1, 'g'}})",
+                "substring(tx {{SIMILAR '%#\"o%#\"d' ESCAPE '#';FROM '%o%' FOR '';FROM '2' FOR '3'}})"
+            })
+    void acceptsAllArgumentsOfPatternFunctions(String expression) {
+        assertAgreement("SELECT " + expression + " AS x FROM samples ORDER BY id", "UTC");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT count({{o;o.*}}) FROM shops LEFT JOIN {{orders;(SELECT shop_id, kind FROM orders)}} o USING (shop_id)",
+                "SELECT generate_series({{timestamp;timestamptz}} '2026-01-01', '2026-04-01', '1 mon -1 day') ORDER BY 1",
+                "SELECT percentile_{{cont;disc}}(NULL::float8[]) WITHIN GROUP (ORDER BY amount) FROM orders"
+            })
+    void answersRareFormsOfSupportedFunctions(String sql) {
+        assertAgreement(sql, "UTC");
+    }
+
+    @Test
+    void longDisjunctionKeepsItsNulls() {
+        String pairs = IntStream.range(0, 100)
+                .mapToObj(number -> "(%d, %d)".formatted(number % 3, number))
+                .collect(Collectors.joining(", "));
+        assertAgreement(
+                "SELECT order_id, (shop_id, quantity) {{IN;NOT IN}} (" + pairs + ") FROM orders ORDER BY 1", "UTC");
+        String exclusions = IntStream.range(2, 100)
+                .mapToObj(number -> "(shop_id <> 1 OR quantity <> %d) AND order_id <> %d".formatted(number, number * 2))
+                .collect(Collectors.joining(" AND "));
+        assertAgreement("SELECT order_id, " + exclusions + " AND 1 / (order_id - 4) < 1 FROM orders ORDER BY 1", "UTC");
     }
 
     @Test

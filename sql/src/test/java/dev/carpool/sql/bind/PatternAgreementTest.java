@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -65,12 +66,13 @@ final class PatternAgreementTest {
                                 SqlText.quoteLiteral(createRegex(2, false))));
     }
 
-    /** A simulation of all states takes more than the 200,000,000 steps that one value may take. */
+    /** A simulation of all 500 branches takes more than the 200,000,000 steps that one value may take. */
     @Test
     void longTextTakesOneStepForEachCharacter() {
-        assertAgreement(
-                Stream.of(
-                        "SELECT regexp_replace(repeat('lorem ipsum ', 300000 * id) || 'order 17.', '^(.*)order (\\d+)(.*)$', '\\2') FROM samples WHERE id = 1"));
+        String words =
+                IntStream.range(0, 500).mapToObj(number -> "order " + number).collect(Collectors.joining("|"));
+        assertAgreement(Stream.of("SELECT regexp_match(repeat('lorem ipsum ', 50000 * id) || 'order 17.', '(" + words
+                + ")') FROM samples WHERE id = 1"));
     }
 
     @Test

@@ -2,12 +2,18 @@ package dev.carpool.sql.bind;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.config.Settings;
 import dev.carpool.core.query.QueryContext;
 import dev.carpool.sql.SqlCompiler;
 import dev.carpool.sql.function.PostgresFunctions;
 import dev.carpool.storage.Database;
+import dev.carpool.storage.schema.SchemaParser;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -44,6 +50,42 @@ final class PlanShapeTest {
     void outerJoinUsesItsKeyBesideAnyCondition(String condition) {
         assertUsesOnlyHashJoins(LEFT_JOIN + condition);
         assertUsesOnlyHashJoins(LEFT_JOIN.replace("LEFT", "FULL") + condition);
+    }
+
+    @Test
+    void hidesALongDisjunctionFromTheOptimizer() {
+        String pairs = IntStream.range(0, 100)
+                .mapToObj(number -> "(%1$d, %1$d)".formatted(number))
+                .collect(Collectors.joining(", "));
+        assertThat(compileSql("SELECT count(*) FROM orders WHERE (shop_id, quantity) IN (" + pairs + ")"))
+                .containsPattern("least\\(.* OR ");
+    }
+
+    @Test
+    void mergesALongListOfExclusions() {
+        String exclusions = IntStream.range(0, 100)
+                .mapToObj(number -> "quantity <> " + number)
+                .collect(Collectors.joining(" AND "));
+        assertThat(compileSql("SELECT count(*) FROM orders WHERE " + exclusions))
+                .doesNotContain(" AND ");
+    }
+
+    @Test
+    void groupsAJoinInputByColumnsInsteadOfManyConditions() {
+        Catalog catalog = SchemaParser.parse(
+                "CREATE TABLE sales (site_id int, id int, quantity int, PRIMARY KEY (site_id, id))",
+                Set.of(),
+                Settings.EMPTY);
+        String pairs = IntStream.range(0, 200)
+                .mapToObj(number -> "(%1$d, %1$d)".formatted(number))
+                .collect(Collectors.joining(", "));
+        String sql = "SELECT count(*) FROM sales JOIN generate_series(1, 9) n ON (n, quantity) IN (" + pairs + ")";
+
+        assertThat(new SqlCompiler(catalog)
+                        .compile(sql, new QueryContext(0, "UTC", List.of()))
+                        .fragments())
+                .singleElement()
+                .satisfies(fragment -> assertThat(fragment.definition().keys()).hasSize(1));
     }
 
     @Test
