@@ -17,13 +17,15 @@ from local_cluster import LocalCluster, add_cluster_arguments, describe_outcome,
 
 FAULT_DURATION_S = 15
 BLOCK_BYTES = 4096
+# A hub saves no retained files on a disk with under 256 MiB free.
+DISK_MIB_BY_NODE = {"hub-1": 1024, "site-1": 256, "coordinator-1": 256}
 
 
 def move_to_tmpfs(cluster: LocalCluster, name: str) -> Path:
     directory = Path(cluster.get_node(name)["data_directory"])
     original = directory.rename(directory.with_name("original-data"))
     directory.mkdir()
-    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=256m", "tmpfs", str(directory)], check=True)
+    subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={DISK_MIB_BY_NODE[name]}m", "tmpfs", str(directory)], check=True)
     shutil.copytree(original, directory, dirs_exist_ok=True)
     return directory
 
@@ -94,17 +96,30 @@ def run_case(cluster: LocalCluster, name: str, corrupt_pattern: str | None) -> N
                 outcomes["corrupted_bytes"] += corrupt_files(directory, corrupt_pattern)
             outcomes[run_probe_query(cluster, generator)] += 1
             outcomes[f"transaction_{commit_empty_transaction(cluster)}"] += 1
+    # A spool file exists only during its transfer.
+    if corrupt_pattern not in (None, "spool/*"):
+        cluster.require(outcomes["corrupted_bytes"] > 0, f"{case}: the pattern matches a file")
 
 
 def corrupt_site_database(cluster: LocalCluster) -> None:
-    """This loses data, so it runs last. The restart empties the site's buffer cache, and keeps the hubs from answering."""
+    """This loses data, so it runs last. With sharing=none, the hubs cannot answer for the site."""
+    sql = "SELECT count(DISTINCT md5({}::text)) FROM sales"
     cluster.run_command("down")
     cluster.start_nodes({"sharing": "none"})
+    expected_rows = cluster.run_query(sql.format("sold_at"))["rows"]
     corrupt_files(Path(cluster.get_node("site-1")["data_directory"]), "site.duckdb")
+    # A site reads its tables when it starts, so it can still answer from its buffer cache.
+    cached = cluster.run_query(sql.format("(sold_at + interval '1 day')"), 20_000)
+    is_right = cached["rows"] == expected_rows if describe_outcome(cached) == "succeeded" else describe_outcome(cached) != ""
+    cluster.require(is_right, "a query over a corrupt, open site.duckdb gets the exact answer or an error")
+    cluster.kill("site-1")
+    with contextlib.suppress(RuntimeError):
+        cluster.start("site-1")
     outcome = cluster.run_query("SELECT max(md5(s::text)) FROM (SELECT sold_at AS s FROM sales) t", 20_000)
-    health = cluster.send_request("site-1", "/health")[1]
-    print_figures("site-1 corrupt site.duckdb", error=outcome.get("error"), health=health)
+    status, health = cluster.send_request("site-1", "/health")
+    print_figures("site-1 corrupt site.duckdb", cached=describe_outcome(cached), error=outcome.get("error"), health=health)
     cluster.require(describe_outcome(outcome) not in ("succeeded", ""), "a query over a corrupt site.duckdb gets an error")
+    cluster.require(status != 200, "a site with a corrupt site.duckdb is not healthy")
 
 
 def main() -> int:
@@ -113,7 +128,7 @@ def main() -> int:
     cluster = LocalCluster(parser.parse_args())
     with cluster.run_nodes({"raft.snapshot_entries": 100, "hub.memory_mib": 128}):
         cluster.run_command("down")
-        for name in ("hub-1", "site-1", "coordinator-1"):
+        for name in DISK_MIB_BY_NODE:
             move_to_tmpfs(cluster, name)
         cluster.run_command("up")
         replay = cluster.start_replay("--duration=160", "--rate=3600", "--write-multiplier=200")
