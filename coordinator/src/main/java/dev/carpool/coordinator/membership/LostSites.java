@@ -45,7 +45,9 @@ final class LostSites {
      */
     synchronized Optional<Command.ChangeMembership> findChange(Membership current) {
         List<HubWitness.UnlistedSite> lostSites = Stream.concat(
-                        unlistedSites.values().stream(),
+                        // A later list decides instead: the site may have been removed again, and still run.
+                        unlistedSites.values().stream()
+                                .filter(site -> site.topologyVersion() >= uncountedSites.version()),
                         uncountedSites.topology().sites().stream()
                                 .map(link -> new HubWitness.UnlistedSite(
                                         uncountedSites.version(),

@@ -1,0 +1,70 @@
+package dev.carpool.coordinator.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.carpool.coordinator.log.Command;
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.config.LiveTopology;
+import dev.carpool.core.config.Membership;
+import dev.carpool.core.config.SiteLink;
+import dev.carpool.core.config.Topology;
+import dev.carpool.protocol.HubWitness;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class LostSitesTest {
+    private static final Membership RESTORED = Membership.createInitial(10, createTopology(0));
+
+    private final LostSites lostSites = new LostSites();
+
+    @Test
+    void runningSiteStaysRemovedIfALaterListLacksIt() {
+        addRunningSite(20, 1);
+        addList(30);
+
+        assertThat(lostSites.findChange(RESTORED)).isEmpty();
+    }
+
+    @Test
+    void runningSiteReturnsIfALaterListHasItOrNoListIsLater() {
+        addRunningSite(20, 1);
+        addRunningSite(40, 2);
+        addList(30, 1);
+
+        assertThat(lostSites.findChange(RESTORED).map(Command.ChangeMembership::sites))
+                .contains(IntRanges.range(0, 3));
+    }
+
+    @Test
+    void onlyTheNewestListCounts() {
+        addList(30, 1);
+        addList(20, 1, 2);
+
+        assertThat(lostSites.findChange(RESTORED).map(Command.ChangeMembership::sites))
+                .contains(IntRanges.range(0, 2));
+    }
+
+    private void addRunningSite(long version, int siteId) {
+        HubWitness.UnlistedSite site = new HubWitness.UnlistedSite(version, createLink(siteId), Map.of());
+        lostSites.addHubReply(new HubWitness.Reply(HubWitness.Marks.NONE, null, null, List.of(site), null, false));
+    }
+
+    private void addList(long version, int... uncountedSiteIds) {
+        LiveTopology.Versioned list = new LiveTopology.Versioned(version, createTopology(uncountedSiteIds));
+        lostSites.addHubReply(new HubWitness.Reply(HubWitness.Marks.NONE, null, null, List.of(), list, false));
+    }
+
+    private static Topology createTopology(int... siteIds) {
+        return new Topology(
+                List.of(),
+                List.of(),
+                IntStream.of(siteIds).mapToObj(LostSitesTest::createLink).toList(),
+                0);
+    }
+
+    private static SiteLink createLink(int siteId) {
+        return new SiteLink(siteId, "north", 20, 10, List.of());
+    }
+}
