@@ -10,6 +10,7 @@ import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.hub.compute.WorkerPool;
 import dev.carpool.hub.link.SiteGateway.Transfer;
+import dev.carpool.hub.store.disk.SegmentDirectory;
 import dev.carpool.hub.store.policy.ColumnPart;
 import dev.carpool.hub.store.policy.DateHistogram;
 import dev.carpool.hub.store.table.ColumnSegment;
@@ -55,6 +56,9 @@ final class ColumnEstimator {
     /** A segment is built on the heap, so a larger range is never materialized. */
     private static final long MAX_SEGMENT_ROWS = 32_000_000;
 
+    /** Nor is one of more bytes than this multiple of {@link StoreServices#maxChangeBytes}, a sixteenth of the heap. */
+    private static final int MAX_SEGMENT_FACTOR = 2;
+
     private static final long UNREACHABLE_BYTES = 1L << 44;
 
     /** The codec learns during a transfer, so estimates assume that a table arrives in this many. */
@@ -96,17 +100,20 @@ final class ColumnEstimator {
             long rowCount = Math.max(
                     layout.histogram().countRows(range),
                     segment.map(held -> held.getRows().getRowCount()).orElse(0L));
-            bitsByHeldNames
-                    .computeIfAbsent(
-                            segment.map(ColumnSegment::getColumnNames).orElse(Set.of()),
-                            heldNames -> estimateAddedBits(columnCosts, heldNames, columnNames, tableRowCount))
-                    .forEach((name, bits) -> parts.add(new ColumnPart(
-                            table,
-                            name,
-                            range,
-                            rowCount > MAX_SEGMENT_ROWS
-                                    ? UNREACHABLE_BYTES
-                                    : PART_OVERHEAD_BYTES + Math.round(factor * (double) rowCount * bits / 8))));
+            Map<String, Double> addedBits = bitsByHeldNames.computeIfAbsent(
+                    segment.map(ColumnSegment::getColumnNames).orElse(Set.of()),
+                    heldNames -> estimateAddedBits(columnCosts, heldNames, columnNames, tableRowCount));
+            double segmentBytes = SegmentDirectory.sumBytes(segment.stream().map(ColumnSegment::getRows))
+                    + factor * (double) rowCount * addedBits.values().stream().reduce(0.0, Double::sum) / 8;
+            boolean isTooLarge = rowCount > MAX_SEGMENT_ROWS
+                    || segmentBytes > (double) (MAX_SEGMENT_FACTOR * services.maxChangeBytes());
+            addedBits.forEach((name, bits) -> parts.add(new ColumnPart(
+                    table,
+                    name,
+                    range,
+                    isTooLarge
+                            ? UNREACHABLE_BYTES
+                            : PART_OVERHEAD_BYTES + Math.round(factor * (double) rowCount * bits / 8))));
         };
         TableReplica replica = state.getTable(table);
         replica.getSegments().stream()

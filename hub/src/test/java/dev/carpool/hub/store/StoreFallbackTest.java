@@ -71,6 +71,15 @@ class StoreFallbackTest {
     }
 
     @Test
+    void segmentThatExceedsItsShareOfTheHeapIsNotCopied() {
+        hub = new TestingHub(sources, TestingHub.COLUMNS, directory, TestingDefinitions.CATALOG, 4);
+
+        hub.verifyRead(new Slice(TestingDefinitions.FINE, TestingHub.SITES, IntRanges.ALL), 1);
+
+        assertThat(hub.gateway.columnRequests).isEmpty();
+    }
+
+    @Test
     void errorOnOneDateFailsNoReadOfOtherDates() {
         hub = new TestingHub(sources, TestingHub.AGGREGATES, directory);
         hub.verifyRead(COVER, 1);

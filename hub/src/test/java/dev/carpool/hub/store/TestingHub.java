@@ -69,6 +69,15 @@ final class TestingHub implements AutoCloseable {
     }
 
     TestingHub(TestingSources sources, StoreSettings settings, Path directory, Catalog initialCatalog) {
+        this(sources, settings, directory, initialCatalog, MAX_CHANGE_BYTES);
+    }
+
+    TestingHub(
+            TestingSources sources,
+            StoreSettings settings,
+            Path directory,
+            Catalog initialCatalog,
+            long maxChangeBytes) {
         catalog.update(initialCatalog.getSnapshot());
         this.sources = sources;
         gateway = new TestingGateway(sources, SITES, database, nanos::get);
@@ -82,7 +91,7 @@ final class TestingHub implements AutoCloseable {
                 evaluator,
                 nanos::get,
                 InstantSource.fixed(Instant.EPOCH),
-                MAX_CHANGE_BYTES);
+                maxChangeBytes);
         store = new HubStore(services, directory, usableDiskBytes::get);
     }
 
