@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -38,6 +39,8 @@ public final class ResultRepairer {
     private static final Logger LOG = LoggerFactory.getLogger(ResultRepairer.class);
     private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(60);
+    private static final int MAX_PENDING_PAGE_COUNT = 256;
+    private static final long MAX_PENDING_BYTES = 1 << 20;
 
     private final long epoch = ThreadLocalRandom.current().nextLong();
     private final String hubName;
@@ -179,17 +182,32 @@ public final class ResultRepairer {
     private boolean sendMissingPages(String hub, List<ResultPage.Key> keys) {
         try {
             for (List<ResultPage.Key> batch : splitKeys(keys)) {
-                for (ResultPage.Key key : requestMissingPages(hub, batch).keys()) {
-                    findPage(key)
-                            .ifPresent(page -> peers.call(hub, HubMethods.STORE_PAGE, page, PAGE_TIMEOUT)
-                                    .join());
-                }
+                sendPages(hub, requestMissingPages(hub, batch).keys());
             }
             return true;
         } catch (CompletionException e) {
             LOG.debug("Cannot copy result pages to hub={}", hub, e);
             return false;
         }
+    }
+
+    /** Sends several pages at a time, so that the hub stores them with one fsync. */
+    private void sendPages(String hub, List<ResultPage.Key> keys) {
+        List<CompletableFuture<?>> calls = new ArrayList<>();
+        long byteCount = 0;
+        for (ResultPage.Key key : keys) {
+            ResultPage page = findPage(key).orElse(null);
+            if (page != null) {
+                calls.add(peers.call(hub, HubMethods.STORE_PAGE, page, PAGE_TIMEOUT));
+                byteCount += page.payload().length;
+            }
+            if (calls.size() >= MAX_PENDING_PAGE_COUNT || byteCount >= MAX_PENDING_BYTES) {
+                calls.forEach(CompletableFuture::join);
+                calls.clear();
+                byteCount = 0;
+            }
+        }
+        calls.forEach(CompletableFuture::join);
     }
 
     private MissingPages requestMissingPages(String hub, List<ResultPage.Key> keys) {

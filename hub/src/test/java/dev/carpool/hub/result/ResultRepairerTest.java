@@ -20,6 +20,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -36,6 +38,8 @@ class ResultRepairerTest {
 
     private final Map<String, Hub> liveHubs = new HashMap<>();
     private final Map<String, Path> directoriesByHub = new HashMap<>();
+    private final Semaphore storeCalls = new Semaphore(0);
+    private CompletableFuture<Boolean> storeGate = CompletableFuture.completedFuture(true);
     private int startCount;
     private Instant now = Instant.ofEpochSecond(1000);
 
@@ -145,6 +149,24 @@ class ResultRepairerTest {
                 .isEqualTo(ROWS);
     }
 
+    @Test
+    void sendsPagesWithoutWaitingForEachOne() throws InterruptedException {
+        for (int index = 1; index <= 20; index++) {
+            ResultPage page = ResultPage.create(
+                    new ResultPage.Key(PAGE.key().resultId(), index), DIGEST, ResultPage.encodeRows(ROWS));
+            getHub("hub-1").log().appendPage(page).join();
+            getHub("hub-1").repairer().recordCopy(page.key(), "hub-2");
+        }
+        storeGate = new CompletableFuture<>();
+
+        CompletableFuture<Void> pass = CompletableFuture.runAsync(() -> runPasses(1), Thread::startVirtualThread);
+
+        assertThat(storeCalls.tryAcquire(20, 60, TimeUnit.SECONDS)).isTrue();
+        storeGate.complete(true);
+        pass.join();
+        assertThat(getHub("hub-2").log().getKeys()).hasSize(20);
+    }
+
     private long countCopies() {
         return liveHubs.values().stream()
                 .filter(hub -> hub.log().hasPage(PAGE.key()))
@@ -196,9 +218,10 @@ class ResultRepairerTest {
             if (hub == null) {
                 return CompletableFuture.failedFuture(new CarpoolException(ErrorCode.CONNECTION_FAILURE, name));
             }
+            storeCalls.release(request instanceof ResultPage ? 1 : 0);
             CompletableFuture<?> reply = request instanceof PageKeys keys
                     ? CompletableFuture.completedFuture(hub.repairer().findMissingPages(keys))
-                    : hub.log().appendPage((ResultPage) request).thenApply(_ -> Empty.INSTANCE);
+                    : hub.log().appendPage((ResultPage) request).thenCombine(storeGate, (_, _) -> Empty.INSTANCE);
             return reply.thenApply(method.responseType()::cast);
         }
     }
