@@ -161,7 +161,9 @@ public final class ChunkIo {
                     connection.unwrap(DuckDBConnection.class),
                     _ -> readBatches(connection, selectSql, types, batchRowCount, consumer));
         } catch (SQLException e) {
-            if (hasOwnTransaction && DuckDbErrors.translate(e).getCode() == ErrorCode.QUERY_CANCELED) {
+            if (hasOwnTransaction
+                    && DuckDbErrors.translate(e).getCode() == ErrorCode.QUERY_CANCELED
+                    && !ConnectionInterrupter.isInterrupted(connection.unwrap(DuckDBConnection.class))) {
                 throwMaskedError(connection, selectSql);
             }
             throw e;
@@ -170,8 +172,7 @@ public final class ChunkIo {
 
     /**
      * DuckDB stops a query's other threads with an interrupt when one fails, and a streaming result can report that
-     * interrupt in place of the error. This repeats the query without streaming its rows. After a real cancellation,
-     * {@link ConnectionInterrupter} interrupts the repetition too.
+     * interrupt in place of the error. This repeats the query without streaming its rows.
      */
     private static void throwMaskedError(Connection connection, String selectSql) throws SQLException {
         Database.query(connection, "SELECT max(hash(COLUMNS(*))) FROM (" + selectSql + ")", _ -> true);

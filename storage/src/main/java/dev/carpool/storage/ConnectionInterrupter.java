@@ -66,6 +66,10 @@ public final class ConnectionInterrupter implements AutoCloseable {
                 && ACTIVE_INTERRUPTERS.stream().anyMatch(interrupter -> interrupter.connectionKey == connectionKey);
     }
 
+    static boolean isInterrupted(DuckDBConnection connection) {
+        return ACTIVE_INTERRUPTERS.stream().anyMatch(interrupter -> interrupter.connection.equals(connection));
+    }
+
     private static long readLong(Connection connection, String expression) throws SQLException {
         return Database.query(connection, "SELECT " + expression, row -> row.getLong(1))
                 .getFirst();

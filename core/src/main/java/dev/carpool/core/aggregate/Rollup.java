@@ -28,6 +28,8 @@ public record Rollup(
         List<Expression> keys,
         @Nullable Column weight,
         List<Term> terms) {
+    /** DuckDB gives each FILTER clause a buffer for the arguments of all aggregates, so more terms use CASE. */
+    private static final int MAX_FILTER_CLAUSE_COUNT = 32;
 
     /**
      * The computation of one measure.
@@ -118,29 +120,38 @@ public record Rollup(
         List<Expression> filter = new ArrayList<>(term.filter());
         Column partial = term.partial();
         List<Expression> arguments = term.arguments();
-        String call = switch (term.kind()) {
-            case SUM -> {
-                Column factor = partial != null ? partial : weight;
-                yield "sum(" + toProductSql(Stream.concat(arguments.stream(), Stream.ofNullable(factor)), joins) + ")";
-            }
+        Column count = partial != null ? partial : weight;
+        String function = "sum(";
+        String argumentSql = switch (term.kind()) {
+            case SUM -> toProductSql(Stream.concat(arguments.stream(), Stream.ofNullable(count)), joins);
             case COUNT -> {
-                Column count = partial != null ? partial : weight;
-                yield count == null ? "count(*)" : "sum(" + joins.toSql(count) + ")";
+                function = count == null ? "count(" : function;
+                yield count == null ? "*" : joins.toSql(count);
             }
-            case MIN, MAX -> term.kind() + "(" + joins.toSql(partial != null ? partial : arguments.getFirst()) + ")";
+            case MIN, MAX -> {
+                function = term.kind() + "(";
+                yield joins.toSql(partial != null ? partial : arguments.getFirst());
+            }
             case COUNT_DISTINCT -> {
                 if (partial != null) {
-                    yield "sum(" + joins.toSql(partial) + ")";
+                    yield joins.toSql(partial);
                 }
+                function = "count(DISTINCT ";
                 arguments.forEach(argument -> filter.add(Expressions.isNotNull(argument)));
                 // Source rows belong to one site; cells may belong to several.
                 yield Stream.concat(Stream.ofNullable(weight == null ? null : Cells.SITE), arguments.stream())
                         .map(joins::toSql)
-                        .collect(Collectors.joining(", ", "count(DISTINCT (", "))"));
+                        .collect(Collectors.joining(", ", "(", ")"));
             }
         };
-        if (!filter.isEmpty()) {
-            call += " FILTER (WHERE " + joins.toConjunctionSql(filter) + ")";
+        String call;
+        if (filter.isEmpty()) {
+            call = function + argumentSql + ")";
+        } else if (terms.size() <= MAX_FILTER_CLAUSE_COUNT) {
+            call = function + argumentSql + ") FILTER (WHERE " + joins.toConjunctionSql(filter) + ")";
+        } else {
+            call = "%sCASE WHEN %s THEN %s END)"
+                    .formatted(function, joins.toConjunctionSql(filter), argumentSql.equals("*") ? "1" : argumentSql);
         }
         if (term.kind() != Measure.Kind.MIN && term.kind() != Measure.Kind.MAX) {
             call = "coalesce(" + call + ", 0)";

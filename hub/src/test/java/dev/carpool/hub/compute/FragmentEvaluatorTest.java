@@ -8,6 +8,7 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.config.Settings;
 import dev.carpool.core.expression.Expression.Column;
@@ -184,6 +185,23 @@ class FragmentEvaluatorTest {
                 sites.catalog, new ColumnAggregator(sites.database, sites.catalog, caches, 16 << 20), caches, null);
 
         assertThat(Preaggregation.find(context, fragment).cover.keys()).hasSize(2);
+        reads.assertMatchesSql(new Read(sql, fragment, IntRanges.of(1), IntRanges.ALL), sites.advance());
+    }
+
+    @Test
+    void manyFilteredMeasuresRunWithoutFilterClauses() {
+        String sql = IntStream.range(0, 40)
+                .mapToObj(index -> "%s FILTER (WHERE product = %d)"
+                        .formatted(
+                                List.of("sum(amount)", "count(*)", "max(amount)", "count(DISTINCT (site_id, receipt))")
+                                        .get(index % 4),
+                                index))
+                .collect(Collectors.joining(", ", "SELECT ", " FROM sales"));
+        AggregateDefinition fragment = reads.compileFragment(sql);
+
+        assertThat(fragment.measures()).hasSizeGreaterThan(32);
+        assertThat(Rollup.fromRows(fragment, null).toSql("sales", sites.catalog, table -> table))
+                .doesNotContain("FILTER");
         reads.assertMatchesSql(new Read(sql, fragment, IntRanges.of(1), IntRanges.ALL), sites.advance());
     }
 

@@ -26,7 +26,7 @@ final class CellAlgebra {
 
         /** Returns the value in one operand's cell, or that of an empty group. */
         String getSql(int operand) {
-            String sql = "min(c.%s) FILTER (WHERE operand = %d)".formatted(column.name(), operand);
+            String sql = "min(CASE WHEN operand = %d THEN c.%s END)".formatted(operand, column.name());
             return isExtremum() ? sql : "coalesce(" + sql + ", 0)";
         }
 
