@@ -6,10 +6,10 @@
 
 **Cause:** DuckDB uses no hash table for an outer join unless each conjunct compares the two inputs. A guarded conjunct is a `CASE`.
 
-**Fix:** `OuterJoinSplitter` finds the matching values of the condition's columns with an inner join, and adds the rows of both inputs with two outer joins on those values.
+**Fix:** `OuterJoinSplitter` finds the matching values of the condition's columns with an inner join, and adds the rows of both inputs with two outer joins on those values. If a join's only key can fail, `JoinOperandExtractor` moves it before the inequalities.
 
 **What failed on the way:** `JoinOperandExtractor` finds the rows that reach an operand by a join on distinct keys, which cannot express an earlier inequality.
 
-**Cost:** Three hash joins and a grouping replace the nested loop. Each input is scanned twice or materialized. A join still compares all pairs if its only key can fail and follows an inequality.
+**Cost:** Three hash joins and a grouping replace the nested loop. Each input is scanned twice or materialized. An operand of such a moved key can fail on a row that the inequality would have excluded, as in PostgreSQL's hash join.
 
-**Test:** `PlanShapeTest.outerJoinUsesItsKeyBesideAnyCondition` and `BoundaryAgreementTest.splitsAnOuterJoinWithoutChangingItsRows`.
+**Test:** `PlanShapeTest.outerJoinUsesItsKeyBesideAnyCondition`, `hashJoinUsesAComputedKeyAfterAnInequality` and `BoundaryAgreementTest.splitsAnOuterJoinWithoutChangingItsRows`.

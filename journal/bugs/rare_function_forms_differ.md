@@ -11,6 +11,7 @@
 | `substring(x SIMILAR p ESCAPE e)` got 42601, and `substring(x, $1, $2)` inferred integers | No overload for three texts | Added |
 | `count(alias)` got 42703, and `count(alias.*)` without a primary key 0A000 | Only a primary key could stand for a row | The row marker of the outer join does |
 | `generate_series` with the step `1 mon -1 day` got 22023 | DuckDB refuses mixed signs | Java lists the series for such a constant step |
+| `gcd` and `lcm` of `numeric`, and `sum` and `avg` of `time`, got 42883 | No overloads | Added |
 | `percentile_cont($1::float8[])` got 42804 | A statement is described with NULL parameters | A NULL array gives a NULL array |
 
 **What failed on the way:** Nothing.

@@ -235,6 +235,16 @@ class SessionStateTest {
     }
 
     @Test
+    void cursorShowsItsRowsInTheZoneOfEachFetch() throws SQLException {
+        execute(
+                "SET TimeZone = 'Asia/Tokyo'; DECLARE times CURSOR WITH HOLD FOR SELECT t, ARRAY[t], t::text FROM (SELECT timestamptz '2026-01-01 12:00' t) s");
+        execute("SET TimeZone = 'UTC'");
+
+        assertThat(queryRows(connection, "FETCH times"))
+                .containsExactly("2026-01-01 03:00:00+00|{\"2026-01-01 03:00:00+00\"}|2026-01-01 12:00:00+09");
+    }
+
+    @Test
     void characterKeyIgnoresItsPadding() throws SQLException {
         execute("CREATE TEMP TABLE codes (code bpchar PRIMARY KEY)");
 

@@ -2,9 +2,17 @@ package dev.carpool.gateway.session;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.catalog.SqlType;
 import dev.carpool.gateway.types.Argument;
 import dev.carpool.gateway.types.Field;
+import dev.carpool.gateway.types.ScalarType;
+import dev.carpool.gateway.types.WireType;
+import dev.carpool.sql.value.DateTimes;
+import dev.carpool.sql.value.Values;
+import java.time.ZoneId;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
@@ -21,6 +29,7 @@ public final class Portal {
     private final BitSet binaryColumns;
     private @Nullable Result result;
     private @Nullable String preparedTimeZone;
+    private @Nullable String resultTimeZone;
     private boolean isHoldable;
     private boolean needsDescription;
     private boolean hasFailed;
@@ -42,9 +51,10 @@ public final class Portal {
         this.binaryColumns = binaryColumns;
     }
 
-    static Portal ofCursor(SessionStatement.Declare declaration, Result result) {
+    static Portal ofCursor(SessionStatement.Declare declaration, Result result, String timeZone) {
         Portal cursor = new Portal(declaration.query(), List.of(), result.fields(), new BitSet());
         cursor.result = result;
+        cursor.resultTimeZone = timeZone;
         cursor.isHoldable = declaration.isHoldable();
         return cursor;
     }
@@ -82,7 +92,7 @@ public final class Portal {
         }
         session.addRunningPortal(this);
         if (result != null) {
-            return new Result(result.fields(), result.rows(), result.tag(), List.of());
+            return new Result(result.fields(), convertRows(result, session.getTimeZone()), result.tag(), List.of());
         }
         Result executed = session.executeInZone(statement, arguments, preparedTimeZone);
         // The SQL is compiled again for each execution, with the current tables and views.
@@ -90,7 +100,36 @@ public final class Portal {
             throw new ResultTypeChangedException();
         }
         result = executed;
+        resultTimeZone = session.getTimeZone();
         return executed;
+    }
+
+    /** As in PostgreSQL, a timestamptz is shown in the zone of the statement that fetches it. */
+    private Iterator<List<@Nullable String>> convertRows(Result remaining, String timeZone) {
+        if (timeZone.equals(resultTimeZone) || fields == null) {
+            return remaining.rows();
+        }
+        ZoneId zone = DateTimes.parseSessionZone(timeZone);
+        List<WireType> types = fields.stream().map(Field::type).toList();
+        return new Iterator<>() {
+            @Override
+            public boolean hasNext() {
+                return remaining.rows().hasNext();
+            }
+
+            @Override
+            public List<@Nullable String> next() {
+                List<@Nullable String> row = new ArrayList<>(remaining.rows().next());
+                for (int index = 0; index < row.size(); index++) {
+                    String text = row.get(index);
+                    if (text != null && types.get(index).scalar() == ScalarType.TIMESTAMPTZ) {
+                        SqlType type = types.get(index).toSqlType();
+                        row.set(index, Values.formatOutput(Values.parseInput(text, type, zone), type, zone));
+                    }
+                }
+                return row;
+            }
+        };
     }
 
     /** A parameter's value can also give a column another type, whose text is valid in the described one. */

@@ -235,12 +235,7 @@ public final class Session {
             parameterTypes.add(Objects.requireNonNullElse(allDeclaredTypes.get(index), inferred));
         }
         return new PreparedQuery(
-                statement,
-                allDeclaredTypes,
-                parameterTypes,
-                signature.fields(),
-                sqlLength,
-                settings.getValue("timezone"));
+                statement, allDeclaredTypes, parameterTypes, signature.fields(), sqlLength, getTimeZone());
     }
 
     public Result executeStatement(SessionStatement statement, List<Argument> arguments) {
@@ -291,6 +286,10 @@ public final class Session {
         };
     }
 
+    String getTimeZone() {
+        return settings.getValue("timezone");
+    }
+
     /** Executes a statement that was prepared in timeZone. */
     Result executeInZone(SessionStatement statement, List<Argument> arguments, @Nullable String timeZone) {
         return clusterQueries.runWithLiteralZone(timeZone, () -> executeStatement(statement, arguments));
@@ -336,8 +335,7 @@ public final class Session {
                     ErrorCode.READ_ONLY_SQL_TRANSACTION,
                     "cannot execute %s in a read-only transaction".formatted(ViewCommands.getTag(command)));
         }
-        relations.addViewChange(
-                ViewCommands.createChange(service, relations.getRequester(), settings.getValue("timezone"), command));
+        relations.addViewChange(ViewCommands.createChange(service, relations.getRequester(), getTimeZone(), command));
     }
 
     private void addPreparedQuery(Prepare prepare) {
@@ -412,7 +410,7 @@ public final class Session {
             transaction.checkInBlock("DECLARE CURSOR");
         }
         Result result = executeQuery(declare.query(), arguments);
-        portals.add(declare.name(), Portal.ofCursor(declare, result));
+        portals.add(declare.name(), Portal.ofCursor(declare, result, getTimeZone()));
         return new Result(null, Collections.emptyIterator(), _ -> "DECLARE CURSOR", result.notices());
     }
 

@@ -151,6 +151,9 @@ public final class AggregateExpander {
         if (VARIANCE_NAMES.contains(name)) {
             return isNumber ? expandVariance(name, value) : null;
         }
+        if (type.kind() == Kind.TIME && (name.equals("sum") || name.equals("avg"))) {
+            return expandUnary(name, cast(value, Types.INTERVAL));
+        }
         boolean isSummable = isNumber || type.kind() == Kind.INTERVAL;
         return switch (name) {
             case "count" -> count(value);

@@ -43,6 +43,17 @@ final class NumericFunctions {
         registry.define(
                 "div(numeric, numeric) numeric",
                 call -> call.getNumeric(0).divide(Numerics.checkDivisor(call.getNumeric(1)), 0, RoundingMode.DOWN));
+        registry.define("gcd(numeric, numeric) numeric", NumericFunctions::computeGcd);
+        registry.define("lcm(numeric, numeric) numeric", call -> {
+            BigDecimal gcd = computeGcd(call);
+            return gcd.signum() == 0
+                    ? gcd
+                    : call.getNumeric(0)
+                            .divideToIntegralValue(gcd)
+                            .multiply(call.getNumeric(1))
+                            .abs()
+                            .setScale(gcd.scale(), RoundingMode.UNNECESSARY);
+        });
         registry.define("scale(numeric) int4", call -> (long) call.getNumeric(0).scale())
                 .neverFails();
         registry.define("min_scale(numeric) int4", call ->
@@ -292,5 +303,15 @@ final class NumericFunctions {
                     INVALID_ARGUMENT_FOR_WIDTH_BUCKET_FUNCTION,
                     "width_bucket needs distinct finite bounds and a positive count");
         }
+    }
+
+    private static BigDecimal computeGcd(Arguments call) {
+        int scale = Math.max(call.getNumeric(0).scale(), call.getNumeric(1).scale());
+        return new BigDecimal(
+                call.getNumeric(0)
+                        .movePointRight(scale)
+                        .toBigIntegerExact()
+                        .gcd(call.getNumeric(1).movePointRight(scale).toBigIntegerExact()),
+                scale);
     }
 }

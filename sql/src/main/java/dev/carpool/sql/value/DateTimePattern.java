@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A date and time format of {@code to_char}, {@code to_date} and {@code to_timestamp}. */
 public record DateTimePattern(List<Element> elements) {
-    private static final String NUMERIC_FIELDS =
+    static final String NUMERIC_FIELDS =
             "HH24|HH12|HH|MI|SSSSS|SSSS|SS|MS|US|FF[1-6]|Y,YYY|YYYY|YYY|YY|Y|IYYY|IYY|IY|IW|IDDD|ID|I|MM|DDD|DD|D|WW|W|CC|J|Q";
     private static final String TEXT_FIELDS =
             "MONTH|MON|DAY|DY|AM|PM|A\\.M\\.|P\\.M\\.|AD|BC|A\\.D\\.|B\\.C\\.|RM|TZH|TZM|TZ|OF|FX";
@@ -42,7 +42,7 @@ public record DateTimePattern(List<Element> elements) {
             "YYYY", "%Y", "MM", "%m", "DD", "%d", "HH24", "%H", "MI", "%M", "SS", "%S", "Mon", "%b", "Dy", "%a", "IYYY",
             "%G", "IW", "%V");
     private static final Set<String> ZONE_FIELDS = Set.of("TZ", "TZH", "TZM", "OF");
-    private static final List<String> ROMAN_MONTHS =
+    static final List<String> ROMAN_MONTHS =
             List.of("I", "II", "III", "IV", "V", "VI", "VII", "VIII", "IX", "X", "XI", "XII");
     private static final int MAX_CACHED_LENGTH = 1 << 16;
     private static final LoadingCache<String, DateTimePattern> CACHE = Caffeine.newBuilder()
@@ -58,7 +58,7 @@ public record DateTimePattern(List<Element> elements) {
      * @param text the field as written, or the literal text
      * @param ordinalSuffix {@code TH}, {@code th} or empty
      */
-    public record Element(String field, String text, boolean isPadded, String ordinalSuffix) {}
+    public record Element(String field, String text, boolean isPadded, String ordinalSuffix, boolean isQuoted) {}
 
     public static DateTimePattern parse(String format) {
         EvaluationBudget.reserveElements(format.length());
@@ -78,11 +78,13 @@ public record DateTimePattern(List<Element> elements) {
                         field.toUpperCase(Locale.ROOT),
                         field,
                         isPadded,
-                        Objects.requireNonNullElse(element.group("suffix"), "")));
+                        Objects.requireNonNullElse(element.group("suffix"), ""),
+                        false));
             } else if (element.group("quoted") != null) {
-                elements.add(new Element("", element.group("quoted").replaceAll("\\\\(.)", "$1"), false, ""));
+                elements.add(new Element("", element.group("quoted").replaceAll("\\\\(.)", "$1"), false, "", true));
             } else {
-                elements.add(new Element("", Objects.requireNonNullElse(element.group("other"), "\""), false, ""));
+                elements.add(
+                        new Element("", Objects.requireNonNullElse(element.group("other"), "\""), false, "", false));
             }
         }
         return new DateTimePattern(List.copyOf(elements));

@@ -5,47 +5,37 @@ import static dev.carpool.sql.value.SqlErrors.fail;
 import static dev.carpool.sql.value.SqlErrors.unsupported;
 
 import dev.carpool.core.CarpoolException;
+import dev.carpool.sql.value.DateTimePattern.Element;
 import java.time.DateTimeException;
 import java.time.DayOfWeek;
-import java.time.LocalDate;
-import java.time.LocalTime;
 import java.time.Month;
 import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
-import java.time.temporal.ChronoField;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Reads text by a {@link DateTimePattern}, as {@code to_date} and {@code to_timestamp} do. */
 public final class DateTimeScanner {
-    private static final Map<String, Integer> FIELD_WIDTHS = Map.ofEntries(
-            Map.entry("YYYY", 4),
-            Map.entry("YY", 2),
-            Map.entry("IYYY", 4),
-            Map.entry("MM", 2),
-            Map.entry("DD", 2),
-            Map.entry("DDD", 3),
-            Map.entry("IW", 2),
-            Map.entry("ID", 1),
-            Map.entry("Q", 1),
-            Map.entry("HH24", 2),
-            Map.entry("HH12", 2),
-            Map.entry("HH", 2),
-            Map.entry("MI", 2),
-            Map.entry("SS", 2),
-            Map.entry("MS", 3),
-            Map.entry("US", 6),
-            Map.entry("TZH", 2),
-            Map.entry("TZM", 2));
+    private static final Pattern INTEGER = Pattern.compile("[-+]?\\d++");
+    private static final Pattern GROUPED_YEAR = Pattern.compile("(\\d{1,4}),(\\d{1,3})");
+    private static final Pattern NUMERIC_FIELD = Pattern.compile(DateTimePattern.NUMERIC_FIELDS + "|TZM");
+    private static final Set<String> GREGORIAN_FIELDS =
+            Set.of("YYYY", "YYY", "YY", "Y", "Y,YYY", "MONTH", "MON", "MM", "RM", "DDD", "DD", "D", "WW", "W");
 
     private final String text;
-    private final Map<String, Integer> fields = new HashMap<>();
+    private final ScannedFields fields = new ScannedFields();
     private int position;
-    private int offsetSign = 1;
+
+    /** Set by FX, after which each literal of the format takes exactly one character. */
+    private boolean isFixed;
+
+    /** The characters that were skipped since the last field, less the separators of the format. */
+    private int extraSkipCount;
 
     private DateTimeScanner(String text) {
         this.text = text;
@@ -53,141 +43,183 @@ public final class DateTimeScanner {
 
     public static ZonedDateTime scan(String text, String format, ZoneId sessionZone) {
         DateTimeScanner scanner = new DateTimeScanner(text);
-        List<DateTimePattern.Element> elements = DateTimePattern.parse(format).elements();
-        for (int index = 0; index < elements.size() && scanner.position < text.length(); index++) {
-            DateTimePattern.Element element = elements.get(index);
-            if (element.field().isEmpty()) {
-                element.text().chars().forEach(scanner::skipLiteral);
-            } else {
-                boolean precedesDigits = index + 1 < elements.size()
-                        && FIELD_WIDTHS.containsKey(elements.get(index + 1).field());
-                scanner.readField(
-                        element,
-                        precedesDigits
-                                && element.isPadded()
-                                && element.ordinalSuffix().isEmpty());
-            }
-        }
         try {
-            return scanner.toDateTime(sessionZone);
-        } catch (DateTimeException _) {
+            scanner.readElements(DateTimePattern.parse(format).elements());
+            return scanner.fields.toDateTime(sessionZone);
+        } catch (DateTimeException | NumberFormatException _) {
             throw DateTimeParser.createRangeError(text);
         }
     }
 
-    /** A separator in the format matches any one separator, or none. Another character matches any character. */
-    private void skipLiteral(int expected) {
-        if (position < text.length()
-                && (Character.isLetterOrDigit(expected) || !Character.isLetterOrDigit(text.charAt(position)))) {
-            position++;
+    private void readElements(List<Element> elements) {
+        for (int index = 0; index < elements.size() && position < text.length(); index++) {
+            Element element = elements.get(index);
+            isFixed |= element.field().equals("FX");
+            if (index == 0 || !element.field().isEmpty()) {
+                skipSpaces();
+            }
+            if (element.field().isEmpty()) {
+                element.text().codePoints().forEach(code -> skipLiteral(!element.isQuoted() && isSeparator(code)));
+            } else {
+                boolean precedesDigits = index + 1 < elements.size() && startsWithDigit(elements.get(index + 1));
+                readField(
+                        element.field(),
+                        precedesDigits
+                                && element.isPadded()
+                                && element.ordinalSuffix().isEmpty());
+                if (NUMERIC_FIELD.matcher(element.field()).matches()) {
+                    element.ordinalSuffix().chars().forEach(_ -> skipCharacter());
+                }
+                extraSkipCount = 0;
+                skipSpaces();
+            }
         }
+    }
+
+    private static boolean startsWithDigit(Element element) {
+        return element.field().isEmpty()
+                ? element.text().matches("(?s)\\d.*")
+                : NUMERIC_FIELD.matcher(element.field()).matches();
+    }
+
+    private static boolean isSeparator(int code) {
+        return code < 0x7F && !Character.isLetterOrDigit(code);
+    }
+
+    /** A separator in the format matches any one separator, or none. Another character matches any character. */
+    private void skipLiteral(boolean isSeparator) {
+        if (isFixed) {
+            skipCharacter();
+        } else if (isSeparator && position < text.length() && isSeparator(text.charAt(position))) {
+            position++;
+        } else if (isSeparator || extraSkipCount > 0) {
+            extraSkipCount--;
+        } else {
+            skipCharacter();
+        }
+    }
+
+    private void skipCharacter() {
+        position = position < text.length() ? text.offsetByCodePoints(position, 1) : position;
     }
 
     private void skipSpaces() {
-        while (position < text.length() && Character.isWhitespace(text.charAt(position))) {
+        for (; !isFixed && isAtSpace(); extraSkipCount++) {
             position++;
         }
     }
 
-    private void readField(DateTimePattern.Element element, boolean hasFixedWidth) {
-        skipSpaces();
-        String field = element.field();
+    private boolean isAtSpace() {
+        return position < text.length() && " \t\n\r\f\013".indexOf(text.charAt(position)) >= 0;
+    }
+
+    private void readField(String field, boolean hasFixedWidth) {
+        if (field.startsWith("I") || GREGORIAN_FIELDS.contains(field)) {
+            fields.setCalendar(field.startsWith("I"));
+        }
         switch (field) {
+            case "FX" -> {}
+            case "TZ", "OF" -> throw unsupported("the input format field " + field);
             case "MONTH", "MON" ->
-                setField(
-                        "MM", 1 + readName(field, Arrays.stream(Month.values()).map(Month::name), field.equals("MON")));
+                fields.setValue("MM", 1 + readName(field, listNames(Month.values(), field.equals("MON"))));
+            case "RM" -> fields.setValue("MM", 1 + readName(field, DateTimePattern.ROMAN_MONTHS));
             case "DAY", "DY" ->
-                readName(field, Arrays.stream(DayOfWeek.values()).map(DayOfWeek::name), field.equals("DY"));
-            case "AM", "PM" -> setField("PM", readName(field, Stream.of("AM", "PM"), false));
-            default -> readNumber(field, hasFixedWidth);
-        }
-        position = Math.min(text.length(), position + element.ordinalSuffix().length());
-        skipSpaces();
-    }
-
-    private int readName(String field, Stream<String> names, boolean isAbbreviated) {
-        List<String> spellings =
-                names.map(name -> isAbbreviated ? name.substring(0, 3) : name).toList();
-        for (int index = 0; index < spellings.size(); index++) {
-            String spelling = spellings.get(index);
-            if (text.regionMatches(true, position, spelling, 0, spelling.length())) {
-                position += spelling.length();
-                return index;
+                fields.setWeekday((1 + readName(field, listNames(DayOfWeek.values(), field.equals("DY")))) % 7);
+            case "AM", "PM", "A.M.", "P.M." -> {
+                fields.setValue("PM", readName(field, List.of(field.replace('P', 'A'), field.replace('A', 'P'))));
+                fields.setValue("HH12", 1);
             }
+            case "AD", "BC" -> fields.setValue("BC", readName(field, List.of("AD", "BC")));
+            case "A.D.", "B.C." -> fields.setValue("BC", readName(field, List.of("A.D.", "B.C.")));
+            case "Y,YYY" -> {
+                Matcher year = GROUPED_YEAR.matcher(text).region(position, text.length());
+                if (!year.lookingAt()) {
+                    throw createValueError(field);
+                }
+                position = year.end();
+                fields.setYear(Integer.parseInt(year.group(1)) * 1000 + Integer.parseInt(year.group(2)), 4, 4);
+            }
+            default -> readNumericField(field, hasFixedWidth);
         }
-        throw createValueError(field);
     }
 
-    private void readNumber(String field, boolean hasFixedWidth) {
-        Integer width = FIELD_WIDTHS.get(field);
-        if (width == null) {
-            throw unsupported("the input format field " + field);
-        }
+    private static List<String> listNames(Enum<?>[] values, boolean isAbbreviated) {
+        return Arrays.stream(values)
+                .map(value -> isAbbreviated ? value.name().substring(0, 3) : value.name())
+                .toList();
+    }
+
+    /** Returns the index of the longest of names that comes next. */
+    private int readName(String field, List<String> names) {
+        String longest = names.stream()
+                .filter(name -> text.regionMatches(true, position, name, 0, name.length()))
+                .max(Comparator.comparingInt(String::length))
+                .orElseThrow(() -> createValueError(field));
+        position += longest.length();
+        return names.indexOf(longest);
+    }
+
+    private void readNumericField(String field, boolean hasFixedWidth) {
         if (field.equals("TZH")) {
-            position += text.startsWith("+", position) || text.startsWith("-", position) ? 1 : 0;
-            offsetSign = text.startsWith("-", position - 1) ? -1 : 1;
+            readOffsetSign();
         }
+        int width = switch (field) {
+            case "HH12", "HH24", "TZH", "TZM" -> 2;
+            case "MS", "IDDD" -> 3;
+            case "US" -> 6;
+            case "ID" -> 1;
+            default -> field.startsWith("FF") ? field.charAt(2) - '0' : field.length();
+        };
         int start = position;
-        while (position < text.length()
-                && position - start < (hasFixedWidth ? width : 9)
-                && Character.isDigit(text.charAt(position))) {
+        int value = readInteger(field, hasFixedWidth ? width : 0);
+        int length = position - start;
+        switch (field) {
+            case "Q" -> {}
+            case "YYYY", "YYY", "YY", "Y", "IYYY", "IYY", "IY", "I" -> fields.setYear(value, width, length);
+            case "HH", "HH12" -> {
+                fields.setValue("HH24", value);
+                fields.setValue("HH12", 1);
+            }
+            case "MS" -> fields.setValue(field, scaleFraction(value, 3 - length));
+            case "US", "FF1", "FF2", "FF3", "FF4", "FF5", "FF6" -> {
+                fields.setValue("US", scaleFraction(value, 6 - length));
+                fields.setValue("FF", field.equals("US") ? fields.getValue("FF") : width);
+            }
+            case "SSSSS" -> fields.setValue("SSSS", value);
+            case "IDDD" -> fields.setValue("DDD", value);
+            case "IW" -> fields.setValue("WW", value);
+            case "ID" -> fields.setWeekday(value);
+            case "TZM" -> {
+                fields.setValue(field, value);
+                fields.setOffsetSign(fields.getOffsetSign() < 0 ? -1 : 1);
+            }
+            default -> fields.setValue(field, value);
+        }
+    }
+
+    private static int scaleFraction(int value, int missingDigitCount) {
+        return value * Math.powExact(10, Math.max(0, missingDigitCount));
+    }
+
+    /** A minus sign that a separator of the format has skipped counts only if the text had a separator to spare. */
+    private void readOffsetSign() {
+        boolean hasSign = Stream.of("+", "-", " ").anyMatch(sign -> text.startsWith(sign, position));
+        position += hasSign ? 1 : 0;
+        fields.setOffsetSign((hasSign || extraSkipCount > 0) && text.startsWith("-", position - 1) ? -1 : 1);
+    }
+
+    /** Reads exactly width characters, or any number of digits if width is 0. */
+    private int readInteger(String field, int width) {
+        while (isAtSpace()) {
             position++;
         }
-        int digitCount = position - start;
-        if (digitCount == 0 || (hasFixedWidth && digitCount < width)) {
+        int end = width == 0 ? text.length() : Math.min(text.length(), position + width);
+        Matcher integer = INTEGER.matcher(text).region(position, end);
+        if (!integer.lookingAt() || integer.end() < position + width) {
             throw createValueError(field);
         }
-        int value = Integer.parseInt(text, start, position, 10);
-        switch (field) {
-            case "YY" -> setField("YYYY", digitCount < 4 && value < 100 ? value + (value < 70 ? 2000 : 1900) : value);
-            case "MS", "US" -> setField(field, value * Math.powExact(10, Math.max(0, width - digitCount)));
-            default -> setField(field.equals("HH") ? "HH12" : field, value);
-        }
-    }
-
-    private void setField(String field, int value) {
-        Integer previous = fields.put(field, value);
-        if (previous != null && previous != value) {
-            throw fail(INVALID_DATETIME_FORMAT, "conflicting values for \"%s\" field in formatting string", field);
-        }
-    }
-
-    private int getField(String field) {
-        return fields.getOrDefault(field, 0);
-    }
-
-    private ZonedDateTime toDateTime(ZoneId sessionZone) {
-        int hour = fields.getOrDefault("HH12", getField("HH24"));
-        if (fields.containsKey("HH12") || fields.containsKey("PM")) {
-            if (hour < 1 || hour > 12) {
-                throw fail(INVALID_DATETIME_FORMAT, "hour \"%d\" is invalid for the 12-hour clock", hour);
-            }
-            hour = hour % 12 + 12 * getField("PM");
-        }
-        LocalTime time = LocalTime.of(hour, getField("MI"), getField("SS"))
-                .with(ChronoField.MICRO_OF_SECOND, getField("MS") * 1000L + getField("US"));
-        ZoneId zone = fields.containsKey("TZH")
-                ? ZoneOffset.ofHoursMinutes(offsetSign * getField("TZH"), offsetSign * getField("TZM"))
-                : sessionZone;
-        return toDate().atTime(time).atZone(zone).withLaterOffsetAtOverlap();
-    }
-
-    private LocalDate toDate() {
-        if (fields.containsKey("IYYY") || fields.containsKey("IW")) {
-            if (Stream.of("YYYY", "MM", "DD", "DDD").anyMatch(fields::containsKey)) {
-                throw fail(INVALID_DATETIME_FORMAT, "invalid combination of date conventions");
-            }
-            if (!fields.containsKey("IW")) {
-                return LocalDate.of(getField("IYYY"), 1, 1);
-            }
-            return LocalDate.of(getField("IYYY"), 1, 4)
-                    .with(DayOfWeek.of(Math.max(1, getField("ID"))))
-                    .plusWeeks(getField("IW") - 1L);
-        }
-        if (fields.containsKey("DDD")) {
-            return LocalDate.ofYearDay(getField("YYYY"), getField("DDD"));
-        }
-        return LocalDate.of(getField("YYYY"), Math.max(1, getField("MM")), Math.max(1, getField("DD")));
+        position = integer.end();
+        return Integer.parseInt(integer.group());
     }
 
     private CarpoolException createValueError(String field) {

@@ -19,6 +19,8 @@ import dev.carpool.sql.rewrite.Relations;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * A conjunct that can fail is guarded by the earlier ones, so DuckDB cannot use it in a hash join. This computes such a
@@ -46,10 +48,38 @@ record JoinOperandExtractor(Decorrelator decorrelator) {
             boolean readsOneInput = usesOnly(conjunct, join.left().getOutput())
                     || usesOnly(conjunct, join.right().getOutput());
             if (!isKey && (canFail || !readsOneInput)) {
+                int keyIndex = canFail ? -1 : findOnlyGuardedKey(join, index);
+                if (keyIndex >= 0) {
+                    List<Expression> reordered = new ArrayList<>(conjuncts);
+                    reordered.add(keyIndex, reordered.remove(index));
+                    return extractOperands(new Join(join.kind(), join.left(), join.right(), and(reordered), false));
+                }
                 break;
             }
         }
         return new OuterJoinSplitter(decorrelator).splitJoin(join, this::extractOperands);
+    }
+
+    /**
+     * Returns the index of the first conjunct after startIndex that can fail, if it is an equality and the join has no other
+     * hash key. Otherwise returns -1. Like PostgreSQL's hash join, the join then evaluates that key before its inequalities.
+     */
+    private static int findOnlyGuardedKey(Join join, int startIndex) {
+        List<Expression> conjuncts = join.condition().getChildren();
+        IntPredicate isKey = index -> isEquality(conjuncts.get(index))
+                && findOperand(conjuncts.get(index), join.left(), join.right()).isPresent();
+        IntPredicate canFail = index -> Expressions.canFail(conjuncts.get(index));
+        boolean hasHashKey = IntStream.range(0, conjuncts.size())
+                .filter(isKey)
+                .anyMatch(index -> index < startIndex || !canFail.test(index));
+        return hasHashKey
+                ? -1
+                : IntStream.range(startIndex, conjuncts.size())
+                        .filter(canFail)
+                        .limit(1)
+                        .filter(isKey)
+                        .findFirst()
+                        .orElse(-1);
     }
 
     private Relation extractOperand(Join join, int conjunctIndex, boolean isLeft) {

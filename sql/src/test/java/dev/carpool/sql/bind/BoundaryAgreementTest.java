@@ -204,11 +204,41 @@ final class BoundaryAgreementTest {
     @ValueSource(
             strings = {
                 "SELECT count({{o;o.*}}) FROM shops LEFT JOIN {{orders;(SELECT shop_id, kind FROM orders)}} o USING (shop_id)",
+                "SELECT {{sum;avg}}(tm), sum({{gcd;lcm}}(n2, {{n3;0;i4}})) FROM samples",
                 "SELECT generate_series({{timestamp;timestamptz}} '2026-01-01', '2026-04-01', '1 mon -1 day') ORDER BY 1",
                 "SELECT percentile_{{cont;disc}}(NULL::float8[]) WITHIN GROUP (ORDER BY amount) FROM orders"
             })
     void answersRareFormsOfSupportedFunctions(String sql) {
         assertAgreement(sql, "UTC");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "'2026 53 sun', 'IYYY IW Dy'",
+                "'2026 53 7', 'IYYY IW ID'",
+                "'2026 010', 'IYYY IDDD'",
+                "'2026 30', 'YYYY TZM'",
+                "'5 26', 'DDDxYY'",
+                "'2026 03 060', 'YYYY MM DDD'",
+                "'2026 3600 -03:30', 'YYYY SSSS TZH:TZM'",
+                "'2026-03-05 10 -03', 'YYYY-MM-DD HH24 TZH'",
+                "'2026 10:00:00.26', 'YYYY HH24:MI:SS.FF1'",
+                "'2026-1-0 12 p.m.', 'YYYY-MM-DD HH A.M.'",
+                "'20260305', 'YYYYMMDD'",
+                "'2026305', 'YYYYMMDD'",
+                "'2026  03', 'FXYYYY MM'",
+                "'20 26 viii 2', 'CC YY RM W'",
+                "'2,026 10', 'Y,YYY WW'",
+                "'2461000', 'J'",
+                "'695 March 5th', 'YYY Month DDth'",
+                "'2026-02-30', 'YYYY-MM-DD'",
+                "'2026 1', 'YYYY IW'",
+                "'2026 13', 'YYYY HH12'",
+                "'2026 1 2', 'YYYY MM MM'"
+            })
+    void readsDatesByAFormat(String arguments) {
+        assertAgreement("SELECT {{to_date;to_timestamp}}(" + arguments + ")", "Europe/Berlin");
     }
 
     @Test

@@ -52,6 +52,16 @@ final class PlanShapeTest {
         assertUsesOnlyHashJoins(LEFT_JOIN.replace("LEFT", "FULL") + condition);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "LEFT JOIN orders b ON b.shop_id > a.shop_id AND b.kind <> a.kind AND b.quantity = a.order_id + 1",
+                "WHERE NOT EXISTS (SELECT FROM orders b WHERE b.shop_id <> a.shop_id AND b.quantity = a.order_id + 1)"
+            })
+    void hashJoinUsesAComputedKeyAfterAnInequality(String clause) {
+        assertUsesOnlyHashJoins(clause);
+    }
+
     @Test
     void hidesALongDisjunctionFromTheOptimizer() {
         String pairs = IntStream.range(0, 100)
