@@ -1,5 +1,6 @@
 package dev.carpool.site.postgres;
 
+import java.util.Optional;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.SqlText;
@@ -20,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * Appends the generated columns that the stream omits to a table's tuples. Evaluating an expression again need not give
  * the stored value: its functions may have been replaced, or depend on the writer's settings. So a row with a key gets the
  * value that PostgreSQL has stored. If another transaction may have overwritten it, the row is among the
- * {@link UnverifiedRows}, unless the stream has all inputs and the expression has only one result for them.
+ * {@link UnverifiedRows}, unless the stream has all inputs and the expression has only one result for them. Without
+ * a key, the site evaluates such an expression, and finds any other among the {@link RecentRows}.
  */
 final class GeneratedColumns {
     /** Every instant has two dates in these zones. */
@@ -34,6 +36,8 @@ final class GeneratedColumns {
 
     /** Whether a lookup includes the queries of {@link #getProbeSql}, which saves a round trip where rows need them. */
     private boolean includesProbe;
+
+    private @Nullable RecentRows recentRows;
 
     GeneratedColumns(SourceTable table, ControlConnection source) {
         this.table = table;
@@ -53,6 +57,7 @@ final class GeneratedColumns {
     List<String> setStreamedNames(List<String> columnNames) {
         streamedNames = columnNames;
         generations.clear();
+        recentRows = null;
         table.relation().columns().forEach((name, column) -> {
             if (column.generation() != null && !columnNames.contains(name)) {
                 generations.put(name, column.generation());
@@ -68,42 +73,69 @@ final class GeneratedColumns {
             return row;
         }
         PgOutput.Tuple oldTuple = row.oldTuple();
-        if (oldTuple != null) {
-            oldTuple = table.schema().primaryKey().isEmpty()
-                    ? computeValues(oldTuple, null)
-                    : appendValues(oldTuple, Collections.nCopies(generations.size(), null), oldTuple.unchanged());
-        }
         PgOutput.Tuple newTuple = row.newTuple();
+        if (table.schema().primaryKey().isEmpty()) {
+            oldTuple = oldTuple == null ? null : computeValues(oldTuple, null)
+                    .orElseThrow(() -> createRepairRequest("the stream does not determine the values of a changed row; give the table a primary key"));
+            if (newTuple != null) {
+                Optional<PgOutput.Tuple> computed = computeValues(newTuple, oldTuple);
+                newTuple = computed.isPresent() ? computed.get() : scanValues(newTuple, xid);
+            }
+            return new PgOutput.Row(row.lsn(), row.oid(), row.isInsert(), oldTuple, newTuple);
+        }
+        if (oldTuple != null) {
+            oldTuple = appendValues(oldTuple, Collections.nCopies(generations.size(), null), oldTuple.unchanged());
+        }
         boolean wasUnverified = !row.isInsert()
                 && !unverifiedRows.isEmpty()
                 && unverifiedRows.removeRow(
                         getKeySql(Objects.requireNonNull(oldTuple == null ? newTuple : oldTuple), null));
         if (newTuple != null) {
-            newTuple = table.schema().primaryKey().isEmpty()
-                    ? computeValues(newTuple, oldTuple)
-                    : lookUpValues(newTuple, oldTuple, xid, wasUnverified);
+            newTuple = lookUpValues(newTuple, oldTuple, xid, wasUnverified);
         }
         return new PgOutput.Row(row.lsn(), row.oid(), row.isInsert(), oldTuple, newTuple);
     }
 
-    /** Completes a tuple of a table without a key. */
-    private PgOutput.Tuple computeValues(PgOutput.Tuple tuple, PgOutput.@Nullable Tuple oldTuple)
+    /** Completes a tuple of a table without a key, if its inputs determine the values. */
+    private Optional<PgOutput.Tuple> computeValues(PgOutput.Tuple tuple, PgOutput.@Nullable Tuple oldTuple)
             throws SQLException, IOException {
         List<String> expressionsSql = new ArrayList<>();
-        generations.forEach((name, generation) -> {
+        for (Map.Entry<String, SourceTable.Generation> entry : generations.entrySet()) {
+            SourceTable.Generation generation = entry.getValue();
             Map<String, String> inputsSql = getLiteralsSql(generation.inputCasts(), tuple, oldTuple);
             if (inputsSql.size() < generation.inputCasts().size()
-                    || getColumn(name).hasPartitionExpressions()) {
-                throw createRepairRequest("the stream does not determine column " + name);
+                    || getColumn(entry.getKey()).hasPartitionExpressions()) {
+                return Optional.empty();
             }
             expressionsSql.add(getExpressionSql(generation, inputsSql));
-        });
+        }
         List<@Nullable String> values =
                 selectRow("SELECT %s; %s".formatted(String.join(", ", expressionsSql), getProbeSql(expressionsSql)));
-        if (dependsOnSettings(values.subList(generations.size(), values.size()))) {
-            throw createRepairRequest("an expression depends on the session's settings");
+        return dependsOnSettings(values.subList(generations.size(), values.size()))
+                ? Optional.empty()
+                : Optional.of(appendValues(tuple, values.subList(0, generations.size()), tuple.unchanged()));
+    }
+
+    /**
+     * Completes a new tuple of a table without a key from a scan. That may have found an equal row instead, so the row is
+     * unverified until the stream has passed the scan. A change of the row before then requests a repair.
+     */
+    private PgOutput.Tuple scanValues(PgOutput.Tuple tuple, int xid) throws SQLException, IOException, InterruptedException {
+        List<String> names = streamedNames.stream().filter(table::isFollowed).toList();
+        RecentRows rows = recentRows;
+        if (rows == null || !rows.hasTransaction(xid)) {
+            source.awaitCommit(xid);
+            rows = RecentRows.parse(
+                    xid, selectRow(RecentRows.getSql(table, names, generations.keySet(), xid, source.getSnapshotLsnSql())));
+            recentRows = rows;
         }
-        return appendValues(tuple, values.subList(0, generations.size()), tuple.unchanged());
+        List<@Nullable String> texts = new ArrayList<>();
+        names.forEach(name -> texts.add(tuple.texts().get(streamedNames.indexOf(name))));
+        List<@Nullable String> values = rows.findValues(texts)
+                .filter(_ -> tuple.unchanged().isEmpty())
+                .orElseThrow(() -> createRepairRequest("a scan does not determine the values of a new row"));
+        unverifiedRows.addRow(Map.of(), new UnverifiedRows.Lookup(true, rows.lsn()));
+        return appendValues(tuple, values, tuple.unchanged());
     }
 
     /** Completes a new tuple of a table with a key. {@code wasUnverified} describes the row that it replaces. */

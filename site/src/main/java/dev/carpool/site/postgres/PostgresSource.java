@@ -233,9 +233,16 @@ public final class PostgresSource implements SiteSource {
                 Exception error = runSession();
                 if (error instanceof SessionRestartException restart) {
                     LOGGER.debug("Restarting the stream: {}", restart.getMessage());
+                    // The same request has discarded the last repair, and may go on doing so.
+                    boolean isRepeated = restart.getRepairs().keySet().stream()
+                            .anyMatch(table -> state.tablesToRepair.get(table) == RepairScope.ALL_ROWS);
+                    if (isRepeated) {
+                        state.copyError = restart.getMessage();
+heartbeats.setOutageReason("the next repair is pending.");
+                    }
                     restart.getRepairs()
                             .forEach((table, scope) -> state.tablesToRepair.merge(table, scope, RepairScope::getWider));
-                    delay = Duration.ZERO;
+                    delay = isRepeated ? MIN_RETRY_DELAY : Duration.ZERO;
                     continue;
                 }
                 String message = Objects.requireNonNullElse(error.getMessage(), error.toString());

@@ -152,14 +152,17 @@ record SourceTable(TableSchema schema, Relation relation) {
         return new TableFingerprint(relation.identity, columns, leaves, relation.detachingOids);
     }
 
-    /** Adds what else determines the site's values: their rounding to real, and the functions that the site evaluates. */
+    /** Adds what else determines the site's values: their rounding to real, bits as a number, and the functions that the site evaluates. */
     private TableFingerprint.Column getColumnFingerprint(String name, Column column) {
         boolean isRounded = !column.elementType.equals("float4")
                 && schema.findDeclaredColumn(name)
                         .filter(declared ->
                                 TypeConversions.getElementType(declared.type()).kind() == SqlType.Kind.REAL)
                         .isPresent();
-        String prefix = (isRounded ? "real/" : "") + (schema.primaryKey().isEmpty() ? column.functionVersions : "");
+        boolean isBitsAsNumber = schema.findDeclaredColumn(name)
+                .filter(declared -> TypeConversions.isBitsAsNumber(column.elementType, TypeConversions.getElementType(declared.type())))
+                .isPresent();
+        String prefix = (isRounded ? "real/" : "") + (isBitsAsNumber ? "bits/" : "") + (schema.primaryKey().isEmpty() ? column.functionVersions : "");
         return new TableFingerprint.Column(
                 prefix + column.fingerprint.identity(), column.fingerprint.version(), column.fingerprint.enumLabels());
     }

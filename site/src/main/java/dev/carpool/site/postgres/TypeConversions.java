@@ -1,5 +1,6 @@
 package dev.carpool.site.postgres;
 
+import java.math.BigInteger;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.storage.value.ArrayText;
 import dev.carpool.storage.value.ValueParser;
@@ -11,11 +12,17 @@ import java.util.function.UnaryOperator;
 /** The conversions from a source's type to a declared one for which parsing the source's text is not exact. */
 final class TypeConversions {
     private static final Set<String> INTEGER_TYPES = Set.of("int2", "int4", "int8");
+    private static final Set<String> BIT_TYPES = Set.of("bit", "varbit");
+
 
     private TypeConversions() {}
 
     static SqlType getElementType(SqlType type) {
         return type.isArray() ? type.toElementType() : type;
+    }
+
+    static boolean isBitsAsNumber(String sourceType, SqlType type) {
+        return BIT_TYPES.contains(sourceType) && (type.isExactNumber() || type.kind() == SqlType.Kind.REAL || type.kind() == SqlType.Kind.DOUBLE);
     }
 
     /** Returns a function from the source's text to the declared type's. It throws if no value of that type is equal. */
@@ -49,6 +56,10 @@ final class TypeConversions {
                 double value = isReal ? Float.parseFloat(text) : Double.parseDouble(text);
                 return requireExact(new BigDecimal(value).compareTo(new BigDecimal(text)) == 0, text, text, type);
             });
+        }
+        if (isBitsAsNumber(sourceType, type)) {
+            UnaryOperator<String> fromInteger = findElementConversion("int8", type).orElse(UnaryOperator.identity());
+            return Optional.of(text -> fromInteger.apply(new BigInteger("0" + text, 2).toString()));
         }
         if (sourceType.equals("bpchar") && !type.isBlankPadded()) {
             return Optional.of(ValueParser::stripPadding);

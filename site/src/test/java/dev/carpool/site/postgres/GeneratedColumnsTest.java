@@ -2,6 +2,7 @@ package dev.carpool.site.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
@@ -25,6 +26,11 @@ class GeneratedColumnsTest extends TestingSourceBase {
             ALTER TABLE t ALTER note SET STORAGE EXTERNAL;
             INSERT INTO t (id, net, note) SELECT n, 0, repeat('x', 9000) FROM generate_series(1, 2) n""";
     private static final String UPDATE = "UPDATE t SET net = net + 1";
+    private static final String KEYLESS_SCHEMA = """
+            CREATE FUNCTION get_day(timestamptz) RETURNS date IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1::date; END';
+            CREATE TABLE t (sold_at timestamptz, is_paid boolean, note text, day date GENERATED ALWAYS AS (get_day(sold_at)) STORED);
+            ALTER TABLE t REPLICA IDENTITY FULL""";
+    private static final String KEYLESS_INSERT = "INSERT INTO t VALUES ('2026-03-02 03:00Z', true, %s);";
 
     private TestingSourceProxy proxy;
 
@@ -146,6 +152,53 @@ class GeneratedColumnsTest extends TestingSourceBase {
 
         assertThat(site.querySite("SELECT gross FROM %s WHERE gross <> 119", "t", versionBetween))
                 .isEmpty();
+    }
+
+    @Test
+    void followsInsertsWithoutAKeyAndWithoutARepair() throws SQLException {
+        createSite(KEYLESS_SCHEMA);
+        startBehindProxy();
+        AtomicInteger copyCount = new AtomicInteger();
+        proxy.interceptor = request -> copyCount.addAndGet(request.contains("COPY (") ? 1 : 0);
+        site.execute("SET TimeZone = 'America/New_York';" + KEYLESS_INSERT.formatted("NULL").repeat(2));
+        site.execute("BEGIN; SAVEPOINT s;" + KEYLESS_INSERT.formatted("'café'") + "COMMIT");
+
+        site.assertEqualToSource("SELECT note, day FROM %s ORDER BY note", "t");
+        assertThat(copyCount).hasValue(0);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "DELETE FROM t;"})
+    void noVersionHasTheValueOfAnEqualRowWithoutAKey(String deleteSql) throws SQLException {
+        createSite(KEYLESS_SCHEMA);
+        site.startAndAwait();
+        site.close();
+        site.execute("SET TimeZone = 'America/New_York';" + KEYLESS_INSERT.formatted("NULL"));
+        long versionBetween = getCurrentVersion();
+        site.execute("SET TimeZone = 'UTC';" + deleteSql + KEYLESS_INSERT.formatted("NULL"));
+        site.startAndAwait();
+
+        assertThat(site.querySite("SELECT day FROM %s WHERE day <> '2026-03-01'", "t", versionBetween)).isEmpty();
+        site.assertEqualToSource("SELECT day FROM %s ORDER BY day", "t");
+    }
+
+    @Test
+    @ExpectedToFail(value = "keyless_generated_updates_stall_site", withExceptions = AssertionError.class)
+    void followsSteadyUpdatesWithoutAKey() throws SQLException {
+        createSite(KEYLESS_SCHEMA);
+        site.execute(KEYLESS_INSERT.formatted("NULL"));
+        startBehindProxy();
+        String updateSql = "UPDATE t SET is_paid = NOT is_paid";
+        AtomicInteger copyCount = new AtomicInteger();
+        proxy.interceptor = request -> {
+            if (request.contains("COPY (") && copyCount.incrementAndGet() < 3) {
+                site.execute(updateSql);
+            }
+        };
+        site.execute(updateSql);
+        site.awaitVersion();
+
+        assertThat(copyCount).hasValueLessThan(3);
     }
 
     private void startBehindProxy() {

@@ -37,6 +37,19 @@ class SourceValuesTest extends TestingSourceBase {
     }
 
     @Test
+    void readsBitsAsABinaryNumber() throws SQLException {
+        createSite(
+                "",
+                "CREATE TABLE t (id int PRIMARY KEY, flags bit(3), masks varbit[], label bit(3)); INSERT INTO t VALUES (1, '101', '{11}', '101')",
+                "CREATE TABLE t (id int PRIMARY KEY, flags int, masks bigint[], label text)");
+        site.startAndAwait();
+        site.execute("INSERT INTO t SELECT 2, flags, masks, label FROM t");
+
+        assertThat(site.querySite("SELECT DISTINCT flags, masks, label FROM %s", "t", site.awaitVersion()))
+                .containsExactly(List.of("5", "{3}", "101"));
+    }
+
+    @Test
     void readsRoundedColumnAgainAfterItIsWidened() throws SQLException {
         createSite(
                 "",
