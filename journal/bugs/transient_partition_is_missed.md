@@ -8,13 +8,13 @@
 
 **Fix:** The rows are gone, so the site merges the transactions between the two reads into one version, as it does for a repair. It needs evidence of the DDL:
 
-- While it is connected, it executes a prepared statement that names the partitioned tables after each catalog read. PostgreSQL analyzes that statement again after any DDL on them, which changes its literal `'now'`. This is exact.
-- After a reconnect, it compares PostgreSQL's count of changed rows in `pg_inherits` with the one in its position.
+- While it is connected, it executes a prepared statement that names the partitioned tables after each catalog read. PostgreSQL analyzes that statement again after any DDL on them, which changes its literal `'now'`.
+- After a reconnect, or when PostgreSQL has invalidated all statements, it compares PostgreSQL's count of changed rows in `pg_inherits` with the earlier one.
 
-One case stays open. A backend reports its statistics up to 10 s late, and only while it is idle outside a transaction. A site that was disconnected during both statements, and reconnects before either is reported, has no evidence.
+One case stays open. A backend reports its statistics up to 10 s late, and only while it is idle outside a transaction. A site that must rely on them, and looks before either statement is reported, has no evidence.
 
-**What failed on the way:** `test_decoding` shows DDL only as an empty transaction, and not at all if the transaction also writes rows. Decoding does replay invalidations, but then resets every prepared statement of its backend. Merging after each reconnect would close the last case, but every restart of a site with a partitioned table would then move all commits of its outage to a later version.
+**What failed on the way:** Merging whenever the statement was invalidated let a job with many temporary tables discard one merge after another, as the source tester found. A second statement now shows such resets, and a merge is never discarded for this evidence. `test_decoding` shows DDL only as an empty transaction, and not at all if the transaction also writes rows. Decoding does replay invalidations, but then resets every prepared statement of its backend. Merging after each reconnect would close the last case, but every restart of a site with a partitioned table would then move all commits of its outage to a later version.
 
-**Cost:** One more round trip for each catalog read, if a followed table is partitioned. Other DDL on such a table, a `CREATE SCHEMA`, or a partition change of any table during an outage merges transactions without need.
+**Cost:** One more round trip for each catalog read, if a followed table is partitioned. Other DDL on such a table, or a partition change of any table during an outage merges transactions without need.
 
-**Test:** `SourcePartitionsTest.noVersionLacksAPartitionThatCameAndWentBetweenCatalogReads` and `noVersionLacksAPartitionThatCameAndWentDuringAnOutage` fail without the fix. `SourceLimitsTest.noVersionLacksAPartitionThatTheStatisticsOmit` is expected to fail.
+**Test:** `SourcePartitionsTest.noVersionLacksAPartitionThatCameAndWentBetweenCatalogReads` and `noVersionLacksAPartitionThatCameAndWentDuringAnOutage` fail without the fix, and `keepsEachVersionWhenUnrelatedDdlInvalidatesAllStatements` without the second statement. `SourceLimitsTest.noVersionLacksAPartitionThatTheStatisticsOmit` is expected to fail.

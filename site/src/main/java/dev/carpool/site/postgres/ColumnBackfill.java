@@ -121,13 +121,14 @@ final class ColumnBackfill {
             sourceState.backfillProgress = progress;
         }
         // A row changes its block only through an update, which the stream carries.
-        int passBlockCount = Math.ceilDiv(
-                MAX_PASS_BLOCK_COUNT, Math.max(1, table.relation().leaves().size()));
-        long blockCount = readBlockCount(source, table);
+        List<Long> blockCounts = readBlockCounts(source, table);
         while (!progress.hasReadAllBlocks) {
-            long endBlock = progress.nextBlock + passBlockCount;
-            boolean isLast = endBlock >= blockCount;
-            String blocksSql = "ctid >= '(%d,0)'".formatted(progress.nextBlock)
+            long startBlock = progress.nextBlock;
+            long leafCount =
+                    blockCounts.stream().filter(count -> count > startBlock).count();
+            long endBlock = startBlock + Math.ceilDiv(MAX_PASS_BLOCK_COUNT, Math.max(1, leafCount));
+            boolean isLast = blockCounts.stream().allMatch(count -> count <= endBlock);
+            String blocksSql = "ctid >= '(%d,0)'".formatted(startBlock)
                     + (isLast ? "" : " AND ctid < '(%d,0)'".formatted(endBlock));
             runPass(source, table, columns, blocksSql, publication);
             progress.nextBlock = endBlock;
@@ -153,14 +154,13 @@ final class ColumnBackfill {
                 .toList();
     }
 
-    /** Returns the size of the table's largest leaf. */
-    private static long readBlockCount(Connection source, SourceTable table) throws SQLException {
+    /** Returns the size of each leaf. */
+    private static List<Long> readBlockCounts(Connection source, SourceTable table) throws SQLException {
         return Database.query(
-                        source,
-                        "SELECT max(pg_relation_size(leaf::oid)) / current_setting('block_size')::int FROM unnest(?::bigint[]) leaf",
-                        row -> row.getLong(1),
-                        (Object) table.relation().leaves().keySet().toArray(Long[]::new))
-                .getFirst();
+                source,
+                "SELECT pg_relation_size(leaf::oid) / current_setting('block_size')::int FROM unnest(?::bigint[]) leaf",
+                row -> row.getLong(1),
+                (Object) table.relation().leaves().keySet().toArray(Long[]::new));
     }
 
     /**

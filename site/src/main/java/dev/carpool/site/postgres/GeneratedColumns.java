@@ -1,6 +1,5 @@
 package dev.carpool.site.postgres;
 
-import java.util.Optional;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.SqlText;
@@ -12,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -75,8 +75,12 @@ final class GeneratedColumns {
         PgOutput.Tuple oldTuple = row.oldTuple();
         PgOutput.Tuple newTuple = row.newTuple();
         if (table.schema().primaryKey().isEmpty()) {
-            oldTuple = oldTuple == null ? null : computeValues(oldTuple, null)
-                    .orElseThrow(() -> createRepairRequest("the stream does not determine the values of a changed row; give the table a primary key"));
+            oldTuple = oldTuple == null
+                    ? null
+                    : computeValues(oldTuple, null)
+                            .orElseThrow(
+                                    () -> createRepairRequest(
+                                            "the stream does not determine the values of a changed row; give the table a primary key"));
             if (newTuple != null) {
                 Optional<PgOutput.Tuple> computed = computeValues(newTuple, oldTuple);
                 newTuple = computed.isPresent() ? computed.get() : scanValues(newTuple, xid);
@@ -120,13 +124,15 @@ final class GeneratedColumns {
      * Completes a new tuple of a table without a key from a scan. That may have found an equal row instead, so the row is
      * unverified until the stream has passed the scan. A change of the row before then requests a repair.
      */
-    private PgOutput.Tuple scanValues(PgOutput.Tuple tuple, int xid) throws SQLException, IOException, InterruptedException {
+    private PgOutput.Tuple scanValues(PgOutput.Tuple tuple, int xid)
+            throws SQLException, IOException, InterruptedException {
         List<String> names = streamedNames.stream().filter(table::isFollowed).toList();
         RecentRows rows = recentRows;
         if (rows == null || !rows.hasTransaction(xid)) {
             source.awaitCommit(xid);
             rows = RecentRows.parse(
-                    xid, selectRow(RecentRows.getSql(table, names, generations.keySet(), xid, source.getSnapshotLsnSql())));
+                    xid,
+                    selectRow(RecentRows.getSql(table, names, generations.keySet(), xid, source.getSnapshotLsnSql())));
             recentRows = rows;
         }
         List<@Nullable String> texts = new ArrayList<>();

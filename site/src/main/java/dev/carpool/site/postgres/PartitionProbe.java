@@ -18,32 +18,49 @@ final class PartitionProbe {
             SELECT oid::text FROM tree JOIN pg_partitioned_table ON partrelid = oid""";
 
     private final Connection connection;
-    private final List<String> initialValue;
+    private final boolean isEnabled;
+    private String probeValue = "";
+    /** The value of a statement that names no relation, and so changes only when PostgreSQL invalidates all statements. */
+    private String controlValue = "";
 
-    /** Logical decoding invalidates all prepared statements, so {@code connection} must do none. */
+    private long partitionChangeCount;
+
+    /** Logical decoding invalidates all prepared statements, so {@code connection} should do none. */
     PartitionProbe(Connection connection, SourceCatalog catalog) throws SQLException {
         this.connection = connection;
-        if (!catalog.hasPartitionedTable()) {
-            initialValue = List.of();
+        this.isEnabled = catalog.hasPartitionedTable();
+        this.partitionChangeCount = catalog.partitionChangeCount();
+        if (!isEnabled) {
             return;
         }
         Long[] rootOids =
                 catalog.tables().stream().map(table -> table.relation().oid()).toArray(Long[]::new);
-        Database.execute(
-                connection,
-                "PREPARE partition_probe AS SELECT 'now'::timestamptz, ARRAY['%s']::regclass[]"
-                        .formatted(String.join(
-                                "', '", Database.query(connection, RELATIONS_SQL, row -> row.getString(1), (Object)
-                                        rootOids))));
-        initialValue = readValue();
+        List<String> oids = Database.query(connection, RELATIONS_SQL, row -> row.getString(1), (Object) rootOids);
+        Database.execute(connection, """
+                PREPARE partition_control AS SELECT 'now'::timestamptz;
+                PREPARE partition_probe AS SELECT 'now'::timestamptz, ARRAY['%s']::regclass[]""".formatted(String.join("', '", oids)));
+        controlValue = readValue("partition_control");
+        probeValue = readValue("partition_probe");
     }
 
-    /** Returns whether the partitions may have changed since the constructor ran. Some other DDL also makes it true. */
-    boolean hasChanged() throws SQLException {
-        return !initialValue.isEmpty() && !initialValue.equals(readValue());
+    /**
+     * Returns whether the partitions may have changed since the last call. Unrelated DDL, as on many temporary tables,
+     * can invalidate all statements. Then only the statistics of {@code catalog} tell.
+     */
+    boolean pollChange(SourceCatalog catalog) throws SQLException {
+        boolean hasOtherCount = partitionChangeCount != catalog.partitionChangeCount();
+        partitionChangeCount = catalog.partitionChangeCount();
+        if (!isEnabled || probeValue.equals(readValue("partition_probe"))) {
+            return false;
+        }
+        String previousControlValue = controlValue;
+        controlValue = readValue("partition_control");
+        probeValue = readValue("partition_probe");
+        return controlValue.equals(previousControlValue) || hasOtherCount;
     }
 
-    private List<String> readValue() throws SQLException {
-        return Database.query(connection, "EXECUTE partition_probe", row -> row.getString(1));
+    private String readValue(String statementName) throws SQLException {
+        return Database.query(connection, "EXECUTE " + statementName, row -> row.getString(1))
+                .getFirst();
     }
 }

@@ -238,7 +238,7 @@ public final class PostgresSource implements SiteSource {
                             .anyMatch(table -> state.tablesToRepair.get(table) == RepairScope.ALL_ROWS);
                     if (isRepeated) {
                         state.copyError = restart.getMessage();
-heartbeats.setOutageReason("the next repair is pending.");
+                        heartbeats.setOutageReason("the next repair is pending.");
                     }
                     restart.getRepairs()
                             .forEach((table, scope) -> state.tablesToRepair.merge(table, scope, RepairScope::getWider));

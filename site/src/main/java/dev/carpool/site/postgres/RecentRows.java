@@ -41,13 +41,18 @@ record RecentRows(
 
     /** Returns the query for {@link #parse}. {@code lsnSql} is from {@link ControlConnection#getSnapshotLsnSql}. */
     static String getSql(
-            SourceTable table, List<String> otherNames, Collection<String> generatedNames, int firstXid, String lsnSql) {
+            SourceTable table,
+            List<String> otherNames,
+            Collection<String> generatedNames,
+            int firstXid,
+            String lsnSql) {
         return SQL.formatted(
                 otherNames.stream()
                         .map(name -> " || concat(%s, '/')".formatted(SqlText.quoteIdentifier(name)))
                         .collect(Collectors.joining("", "''", "")),
                 generatedNames.stream()
-                        .map(name -> "CASE WHEN %1$s IS NOT NULL THEN concat(%1$s) END".formatted(SqlText.quoteIdentifier(name)))
+                        .map(name -> "CASE WHEN %1$s IS NOT NULL THEN concat(%1$s) END"
+                                .formatted(SqlText.quoteIdentifier(name)))
                         .collect(Collectors.joining(", ")),
                 table.getSqlName(),
                 Integer.toUnsignedString(firstXid),
@@ -69,8 +74,11 @@ record RecentRows(
 
     /** Returns the generated values, if all rows with these other values agree on them. */
     Optional<List<@Nullable String>> findValues(List<@Nullable String> otherTexts) {
-        String text = otherTexts.stream().map(value -> Objects.toString(value, "") + "/").collect(Collectors.joining());
-        return Optional.ofNullable(valuesByDigest.get(HexFormat.of().formatHex(Checksums.createSha256().digest(text.getBytes(UTF_8)))))
+        String text = otherTexts.stream()
+                .map(value -> Objects.toString(value, "") + "/")
+                .collect(Collectors.joining());
+        return Optional.ofNullable(valuesByDigest.get(
+                        HexFormat.of().formatHex(Checksums.createSha256().digest(text.getBytes(UTF_8)))))
                 .filter(lists -> lists.size() == 1)
                 .map(List::getFirst);
     }

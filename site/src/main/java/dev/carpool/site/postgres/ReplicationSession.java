@@ -248,7 +248,7 @@ final class ReplicationSession {
         long heartbeatNanos = heartbeats.writeHeartbeat(source.heartbeat);
         SourceCatalog verified = Repair.end(source.control, source.heartbeat, catalog, slot.name());
         if (repair.tables().isEmpty()) {
-            checkPartitions(partitions);
+            checkPartitions(partitions, verified);
         }
         isCopying = false;
         state.copyError = null;
@@ -273,7 +273,7 @@ final class ReplicationSession {
         CommitGate gate = new CommitGate(
                 store,
                 heartbeats,
-                createGateSource(control, partitions, stalls),
+                createGateSource(control, partitions, needsMerge, stalls),
                 verified,
                 new SourcePosition.Encoder(verified, labelLsns, position.getLostColumns(verified)));
         TransactionAssembler assembler = new TransactionAssembler(
@@ -325,8 +325,8 @@ final class ReplicationSession {
         }
     }
 
-    private void checkPartitions(PartitionProbe partitions) throws SQLException {
-        if (partitions.hasChanged()) {
+    private void checkPartitions(PartitionProbe partitions, SourceCatalog catalog) throws SQLException {
+        if (partitions.pollChange(catalog)) {
             hasPartitionDdl = true;
             state.hasPartitionDdl = true;
             throw new SessionRestartException("A partitioned table may have changed");
@@ -341,12 +341,16 @@ final class ReplicationSession {
     }
 
     private CommitGate.Source createGateSource(
-            ControlConnection control, PartitionProbe partitions, StallHandler stalls) {
+            ControlConnection control, PartitionProbe partitions, boolean needsMerge, StallHandler stalls) {
+        long startVersion = store.getLatestCommitVersion();
         return new CommitGate.Source() {
             @Override
             public SourceCatalog readCatalog() throws SQLException, IOException {
                 SourceCatalog catalog = control.readCatalog(schemas, slot.name());
-                checkPartitions(partitions);
+                // Frequent DDL must not discard one merge after another. The next read reports it.
+                if (!needsMerge || store.getLatestCommitVersion() > startVersion) {
+                    checkPartitions(partitions, catalog);
+                }
                 return catalog;
             }
 

@@ -160,9 +160,12 @@ record SourceTable(TableSchema schema, Relation relation) {
                                 TypeConversions.getElementType(declared.type()).kind() == SqlType.Kind.REAL)
                         .isPresent();
         boolean isBitsAsNumber = schema.findDeclaredColumn(name)
-                .filter(declared -> TypeConversions.isBitsAsNumber(column.elementType, TypeConversions.getElementType(declared.type())))
+                .filter(declared -> TypeConversions.isBitsAsNumber(
+                        column.elementType, TypeConversions.getElementType(declared.type())))
                 .isPresent();
-        String prefix = (isRounded ? "real/" : "") + (isBitsAsNumber ? "bits/" : "") + (schema.primaryKey().isEmpty() ? column.functionVersions : "");
+        String prefix = (isRounded ? "real/" : "")
+                + (isBitsAsNumber ? "bits/" : "")
+                + (schema.primaryKey().isEmpty() ? column.functionVersions : "");
         return new TableFingerprint.Column(
                 prefix + column.fingerprint.identity(), column.fingerprint.version(), column.fingerprint.enumLabels());
     }

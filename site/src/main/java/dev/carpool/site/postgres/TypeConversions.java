@@ -1,10 +1,10 @@
 package dev.carpool.site.postgres;
 
-import java.math.BigInteger;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.storage.value.ArrayText;
 import dev.carpool.storage.value.ValueParser;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -14,7 +14,6 @@ final class TypeConversions {
     private static final Set<String> INTEGER_TYPES = Set.of("int2", "int4", "int8");
     private static final Set<String> BIT_TYPES = Set.of("bit", "varbit");
 
-
     private TypeConversions() {}
 
     static SqlType getElementType(SqlType type) {
@@ -22,7 +21,8 @@ final class TypeConversions {
     }
 
     static boolean isBitsAsNumber(String sourceType, SqlType type) {
-        return BIT_TYPES.contains(sourceType) && (type.isExactNumber() || type.kind() == SqlType.Kind.REAL || type.kind() == SqlType.Kind.DOUBLE);
+        return BIT_TYPES.contains(sourceType)
+                && (type.isExactNumber() || type.kind() == SqlType.Kind.REAL || type.kind() == SqlType.Kind.DOUBLE);
     }
 
     /** Returns a function from the source's text to the declared type's. It throws if no value of that type is equal. */
@@ -58,7 +58,8 @@ final class TypeConversions {
             });
         }
         if (isBitsAsNumber(sourceType, type)) {
-            UnaryOperator<String> fromInteger = findElementConversion("int8", type).orElse(UnaryOperator.identity());
+            UnaryOperator<String> fromInteger =
+                    findElementConversion("int8", type).orElse(UnaryOperator.identity());
             return Optional.of(text -> fromInteger.apply(new BigInteger("0" + text, 2).toString()));
         }
         if (sourceType.equals("bpchar") && !type.isBlankPadded()) {

@@ -93,6 +93,28 @@ class ColumnBackfillTest extends TestingSourceBase {
     }
 
     @Test
+    void readsNoMorePassesForEmptyPartitions() throws Exception {
+        String sourceSql = """
+                CREATE TABLE items (id int PRIMARY KEY, amount int DEFAULT 0, note text) PARTITION BY RANGE (id);
+                CREATE TABLE items_old PARTITION OF items FOR VALUES FROM (0) TO (1000) WITH (fillfactor = 10);
+                INSERT INTO items SELECT n, n, repeat('x', 500) FROM generate_series(1, 900) n;
+                DO $$ BEGIN FOR n IN 1000..1019 LOOP
+                    EXECUTE format('CREATE TABLE items_%s PARTITION OF items FOR VALUES FROM (%1$s) TO (%s)', n, n + 1);
+                END LOOP; END $$""";
+        createSite("", sourceSql, ITEMS.formatted(""));
+        try (TestingSourceProxy proxy = new TestingSourceProxy(server.getPort())) {
+            site.port = proxy.getPort();
+            site.startAndAwait();
+            AtomicInteger boundedPassCount = new AtomicInteger();
+            proxy.interceptor = request -> boundedPassCount.addAndGet(request.contains("ctid <") ? 1 : 0);
+            site.changeSchema(ITEMS.formatted(", note text"));
+
+            site.assertEqualToSource(NOTES, "items");
+            assertThat(boundedPassCount).hasValue(0);
+        }
+    }
+
+    @Test
     void refusesColumnUntilTheStoreHasItAndFillsItWithoutACommit() throws SQLException {
         long incarnation = startItems();
         site.changeSchema(ITEMS.formatted(", note text NOT NULL"));

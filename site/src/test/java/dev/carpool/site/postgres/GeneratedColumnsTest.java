@@ -2,7 +2,6 @@ package dev.carpool.site.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
@@ -14,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Generated values of rows that change again before the site reads them. */
 class GeneratedColumnsTest extends TestingSourceBase {
@@ -160,7 +160,8 @@ class GeneratedColumnsTest extends TestingSourceBase {
         startBehindProxy();
         AtomicInteger copyCount = new AtomicInteger();
         proxy.interceptor = request -> copyCount.addAndGet(request.contains("COPY (") ? 1 : 0);
-        site.execute("SET TimeZone = 'America/New_York';" + KEYLESS_INSERT.formatted("NULL").repeat(2));
+        site.execute("SET TimeZone = 'America/New_York';"
+                + KEYLESS_INSERT.formatted("NULL").repeat(2));
         site.execute("BEGIN; SAVEPOINT s;" + KEYLESS_INSERT.formatted("'café'") + "COMMIT");
 
         site.assertEqualToSource("SELECT note, day FROM %s ORDER BY note", "t");
@@ -178,7 +179,8 @@ class GeneratedColumnsTest extends TestingSourceBase {
         site.execute("SET TimeZone = 'UTC';" + deleteSql + KEYLESS_INSERT.formatted("NULL"));
         site.startAndAwait();
 
-        assertThat(site.querySite("SELECT day FROM %s WHERE day <> '2026-03-01'", "t", versionBetween)).isEmpty();
+        assertThat(site.querySite("SELECT day FROM %s WHERE day <> '2026-03-01'", "t", versionBetween))
+                .isEmpty();
         site.assertEqualToSource("SELECT day FROM %s ORDER BY day", "t");
     }
 

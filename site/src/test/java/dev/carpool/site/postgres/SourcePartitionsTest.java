@@ -16,6 +16,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -93,6 +94,27 @@ class SourcePartitionsTest extends TestingSourceBase {
         site.startAndAwait();
 
         assertThat(site.querySite(ROWS, "t", versionBetween)).hasSize(1);
+    }
+
+    @Test
+    void keepsEachVersionWhenUnrelatedDdlInvalidatesAllStatements() throws Exception {
+        createSite(SCHEMA);
+        site.waitUntilSourceHasRow("SELECT 1 WHERE pg_stat_get_tuples_inserted('pg_inherits'::regclass) > 0");
+        try (TestingSourceProxy proxy = new TestingSourceProxy(server.getPort())) {
+            site.port = proxy.getPort();
+            site.startAndAwait();
+            AtomicLong versionBetween = new AtomicLong();
+            proxy.interceptor = request -> {
+                if (request.contains(Heartbeats.PREFIX) && versionBetween.get() == 0) {
+                    site.execute("INSERT INTO t VALUES (1, 1)");
+                    versionBetween.set(getCurrentVersion());
+                    site.execute("CREATE SCHEMA other; DELETE FROM t");
+                }
+            };
+            site.awaitVersion();
+
+            assertThat(site.querySite(ROWS, "t", versionBetween.get())).hasSize(1);
+        }
     }
 
     @Test
