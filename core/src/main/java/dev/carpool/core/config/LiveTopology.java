@@ -1,9 +1,13 @@
 package dev.carpool.core.config;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.io.IOException;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,13 +23,19 @@ public final class LiveTopology {
     private final NodeStateFile<Content> file;
     private final Topology configured;
     private final List<Consumer<Topology>> listeners = new ArrayList<>();
+    /** By name, the hubs as the cluster first described them under this configuration. */
+    private final Map<String, NodeAddress> firstHubs = new ConcurrentHashMap<>();
+
     private volatile Versioned current;
     private volatile boolean isStored = true;
 
     /** A topology and the {@link Membership#version} that it belongs to; 0 for a configured one. */
     public record Versioned(long version, Topology topology) {}
 
-    record Content(Topology configured, Versioned received) {}
+    record Content(
+            Topology configured,
+            Versioned received,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, NodeAddress> firstHubs) {}
 
     public LiveTopology(NodeConfig config) {
         file = new NodeStateFile<>(config, "topology", Content.class);
@@ -39,6 +49,19 @@ public final class LiveTopology {
 
     public Versioned getVersioned() {
         return current;
+    }
+
+    /**
+     * Returns the address at which to dial a hub. That of the configuration comes first, since it may be a proxy's or a
+     * gateway's, unless the cluster has since given the name to a hub at another address.
+     */
+    public NodeAddress getDialedAddress(NodeAddress hub) {
+        NodeAddress first = firstHubs.getOrDefault(hub.name(), hub);
+        boolean hasMoved = !first.host().equals(hub.host()) || first.rpcPort() != hub.rpcPort();
+        return configured.hubs().stream()
+                .filter(candidate -> !hasMoved && candidate.name().equals(hub.name()))
+                .findFirst()
+                .orElse(hub);
     }
 
     public boolean isHub(String name) {
@@ -67,6 +90,7 @@ public final class LiveTopology {
             return;
         }
         boolean hasChanged = !received.topology().equals(get());
+        received.topology().hubs().forEach(hub -> firstHubs.putIfAbsent(hub.name(), hub));
         current = received;
         if (hasChanged) {
             LOG.info("The topology has changed: membership_version={}", received.version());
@@ -84,7 +108,7 @@ public final class LiveTopology {
 
     private synchronized void writeFile(Level failureLevel) {
         try {
-            file.write(new Content(configured, current));
+            file.write(new Content(configured, current, firstHubs));
             isStored = true;
         } catch (IOException e) {
             isStored = false;
@@ -95,10 +119,12 @@ public final class LiveTopology {
 
     private Versioned mergeSaved(Content content) {
         Versioned received = content.received();
+        if (content.configured().equals(configured)) {
+            firstHubs.putAll(content.firstHubs());
+            return received;
+        }
         // A replaced node.json may be older or newer than the file, so the nodes of both are accepted. The lower
         // version makes the cluster send its topology again.
-        return content.configured().equals(configured)
-                ? received
-                : new Versioned(received.version() - 1, configured.union(received.topology()));
+        return new Versioned(received.version() - 1, configured.union(received.topology()));
     }
 }

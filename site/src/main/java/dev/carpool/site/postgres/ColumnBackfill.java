@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -35,13 +36,20 @@ final class ColumnBackfill {
     private final SourceState sourceState;
     private final SourceCatalog catalog;
     private final int siteId;
+    private final BooleanSupplier isSessionEnded;
 
-    ColumnBackfill(VersionedStore store, SourceState sourceState, SourceCatalog catalog, int siteId) {
+    ColumnBackfill(
+            VersionedStore store,
+            SourceState sourceState,
+            SourceCatalog catalog,
+            int siteId,
+            BooleanSupplier isSessionEnded) {
         this.store = store;
         this.filler = store.createColumnFiller();
         this.sourceState = sourceState;
         this.catalog = catalog;
         this.siteId = siteId;
+        this.isSessionEnded = isSessionEnded;
     }
 
     /** Records which columns the source has. It runs before the stream, which writes placeholders for the others. */
@@ -221,7 +229,7 @@ final class ColumnBackfill {
     }
 
     private long awaitVersion() {
-        sourceState.heartbeats.awaitCommits();
+        sourceState.heartbeats.awaitCommits(isSessionEnded);
         store.flush();
         return store.getLatestCommitVersion();
     }

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,12 +40,20 @@ final class Heartbeats implements SourceBarrier {
     private @Nullable String outageReason = "connecting";
 
     @Override
-    public synchronized void awaitCommits() {
+    public void awaitCommits() {
+        awaitCommits(() -> false);
+    }
+
+    /** Throws once {@code isCancelled} holds, which it checks at each {@link #requestHeartbeat}. */
+    synchronized void awaitCommits(BooleanSupplier isCancelled) {
         long startNanos = System.nanoTime();
         awaitedSinceNanos = OptionalLong.of(awaitedSinceNanos.orElse(startNanos));
         requestHeartbeat();
         long deadlineNanos = startNanos + TimeUnit.SECONDS.toNanos(BARRIER_TIMEOUT_SECONDS);
         while (completeAtNanos.isEmpty() || completeAtNanos.getAsLong() - startNanos < 0) {
+            if (isCancelled.getAsBoolean()) {
+                throw new CarpoolException(ErrorCode.QUERY_CANCELED, "The wait for a heartbeat was cancelled");
+            }
             if (outageReason != null || !waitUntil(deadlineNanos)) {
                 throw new CarpoolException(
                         ErrorCode.CONNECTION_FAILURE,

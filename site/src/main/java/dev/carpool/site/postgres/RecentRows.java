@@ -31,14 +31,6 @@ record RecentRows(
         Map<String, List<List<@Nullable String>>> valuesByDigest) {
     private static final int MAX_ROW_COUNT = 10_000;
 
-    /** A subtransaction's id is above that of its transaction. */
-    private static final String SQL = """
-            WITH recent AS (
-                SELECT DISTINCT encode(sha256(convert_to(%s, 'UTF8')), 'hex') AS digest, ARRAY[%s] AS texts
-                FROM %s WHERE age(xmin) <= age('%s'::xid) LIMIT %d + 1)
-            SELECT pg_current_snapshot()::text, %s, coalesce(json_object_agg(digest, lists), '{}')
-            FROM (SELECT digest, json_agg(texts) AS lists FROM recent WHERE (SELECT count(*) FROM recent) <= %5$d GROUP BY 1) groups""";
-
     /** Returns the query for {@link #parse}. {@code lsnSql} is from {@link ControlConnection#getSnapshotLsnSql}. */
     static String getSql(
             SourceTable table,
@@ -46,18 +38,24 @@ record RecentRows(
             Collection<String> generatedNames,
             int firstXid,
             String lsnSql) {
-        return SQL.formatted(
-                otherNames.stream()
-                        .map(name -> " || concat(%s, '/')".formatted(SqlText.quoteIdentifier(name)))
-                        .collect(Collectors.joining("", "''", "")),
-                generatedNames.stream()
-                        .map(name -> "CASE WHEN %1$s IS NOT NULL THEN concat(%1$s) END"
-                                .formatted(SqlText.quoteIdentifier(name)))
-                        .collect(Collectors.joining(", ")),
-                table.getSqlName(),
-                Integer.toUnsignedString(firstXid),
-                MAX_ROW_COUNT,
-                lsnSql);
+        // A subtransaction's id is above that of its transaction.
+        return """
+            WITH recent AS (
+                SELECT DISTINCT encode(sha256(convert_to(%s, 'UTF8')), 'hex') AS digest, ARRAY[%s] AS texts
+                FROM %s WHERE age(xmin) <= age('%s'::xid) LIMIT %d + 1)
+            SELECT pg_current_snapshot()::text, %s, coalesce(json_object_agg(digest, lists), '{}')
+            FROM (SELECT digest, json_agg(texts) AS lists FROM recent WHERE (SELECT count(*) FROM recent) <= %5$d GROUP BY 1) groups""".formatted(
+                        otherNames.stream()
+                                .map(name -> " || concat(%s, '/')".formatted(SqlText.quoteIdentifier(name)))
+                                .collect(Collectors.joining("", "''", "")),
+                        generatedNames.stream()
+                                .map(name -> "CASE WHEN %1$s IS NOT NULL THEN concat(%1$s) END"
+                                        .formatted(SqlText.quoteIdentifier(name)))
+                                .collect(Collectors.joining(", ")),
+                        table.getSqlName(),
+                        Integer.toUnsignedString(firstXid),
+                        MAX_ROW_COUNT,
+                        lsnSql);
     }
 
     static RecentRows parse(int firstXid, List<@Nullable String> reply) throws IOException {

@@ -200,6 +200,9 @@ final class ReplicationSession {
                 backfillConnection = null;
                 connections.remove(connection);
             }
+        } catch (SessionRestartException e) {
+            // The stream sees the same DDL at its next heartbeat.
+            heartbeats.requestHeartbeat();
         } catch (SQLException | RuntimeException e) {
             if (aborted.getCount() > 0 && !Objects.equals(e.getMessage(), state.additionError)) {
                 LOGGER.error("Cannot read an added column or table from {}: {}", address, e.getMessage());
@@ -239,7 +242,8 @@ final class ReplicationSession {
         store.flush();
         SourcePosition position = SourcePosition.parse(store.getSourcePosition().orElseThrow());
         long confirmedLsn = slot.requireContinuation(source.control, position.lsn());
-        ColumnBackfill backfill = new ColumnBackfill(store, state, catalog, options.siteId());
+        ColumnBackfill backfill =
+                new ColumnBackfill(store, state, catalog, options.siteId(), () -> aborted.getCount() == 0);
         backfill.updateStatuses();
         Repair repair = Repair.begin(source.control, position, catalog, state.tablesToRepair, backfill, slot.name());
         repair.readRows(new TableReader(source.control, options.siteId(), this::reportProgress), buffer);
@@ -321,6 +325,8 @@ final class ReplicationSession {
             abort();
             writer.interrupt();
             writer.join();
+            // This wakes a backfill that waits for a heartbeat of the ended stream.
+            heartbeats.requestHeartbeat();
             additions.join();
         }
     }

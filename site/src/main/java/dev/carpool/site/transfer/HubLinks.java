@@ -195,13 +195,9 @@ public final class HubLinks implements AutoCloseable {
                 (double) bytes.getTotals().bytesReceived());
     }
 
-    /** A hub in this site's own configuration keeps its address from there, which may be a proxy's or a gateway's. */
     private List<NodeAddress> getDialedHubs(NodeConfig config) {
         return topology.get().getHubsOfSite(config.siteId()).stream()
-                .map(hub -> config.topology().hubs().stream()
-                        .filter(configured -> configured.name().equals(hub.name()))
-                        .findFirst()
-                        .orElse(hub))
+                .map(topology::getDialedAddress)
                 .toList();
     }
 

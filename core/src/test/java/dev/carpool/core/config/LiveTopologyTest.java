@@ -1,0 +1,50 @@
+package dev.carpool.core.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.carpool.core.catalog.CatalogSnapshot;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LiveTopologyTest {
+    private static final NodeAddress PROXY = new NodeAddress("hub-1", "proxy.example", 1, 0, "north");
+    private static final NodeAddress FIRST = new NodeAddress("hub-1", "first.example", 1, 0, "north");
+    private static final NodeAddress SECOND = new NodeAddress("hub-1", "second.example", 1, 0, "north");
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void dialsTheConfiguredAddressUntilAnotherHubHasTheName() {
+        LiveTopology topology = openTopology();
+        topology.update(new LiveTopology.Versioned(1, createTopology(FIRST)));
+        assertThat(topology.getDialedAddress(FIRST)).isEqualTo(PROXY);
+
+        openTopology().update(new LiveTopology.Versioned(2, createTopology(SECOND)));
+        assertThat(openTopology().getDialedAddress(SECOND)).isEqualTo(SECOND);
+    }
+
+    private static Topology createTopology(NodeAddress hub) {
+        return new Topology(List.of(), List.of(hub), List.of(), 1000);
+    }
+
+    private LiveTopology openTopology() {
+        return new LiveTopology(new NodeConfig(
+                "site-1",
+                Role.SITE,
+                1,
+                "127.0.0.1",
+                0,
+                0,
+                directory.resolve("data"),
+                null,
+                directory.resolve("marker"),
+                new TlsFiles(directory, directory, directory),
+                List.of(),
+                new CatalogSnapshot(0, List.of(), List.of()),
+                createTopology(PROXY),
+                Settings.EMPTY));
+    }
+}
