@@ -8,8 +8,8 @@
 
 **Fix:** It remembers the address that the cluster first gave for each hub, also across restarts. Once the cluster gives another, it dials that one.
 
-**What failed on the way:** nothing. Dialing both addresses was rejected, since it would bypass a proxy.
+**What failed on the way:** A site receives no topology before the first change, so a hub whose removal is that change counts by its configured address. A site that is offline from then until the addition still dials the old address. Dialing both addresses was rejected, since it would bypass a proxy.
 
 **Cost:** A site that needs a proxy for the new hub needs a new `node.json`.
 
-**Test:** `LiveTopologyTest.dialsTheConfiguredAddressUntilAnotherHubHasTheName`.
+**Test:** `LiveTopologyTest`.

@@ -91,6 +91,8 @@ public final class LiveTopology {
         }
         boolean hasChanged = !received.topology().equals(get());
         received.topology().hubs().forEach(hub -> firstHubs.putIfAbsent(hub.name(), hub));
+        // A configured hub that the cluster lacks has been removed.
+        configured.hubs().forEach(hub -> firstHubs.putIfAbsent(hub.name(), hub));
         current = received;
         if (hasChanged) {
             LOG.info("The topology has changed: membership_version={}", received.version());

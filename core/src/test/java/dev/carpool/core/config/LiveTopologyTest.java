@@ -26,6 +26,15 @@ class LiveTopologyTest {
         assertThat(openTopology().getDialedAddress(SECOND)).isEqualTo(SECOND);
     }
 
+    @Test
+    void dialsTheNewAddressOfAHubWhoseRemovalWasTheFirstChange() {
+        LiveTopology topology = openTopology();
+        topology.update(new LiveTopology.Versioned(1, new Topology(List.of(), List.of(), List.of(), 1000)));
+        topology.update(new LiveTopology.Versioned(2, createTopology(SECOND)));
+
+        assertThat(topology.getDialedAddress(SECOND)).isEqualTo(SECOND);
+    }
+
     private static Topology createTopology(NodeAddress hub) {
         return new Topology(List.of(), List.of(hub), List.of(), 1000);
     }
