@@ -103,6 +103,9 @@ final class Decorrelator {
                             ? joinExists(outer, rows, apply.output())
                             : joinScalar(outer, rows, apply));
         }
+        if (isRowMembership(comparison, subquery)) {
+            return attachRowMembership(apply, comparison, input, outerValues);
+        }
         boolean isMembership = isSimple && comparison.isCall("=");
         Expression value = isMembership ? comparison.getChildren().getLast() : comparison;
         Column column = createColumn(value.type());
@@ -126,6 +129,38 @@ final class Decorrelator {
                 && Comparisons.isComparison(call.name())
                 && !Predicates.usesAny(call.arguments().getFirst(), subquery.getOutput())
                 && Predicates.usesOnly(call.arguments().getLast(), subquery.getOutput());
+    }
+
+    /** The subquery is evaluated three times, so it must be repeatable and have no subqueries of its own. */
+    private static boolean isRowMembership(Expression comparison, Relation subquery) {
+        return comparison.isCall("and")
+                && !Expressions.canFail(comparison)
+                && comparison.getChildren().stream()
+                        .allMatch(field -> field.isCall("=") && isSimpleComparison(field, subquery))
+                && Relations.isRepeatable(subquery)
+                && Relations.streamNodes(subquery).noneMatch(Decorrelator::hasSubquery);
+    }
+
+    /** Evaluates {@code (a, b) IN (...)} with a hash join. Only the rows with a NULL are compared with all of the other side. */
+    private Relation attachRowMembership(
+            Apply apply, Expression comparison, Relation input, UnaryOperator<Expression> outerValues) {
+        List<Expression> conditions = new ArrayList<>(List.of(comparison));
+        for (int operandIndex : List.of(0, 1)) {
+            Expression hasNull = or(comparison.getChildren().stream()
+                    .map(field -> isNull(field.getChildren().get(operandIndex)))
+                    .toList());
+            conditions.add(and(List.of(hasNull, isNull(comparison))));
+        }
+        List<Column> results = createColumns(conditions);
+        Relation rows = input;
+        for (int index = 0; index < conditions.size(); index++) {
+            Relation matches = new Relation.Filter(apply.subquery(), conditions.get(index));
+            rows = attachSubquery(
+                    new Apply(rows, ApplyKind.EXISTS, matches, null, results.get(index)), rows, outerValues);
+        }
+        Expression value = toThreeValued(results.getFirst(), or(List.copyOf(results.subList(1, results.size()))));
+        return new Project(
+                rows, concat(Relations.toIdentity(input.getOutput()), List.of(new Assignment(apply.output(), value))));
     }
 
     private Relation attachLateral(Join join, Relation input, UnaryOperator<Expression> outerValues) {

@@ -242,6 +242,13 @@ final class BoundaryAgreementTest {
     }
 
     @Test
+    void rowMembershipKeepsItsNulls() {
+        assertAgreement(
+                "SELECT order_id, CASE WHEN {{true;amount > 5}} THEN (shop_id, quantity, kind) {{IN;NOT IN}} (SELECT shop_id, quantity * 1, kind FROM orders b WHERE {{false;order_id < 4;order_id > 4;b.order_id <> a.order_id}}) END FROM orders a ORDER BY 1",
+                "UTC");
+    }
+
+    @Test
     void longDisjunctionKeepsItsNulls() {
         String pairs = IntStream.range(0, 100)
                 .mapToObj(number -> "(%d, %d)".formatted(number % 3, number))

@@ -63,6 +63,12 @@ final class PlanShapeTest {
     }
 
     @Test
+    void rowMembershipComparesOnlyRowsWithANullWithAllOthers() {
+        assertThat(compileSql("SELECT (shop_id, quantity) NOT IN (SELECT quantity, shop_id FROM orders) FROM orders"))
+                .containsPattern("INNER JOIN .* ON \\(\\(\\S+ = \\S+\\) AND \\(\\S+ = \\S+\\)\\)");
+    }
+
+    @Test
     void hidesALongDisjunctionFromTheOptimizer() {
         String pairs = IntStream.range(0, 100)
                 .mapToObj(number -> "(%1$d, %1$d)".formatted(number))
