@@ -47,8 +47,14 @@ final class DdlCursor extends TokenCursor {
         return name;
     }
 
-    /** Skips one token, or a whole group in parentheses or brackets. The group of a rule has semicolons. */
+    /**
+     * Skips one token, or a whole group in parentheses or brackets. The group of a rule has semicolons. It throws at the
+     * start of a table's statement, which follows a missing semicolon.
+     */
     void skipGroup() {
+        if (isAtAny("create", "alter") && peek(peek(1).is("unlogged") ? 2 : 1).is("table")) {
+            throw createSyntaxError("\";\"");
+        }
         int depth = 0;
         do {
             if (isAtEnd() || (depth > 0 && isAtAny(";") && peek(1).isAnyOf("create", "alter"))) {

@@ -126,9 +126,6 @@ public final class SchemaParser {
             throw tokens.createSyntaxError("a DDL statement");
         }
         while (!tokens.isAtEnd() && !tokens.accept(";")) {
-            if (tokens.isAtAny("create", "alter") && tokens.peek(1).is("table")) {
-                throw tokens.createSyntaxError("\";\"");
-            }
             if (tokens.accept("begin", "atomic") && !tokens.isAtAny("end")) {
                 while (!tokens.accept(";", "end")) {
                     tokens.skipGroup();

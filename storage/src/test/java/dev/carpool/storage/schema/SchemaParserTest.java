@@ -163,6 +163,10 @@ class SchemaParserTest {
                 "CREATE TABLE t (id int); ALTER TABLE t ALTER id SET DEFAULT 1 ALTER id SET NOT NULL",
                 "CREATE TABLE t (id int); ALTER TABLE t ADD note text, PRIMARY KEY (id)",
                 "CREATE TABLE t (id int); ALTER TABLE t ADD note text, amount int",
+                "CREATE TABLE t (id int); ALTER TABLE t ALTER id SET NOT NULL CREATE TABLE u (id int)",
+                "CREATE TABLE t (id int); ALTER TABLE s OWNER TO ann CREATE TABLE u (id int)",
+                "CREATE TABLE t (id int); ALTER TABLE s OWNER TO ann ALTER TABLE t ADD PRIMARY KEY (id)",
+                "CREATE TABLE t (id int) CREATE UNLOGGED TABLE u (id int)",
                 "CREATE TABLE t (id int) ALTER TABLE t ADD PRIMARY KEY (id)",
                 "CREATE TABLE t (id int); ALTER TABLE tt ADD PRIMARY KEY (id)",
                 "CREATE DOMAIN d AS int DEFAULT 1; CREATE TABLE t (id d); ALTER DOMAIN d SET DEFAULT 2"
