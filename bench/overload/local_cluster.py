@@ -54,14 +54,11 @@ class LocalCluster(ClusterDriver):
         super().start_nodes({**settings, **self.settings}, *options)
 
     def add_analysts(self, *names: str) -> list[str]:
-        """Restarts the cluster with these users, and returns their tokens."""
-        self.run_command("down")
-        topology_file = self.directory / "topology.json"
-        users = [{"name": name, "role": "analyst"} for name in names]
-        topology_file.write_text(json.dumps({**json.loads(topology_file.read_text()), "users": users}))
-        self.run_command("configure", f"--topology={topology_file}")
-        self.run_command("up")
-        return [user["token"] for user in json.loads((self.directory / "users.json").read_text())["users"][1:]]
+        """Returns their tokens."""
+        for name in names:
+            self.run_command("set-user", name, "--role=analyst")
+        tokens = {user["account"]["name"]: user["token"] for user in json.loads((self.directory / "users.json").read_text())["users"]}
+        return [tokens[name] for name in names]
 
     def generate_distinct_queries(self, count: int, seed: int) -> list[str]:
         _, *queries = self.generate_trace("--workload=cold-burst", f"--burst-size={count}", f"--seed={seed}")
