@@ -30,7 +30,9 @@ public final class DuckDbErrors {
             new Rule(
                     "^(IO|TransactionContext|FATAL):.*(No space left on device|Disk quota exceeded)",
                     ErrorCode.DISK_FULL),
-            new Rule("^(TransactionContext|FATAL):.*(Input/output error|Read-only file system)", ErrorCode.IO_ERROR),
+            new Rule(
+                    "(?s)^(TransactionContext|FATAL):.*(Input/output error|Read-only file system|fsync failed!)",
+                    ErrorCode.IO_ERROR),
             new Rule("^(IO|FATAL):.*(?i:corrupt|checksum)", ErrorCode.DATA_CORRUPTED),
             new Rule("^IO:", ErrorCode.IO_ERROR),
             new Rule(

@@ -148,7 +148,7 @@ final class CommitQueue {
 
     /**
      * Returns the version above which commits followed a schema change at {@code epochMicros}, by the site's clock or by the
-     * hub's. The monotonic clocks overrule both where they can.
+     * hub's. The hub's monotonic bounds correct that where they can.
      */
     synchronized long findVersionAt(long catalogVersion, long epochMicros) {
         long version = clusterEpochNanos.stream()
@@ -158,7 +158,13 @@ final class CommitQueue {
         if (interval == null) {
             return version;
         }
-        long earlierVersion = interval.startNanos == null ? 0 : timeline.findVersionBefore(interval.startNanos);
+        long earlierVersion = 0;
+        if (interval.startNanos != null && clusterEpochNanos.isPresent()) {
+            // A restored cluster can adopt a catalog long after its change, so the hub's wall clock must agree.
+            long changeNanos = clusterEpochNanos.getAsLong() + TimeUnit.MICROSECONDS.toNanos(epochMicros);
+            earlierVersion = timeline.findVersionBefore(
+                    changeNanos - interval.startNanos < 0 ? changeNanos : interval.startNanos);
+        }
         return Math.min(Math.max(version, earlierVersion), timeline.findVersionAt(interval.endNanos));
     }
 

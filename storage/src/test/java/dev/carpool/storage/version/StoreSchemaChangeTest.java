@@ -284,17 +284,29 @@ class StoreSchemaChangeTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"-5, -5", "0, 5", "5, 0"})
-    void placesAMissedDropByItsAgeWhateverTheClocksSay(int coordinatorOffsetMinutes, int hubOffsetMinutes)
-            throws InterruptedException {
+    @CsvSource({"-5, -5", "0, -5", "5, 0"})
+    void placesAMissedDropByItsAge(int coordinatorOffsetMinutes, int hubOffsetMinutes) throws InterruptedException {
         createStore("id int PRIMARY KEY");
         upsertRow("1");
         // The store records the time of a commit at most every 250 ms.
         Thread.sleep(260);
-        long dropMicros = getEpochMicros(Duration.ofMinutes(coordinatorOffsetMinutes));
         store.observeClusterTime(getEpochMicros(Duration.ofMinutes(hubOffsetMinutes)));
+        long dropMicros = getEpochMicros(Duration.ofMinutes(coordinatorOffsetMinutes));
         store.observeCatalogAges(Map.of(1L, new CatalogChangeAges.Age(0, 0L)), System.nanoTime());
         long version = upsertRow("2");
+        changeOffline(dropMicros, "CREATE TABLE other (site_id int);", createDdl("id int PRIMARY KEY"));
+
+        assertThat(readRows(version)).containsExactly("7|2");
+    }
+
+    @Test
+    void keepsTheLateRowsOfADropThatARestoredClusterAdoptsLater() throws InterruptedException {
+        createStore("id int PRIMARY KEY");
+        long dropMicros = getEpochMicros(Duration.ofMinutes(-1));
+        long version = upsertRow("2");
+        Thread.sleep(260);
+        store.observeClusterTime(getEpochMicros(Duration.ZERO));
+        store.observeCatalogAges(Map.of(1L, new CatalogChangeAges.Age(0, 0L)), System.nanoTime());
         changeOffline(dropMicros, "CREATE TABLE other (site_id int);", createDdl("id int PRIMARY KEY"));
 
         assertThat(readRows(version)).containsExactly("7|2");
