@@ -39,14 +39,15 @@ final class KeylessChanges {
         if (storedDeleteCount > 0) {
             deleteStoredRows(connection, table, stagedSql, storedDeleteCount);
         }
-        Database.execute(
+        RowInserts.insertRows(
                 connection,
-                "INSERT INTO %s BY NAME SELECT %5$s, %3$s, %4$s FROM %s WHERE %s > 0 AND %s > %3$s"
-                        .formatted(table.getHistorySql(), stagedSql, ADDED, REMOVED, table.getInsertedSql()));
-        Database.execute(
+                table.getHistorySql(),
+                "SELECT %s, %s, %s FROM %s WHERE %2$s > 0 AND %3$s > %2$s"
+                        .formatted(table.getInsertedSql(), ADDED, REMOVED, stagedSql));
+        RowInserts.insertRows(
                 connection,
-                "INSERT INTO %s BY NAME SELECT %s, %s FROM %s WHERE %s = 0"
-                        .formatted(table.getLiveSql(), table.getInsertedSql(), ADDED, stagedSql, REMOVED));
+                table.getLiveSql(),
+                "SELECT %s, %s FROM %s WHERE %s = 0".formatted(table.getInsertedSql(), ADDED, stagedSql, REMOVED));
         staging.drop();
     }
 
@@ -115,10 +116,14 @@ final class KeylessChanges {
                     "Table \"%s\" has %d of %d deleted rows"
                             .formatted(table.getSchema().name(), actualCount, expectedCount));
         }
-        Database.execute(connection, """
-                INSERT INTO %s BY NAME SELECT t.*, r.version AS %s FROM %s t JOIN temp.removals r ON t.rowid = r.row_id
-                WHERE t.%s < r.version;
-                DELETE FROM %3$s t USING temp.removals r WHERE t.rowid = r.row_id;
-                DROP TABLE temp.removals""".formatted(table.getHistorySql(), REMOVED, table.getLiveSql(), ADDED));
+        RowInserts.insertRows(
+                connection,
+                table.getHistorySql(),
+                "SELECT t.*, r.version AS %s FROM %s t JOIN temp.removals r ON t.rowid = r.row_id WHERE t.%s < r.version"
+                        .formatted(REMOVED, table.getLiveSql(), ADDED));
+        Database.execute(
+                connection,
+                "DELETE FROM %s t USING temp.removals r WHERE t.rowid = r.row_id; DROP TABLE temp.removals"
+                        .formatted(table.getLiveSql()));
     }
 }

@@ -68,10 +68,12 @@ final class TableWriter {
     }
 
     private void deleteRows(DuckDBConnection connection, String conditionSql, long version) throws SQLException {
-        Database.execute(
+        RowInserts.insertRows(
                 connection,
-                "INSERT INTO %s BY NAME SELECT *, %d AS %6$s FROM %s WHERE %s < %2$d AND (%s); DELETE FROM %3$s WHERE %5$s"
-                        .formatted(table.getHistorySql(), version, table.getLiveSql(), ADDED, conditionSql, REMOVED));
+                table.getHistorySql(),
+                "SELECT *, %d AS %s FROM %s WHERE %s < %1$d AND (%s)"
+                        .formatted(version, REMOVED, table.getLiveSql(), ADDED, conditionSql));
+        Database.execute(connection, "DELETE FROM %s WHERE %s".formatted(table.getLiveSql(), conditionSql));
     }
 
     private void applyRowChanges(DuckDBConnection connection, List<VersionedChange> changes) throws SQLException {
@@ -104,22 +106,25 @@ final class TableWriter {
                 WINDOW by_key AS (PARTITION BY %s ORDER BY %s)""".formatted(ADDED, REMOVED, IS_FIRST, stagedSql, partition, SEQUENCE));
         if (lookupFilter.isPresent()) {
             String match = "s." + IS_FIRST + " AND " + lookupFilter.get() + " AND " + table.getKeyJoinSql("t", "s");
-            Database.execute(
+            RowInserts.insertRows(
                     connection,
-                    "INSERT INTO %s BY NAME SELECT t.*, s.%s AS %5$s FROM %s t, temp.images s WHERE %s AND t.%2$s < s.%2$s"
-                            .formatted(table.getHistorySql(), ADDED, table.getLiveSql(), match, REMOVED));
+                    table.getHistorySql(),
+                    "SELECT t.*, s.%s AS %s FROM %s t, temp.images s WHERE %s AND t.%1$s < s.%1$s"
+                            .formatted(ADDED, REMOVED, table.getLiveSql(), match));
             Database.execute(
                     connection, "DELETE FROM %s t USING temp.images s WHERE %s".formatted(table.getLiveSql(), match));
         }
         String columns = table.getInsertedSql() + ", " + ADDED;
-        Database.execute(
+        RowInserts.insertRows(
                 connection,
-                "INSERT INTO %s BY NAME SELECT %s, %s FROM temp.images WHERE %s = 0 AND %3$s > %s"
-                        .formatted(table.getHistorySql(), columns, REMOVED, IS_DELETE, ADDED));
-        Database.execute(
+                table.getHistorySql(),
+                "SELECT %s, %s FROM temp.images WHERE %s = 0 AND %2$s > %s"
+                        .formatted(columns, REMOVED, IS_DELETE, ADDED));
+        RowInserts.insertRows(
                 connection,
-                "INSERT INTO %s BY NAME SELECT %s FROM temp.images WHERE %s = 0 AND %s IS NULL ORDER BY %s"
-                        .formatted(table.getLiveSql(), columns, IS_DELETE, REMOVED, SEQUENCE));
+                table.getLiveSql(),
+                "SELECT %s FROM temp.images WHERE %s = 0 AND %s IS NULL".formatted(columns, IS_DELETE, REMOVED),
+                "ORDER BY " + SEQUENCE);
         Database.execute(connection, "DROP TABLE temp.images");
     }
 

@@ -58,11 +58,12 @@ public final class VersionedTable {
         String orderBy = order.isEmpty() || isSorted(connection, relationSql, order.getFirst())
                 ? ""
                 : " ORDER BY " + joinSql(order, column -> column.type().toSortKeySql(quoteIdentifier(column.name())));
-        Database.execute(
+        RowInserts.insertRows(
                 connection,
-                "INSERT INTO %s BY NAME SELECT %s, %d AS %s FROM %s%s"
-                        .formatted(
-                                liveSql, getInsertedSql(), VersionedStore.IMPORT_VERSION, ADDED, relationSql, orderBy));
+                liveSql,
+                "SELECT %s, %d AS %s FROM %s"
+                        .formatted(getInsertedSql(), VersionedStore.IMPORT_VERSION, ADDED, relationSql),
+                orderBy);
     }
 
     /** Returns the values of a primary key that occurs more than once, as text. */
