@@ -151,9 +151,12 @@ final class CommitQueue {
      * hub's. The hub's monotonic bounds correct that where they can.
      */
     synchronized long findVersionAt(long catalogVersion, long epochMicros) {
+        // Versions can be ahead of the site's clock, since they follow the fastest clock of the cluster.
+        long ownNanos = System.nanoTime() - TimeUnit.MICROSECONDS.toNanos(clock.getWallVersion() - epochMicros);
+        long ownVersion = Math.max(epochMicros, timeline.findVersionBefore(ownNanos));
         long version = clusterEpochNanos.stream()
                 .map(epochNanos -> timeline.findVersionAt(epochNanos + TimeUnit.MICROSECONDS.toNanos(epochMicros)))
-                .reduce(epochMicros, Math::min);
+                .reduce(ownVersion, Math::min);
         ChangeInterval interval = intervalsByCatalogVersion.get(catalogVersion);
         if (interval == null) {
             return version;

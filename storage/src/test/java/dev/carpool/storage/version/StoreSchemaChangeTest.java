@@ -313,6 +313,20 @@ class StoreSchemaChangeTest {
     }
 
     @Test
+    void dropsTheEarlyRowsOfASiteWhoseVersionsFollowAnotherClock() throws InterruptedException {
+        createStore("id int PRIMARY KEY");
+        store.closeVersion(getEpochMicros(Duration.ofMinutes(5)));
+        upsertRow("1");
+        // The store records the time of a commit at most every 250 ms.
+        Thread.sleep(300);
+        long dropMicros = getEpochMicros(Duration.ZERO);
+        long version = upsertRow("2");
+        changeOffline(dropMicros, "CREATE TABLE other (site_id int);", createDdl("id int PRIMARY KEY"));
+
+        assertThat(readRows(version)).containsExactly("7|2");
+    }
+
+    @Test
     @ExpectedToFail(value = "late_commits_follow_site_clock", withExceptions = AssertionError.class)
     void dropsTheEarlyRowsOfASiteWhoseClockIsAheadWithoutTheAgeOfTheDrop() throws InterruptedException {
         assertThat(readRowsAfterMissedDrop(Duration.ofMinutes(-5))).containsExactly("7|2");
