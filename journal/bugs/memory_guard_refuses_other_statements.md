@@ -6,10 +6,10 @@
 
 **Cause:** Repetitions ran one at a time, but beside the first runs of new statements, and beside each other after a wait of 10 s. So a second oversized query was enough.
 
-**Fix:** Only a repetition that ran by itself is refused. Any other runs a third time, while new statements wait. If it cannot run by itself even then, it fails with 53200, which the leader retries.
+**Fix:** Only the newest of the statements during which the memory grew is interrupted. The others are interrupted if it grows further in the 500 ms before the repetition, or after six such interruptions without a refusal. A statement that is interrupted beside others gets a third run.
 
-**What failed on the way:** A read-write lock would have delayed each new statement by 10 s for as long as a third run lasts. The exclusion now ends after 10 s.
+**What failed on the way:** The first fix interrupted them all, and made new statements wait for a third run. The tester of the hubs' fixes showed that this stalled a hub for 10 s at a time, took 50 s to refuse an oversized query, and still failed a long one. A second version interrupted older statements unless the memory had returned below the limit, but the allocator keeps freed memory for seconds.
 
-**Cost:** On a busy node, an oversized query is interrupted three times instead of twice, and other statements wait for its last run.
+**Cost:** If the cause is an older statement, the memory grows further before it is stopped. A statement that starts just after an oversized one in three successive runs is still refused.
 
-**Test:** `StatementLimitsTest.repetitionBesideAnotherStatementIsNotRefused`.
+**Test:** `StatementLimitsTest.olderStatementOutlastsAnOversizedOne` and `repetitionBesideAnotherStatementIsNotRefused`.

@@ -6,12 +6,12 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -21,9 +21,8 @@ import org.slf4j.LoggerFactory;
  * Stops statements whose values outgrow the process. DuckDB's memory_limit does not count the text in the vectors that pass
  * between its operators, and a vector has 2,048 values of any size.
  *
- * <p>The process's memory does not tell which statement has used it. So each statement during which it grew past the limit is
- * interrupted, and they are repeated one at a time. New statements still start meanwhile, so one that is interrupted again
- * beside another runs a third time, while the others wait. It is thread-safe.
+ * <p>The process's memory does not tell which statement has used it. So of the statements during which it grew past the limit,
+ * the newest is interrupted and repeated. The others are interrupted only if it grows further. It is thread-safe.
  */
 public final class NativeMemoryGuard {
     private static final Logger LOG = LoggerFactory.getLogger(NativeMemoryGuard.class);
@@ -39,23 +38,39 @@ public final class NativeMemoryGuard {
     /** An endless repetition delays the others by at most this. */
     private static final long MAX_TURN_WAIT_SECONDS = 10;
 
+    /** For this long, further growth is attributed to an interrupted statement that has not ended yet. */
+    private static final long MAX_STOP_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    /** Growth that goes on during this pause before a repetition is attributed to an older statement. */
+    private static final Duration REPETITION_DELAY = Duration.ofMillis(500);
+
+    private static final int MAX_ATTEMPT_COUNT = 3;
+
+    /** How often newer statements are interrupted in place of an older one, unless one of them is refused. */
+    private static final int MAX_EXEMPTION_COUNT = 2 * MAX_ATTEMPT_COUNT;
+
     private static final Statements PROCESS_STATEMENTS = new Statements();
 
     private final long limitBytes;
     private final LongSupplier nativeBytes;
     private final Statements statements;
 
-    /** The watched statements of all guards that read the same memory. */
+    /** The watched statements of all guards that read the same memory. Its monitor also guards their attempts. */
     private static final class Statements {
-        final Semaphore repetitionPermits = new Semaphore(1, true);
-        final Semaphore runPermits = new Semaphore(Integer.MAX_VALUE, true);
-        final AtomicInteger runningCount = new AtomicInteger();
-    }
+        final Lock repetitionLock = new ReentrantLock(true);
 
-    private record Permits(Semaphore semaphore, int count) {}
+        /** Oldest first. */
+        final List<Attempt> running = new ArrayList<>();
+
+        /** The latest reading, or Long.MAX_VALUE if no running statement has seen one. */
+        long latestBytes = Long.MAX_VALUE;
+    }
 
     /** One run of a statement. */
     private static final class Attempt {
+        long minBytes;
+        int exemptionCount;
+        long exceededAtNanos;
         volatile boolean isExceeded;
         volatile boolean hasOverlapped;
     }
@@ -77,86 +92,102 @@ public final class NativeMemoryGuard {
     }
 
     /**
-     * Calls {@code work}, at most three times. It must run its statements through {@link CancellationScope#callDatabase}.
-     * Throws PROGRAM_LIMIT_EXCEEDED if the memory passes the limit during a repetition beside no other statement, and
-     * OUT_OF_MEMORY, which callers retry, if no repetition ran by itself.
+     * Calls {@code work}, which must run its statements through {@link CancellationScope#callDatabase}. Throws
+     * PROGRAM_LIMIT_EXCEEDED if it is interrupted twice, or three times if other statements ran beside the second.
      */
     public <T> T call(Supplier<T> work) {
-        Permits shared = new Permits(statements.runPermits, 1);
-        List<List<Permits>> permitsByAttempt = List.of(
-                List.of(shared),
-                List.of(new Permits(statements.repetitionPermits, 1), shared),
-                List.of(new Permits(statements.runPermits, Integer.MAX_VALUE)));
-        for (int index = 0; ; index++) {
+        for (int attemptCount = 1; ; attemptCount++) {
             Attempt attempt = new Attempt();
+            boolean isLocked = attemptCount > 1 && awaitTurn();
             try {
-                return callWithPermits(permitsByAttempt.get(index), () -> callWatched(work, attempt));
+                return callWatched(work, attempt);
             } catch (CarpoolException e) {
                 if (!attempt.isExceeded) {
                     throw e;
                 }
-                if (index > 0 && !attempt.hasOverlapped) {
+                if (attemptCount == MAX_ATTEMPT_COUNT || (attemptCount > 1 && !attempt.hasOverlapped)) {
+                    synchronized (statements) {
+                        statements.running.forEach(other -> other.exemptionCount = 0);
+                    }
                     throw new CarpoolException(
                             ErrorCode.PROGRAM_LIMIT_EXCEEDED,
                             "The query's intermediate values exceed the node's limit of %d MiB outside the heap"
                                     .formatted(limitBytes >> 20),
                             e);
                 }
-                if (index == permitsByAttempt.size() - 1) {
-                    throw new CarpoolException(
-                            ErrorCode.OUT_OF_MEMORY,
-                            "The running queries exceed the node's limit of %d MiB outside the heap"
-                                    .formatted(limitBytes >> 20),
-                            e);
-                }
                 LOG.warn(
                         "Repeating a statement during which memory outside the heap exceeded limit_mib={}",
                         limitBytes >> 20);
+            } finally {
+                if (isLocked) {
+                    statements.repetitionLock.unlock();
+                }
             }
         }
     }
 
     /** The memory is first read at the first poll, which short statements never reach. */
     private <T> T callWatched(Supplier<T> work, Attempt attempt) {
-        AtomicLong minBytes = new AtomicLong(Long.MAX_VALUE);
-        statements.runningCount.incrementAndGet();
+        synchronized (statements) {
+            attempt.minBytes = statements.latestBytes;
+            statements.running.add(attempt);
+        }
         try {
-            return CancellationScope.call(
-                    () -> {
-                        if (statements.runningCount.get() > 1) {
-                            attempt.hasOverlapped = true;
-                        }
-                        long byteCount = nativeBytes.getAsLong();
-                        long growthBytes = byteCount - minBytes.accumulateAndGet(byteCount, Math::min);
-                        if (byteCount > limitBytes && growthBytes > MIN_GROWTH_BYTES) {
-                            attempt.isExceeded = true;
-                        }
-                        return attempt.isExceeded;
-                    },
-                    work);
+            return CancellationScope.call(() -> pollMemory(attempt), work);
         } finally {
-            statements.runningCount.decrementAndGet();
+            synchronized (statements) {
+                if (attempt.isExceeded) {
+                    // The others start again from what the statement has left behind.
+                    statements.latestBytes = nativeBytes.getAsLong();
+                    statements.running.forEach(other -> other.minBytes = statements.latestBytes);
+                }
+                statements.running.remove(attempt);
+                if (statements.running.isEmpty()) {
+                    statements.latestBytes = Long.MAX_VALUE;
+                }
+            }
         }
     }
 
-    /** Goes on without the permits that are not free in time. Those that exclude all other statements expire. */
-    private static <T> T callWithPermits(List<Permits> required, Supplier<T> body) {
-        CompletableFuture<Boolean> end = new CompletableFuture<>();
-        try {
-            for (Permits permits : required) {
-                if (permits.semaphore().tryAcquire(permits.count(), MAX_TURN_WAIT_SECONDS, TimeUnit.SECONDS)) {
-                    var _ = end.thenRun(() -> permits.semaphore().release(permits.count()));
-                    if (permits.count() > 1) {
-                        var _ = end.completeOnTimeout(true, MAX_TURN_WAIT_SECONDS, TimeUnit.SECONDS);
+    /** Marks the statements that are to be interrupted, and returns whether {@code polled} is one of them. */
+    private boolean pollMemory(Attempt polled) {
+        synchronized (statements) {
+            if (!statements.running.contains(polled)) {
+                return false;
+            }
+            long byteCount = nativeBytes.getAsLong();
+            long nowNanos = System.nanoTime();
+            statements.latestBytes = byteCount;
+            statements.running.forEach(attempt -> attempt.minBytes = Math.min(attempt.minBytes, byteCount));
+            boolean isStopping = statements.running.stream()
+                    .anyMatch(attempt -> attempt.isExceeded && nowNanos - attempt.exceededAtNanos < MAX_STOP_NANOS);
+            if (byteCount > limitBytes && !isStopping) {
+                List<Attempt> suspects = statements.running.stream()
+                        .filter(attempt -> byteCount - attempt.minBytes > MIN_GROWTH_BYTES)
+                        .toList();
+                for (Attempt attempt : suspects) {
+                    if (!attempt.isExceeded
+                            && (attempt.equals(suspects.getLast()) || attempt.exemptionCount >= MAX_EXEMPTION_COUNT)) {
+                        attempt.hasOverlapped = statements.running.size() > 1;
+                        attempt.exceededAtNanos = nowNanos;
+                        attempt.isExceeded = true;
+                    } else if (!attempt.isExceeded) {
+                        attempt.minBytes = byteCount;
+                        attempt.exemptionCount++;
                     }
                 }
             }
-            return body.get();
+            return polled.isExceeded;
+        }
+    }
+
+    private boolean awaitTurn() {
+        try {
+            Thread.sleep(REPETITION_DELAY);
+            return statements.repetitionLock.tryLock(MAX_TURN_WAIT_SECONDS, TimeUnit.SECONDS);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new CarpoolException(ErrorCode.CANNOT_CONNECT_NOW, "The node is stopping", e);
-        } finally {
-            end.complete(true);
         }
     }
 

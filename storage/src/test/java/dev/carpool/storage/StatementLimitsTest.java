@@ -7,6 +7,7 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -76,6 +77,34 @@ class StatementLimitsTest {
         });
 
         assertThat(result).isEqualTo("7");
+    }
+
+    @Test
+    void olderStatementOutlastsAnOversizedOne() {
+        CompletableFuture<Boolean> firstPoll = new CompletableFuture<>();
+        NativeMemoryGuard guard = new NativeMemoryGuard(2 * GIB, () -> {
+            long byteCount = nativeBytes.get();
+            firstPoll.complete(true);
+            return byteCount;
+        });
+        AtomicBoolean isCancelled = new AtomicBoolean();
+        CompletableFuture<String> older = CompletableFuture.supplyAsync(
+                () -> CancellationScope.call(isCancelled::get, () -> guard.call(() -> runQuery(ENDLESS_SQL))),
+                task -> Thread.ofPlatform().start(task));
+        firstPoll.join();
+
+        assertFails(
+                () -> guard.call(() -> {
+                    // The allocator keeps what an interrupted run has freed.
+                    nativeBytes.addAndGet(3 * GIB);
+                    return CancellationScope.callDatabase(
+                            database, connection -> Database.query(connection, ENDLESS_SQL, _ -> true));
+                }),
+                ErrorCode.PROGRAM_LIMIT_EXCEEDED);
+        isCancelled.set(true);
+
+        assertFails(() -> CarpoolException.joinOrThrow(older), ErrorCode.QUERY_CANCELED);
+        assertThat(runCount).hasValue(1);
     }
 
     @Test
