@@ -8,7 +8,7 @@
 
 **Fix:** None, so the bug is open. The hub lacks the site's changes, and only two things could replace them. A longer wait delays every such query in each real outage, and `waitsOutABriefOutageInsteadOfAnsweringFromAStaleVersion` requires an answer within 25 s. A change log for every aggregate that was read once sends bytes that mostly no query reads, and cannot update the scenario's `min` and `max`.
 
-**What failed on the way:** Both alternatives were rejected by that argument, and not built.
+**What failed on the way:** Starting the change log at an aggregate's first read was built, and made the test below pass. It was undone: a total of 54 bytes that was read once then cost 5,507 bytes after 100 commits, which breaks the bound of twice the bytes without sharing. It also does nothing for `min` and `max`. The longer wait was not built.
 
 **Cost:** None.
 

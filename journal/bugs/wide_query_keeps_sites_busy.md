@@ -10,6 +10,6 @@
 
 **What failed on the way:** Nothing.
 
-**Cost:** None.
+**Cost:** None. The tester's query is still slow: 27 s on an overloaded machine, with the C1 compiler only.
 
 **Test:** `FragmentEvaluatorTest.manyFilteredMeasuresRunWithoutFilterClauses`. The repetition has no test of its own, since only its duration shows.
