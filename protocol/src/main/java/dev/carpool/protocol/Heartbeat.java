@@ -36,7 +36,7 @@ public record Heartbeat(
     /**
      * A hub's state.
      *
-     * @param latestCommitVersion the highest commit version that any site has reported to the hub, except the future ones
+     * @param latestCommitVersion the highest version that any site has reported to the hub as committed or closed, except the future ones
      * @param futureCommitVersions by site id, the latest commits that are implausibly far ahead of the hub's clock
      * @param recoveryCount grows when a site gets a new incarnation
      * @param epochMicros the hub's clock

@@ -228,7 +228,8 @@ public final class HubExecutor implements AutoCloseable {
         lastHeartbeat = current;
         return new Heartbeat.Reply(
                 gateway.getConnectedSites().subtract(store.getUnfilledSites()),
-                gateway.getLatestCommitVersion(),
+                // A new leader must not take a version below those at which the hubs hold an offline site's data.
+                Math.max(gateway.getLatestCommitVersion(), gateway.getLatestClosedVersion()),
                 gateway.getFutureCommitVersions(),
                 gateway.countRecoveries(),
                 ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()),

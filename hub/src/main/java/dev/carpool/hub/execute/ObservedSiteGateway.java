@@ -103,6 +103,11 @@ public final class ObservedSiteGateway implements SiteGateway {
     }
 
     @Override
+    public long getLatestClosedVersion() {
+        return delegate.getLatestClosedVersion();
+    }
+
+    @Override
     public Map<Integer, Long> getFutureCommitVersions() {
         return delegate.getFutureCommitVersions();
     }

@@ -78,6 +78,15 @@ final class RemoteSiteGateway implements SiteGateway {
     }
 
     @Override
+    public long getLatestClosedVersion() {
+        long maxVersion = getMaxPlausibleVersion();
+        return topology.get().getSiteIds().stream()
+                .mapToLong(siteId -> marks.getMark(siteId).closedVersion())
+                .filter(version -> version <= maxVersion)
+                .reduce(0, Math::max);
+    }
+
+    @Override
     public Map<Integer, Long> getFutureCommitVersions() {
         long maxVersion = getMaxPlausibleVersion();
         return sites.getLatestCommitVersion() <= maxVersion

@@ -128,6 +128,11 @@ public interface SiteGateway {
         return 0;
     }
 
+    /** Returns the highest plausible version that a site is known to have closed, also before a restart; 0 if none. */
+    default long getLatestClosedVersion() {
+        return 0;
+    }
+
     /** Returns the latest incarnation of a site that this hub or the site's other hubs have seen; 0 if unknown. */
     default long getIncarnation(int siteId) {
         return 0;

@@ -75,6 +75,18 @@ class SiteClockTest {
                 .isLessThan(TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis() + 1000));
     }
 
+    @Test
+    void hubRemembersAClosedVersionAheadOfItsClockAcrossARestart() {
+        long version = cluster.commit(1, List.of(upsert("stock", 1, 1, 5))) + TimeUnit.MINUTES.toMicros(5);
+        closeVersion(1, version);
+        cluster.stopSite(1);
+
+        cluster.stopHub(0);
+        cluster.startHub(0);
+
+        assertThat(cluster.getGateway(0).getLatestClosedVersion()).isEqualTo(version);
+    }
+
     private void closeVersion(int siteId, long version) {
         CarpoolException.joinOrThrow(cluster.getGateway(0).advance(siteId, version, version, Map.of(), List.of()));
     }
