@@ -247,6 +247,14 @@ class HubExecutorTest {
     }
 
     @Test
+    void heartbeatReportsTheLatestClosedVersion() {
+        Heartbeat heartbeat = new Heartbeat(TERM, List.of(1L), 2, 0, IntRanges.EMPTY, IntRanges.EMPTY, Map.of());
+
+        assertThat(call("hub-1", HubMethods.HEARTBEAT, heartbeat).latestCommitVersion())
+                .isEqualTo(TestingHub.CLOSED_VERSION);
+    }
+
+    @Test
     void closesItsWindowsOnceTheLeaderIsSilent() throws InterruptedException {
         TestingHub hub = hubs.get("hub-2");
         assertThat(hub.openLeaseCount).hasValue(1);

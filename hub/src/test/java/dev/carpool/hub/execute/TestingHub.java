@@ -45,6 +45,7 @@ import java.util.function.LongPredicate;
  */
 final class TestingHub implements AggregateStore, ReferenceStore, SiteGateway, AutoCloseable {
     static final int OFFLINE_SITE_ID = 9;
+    static final long CLOSED_VERSION = 6;
 
     /** This site has a million incompressible cells. */
     static final int LARGE_SITE_ID = 8;
@@ -143,6 +144,11 @@ final class TestingHub implements AggregateStore, ReferenceStore, SiteGateway, A
     @Override
     public Long getCopiedAtNanos(IntRanges siteIds) {
         return copiedAtNanos;
+    }
+
+    @Override
+    public long getLatestClosedVersion() {
+        return CLOSED_VERSION;
     }
 
     @Override
