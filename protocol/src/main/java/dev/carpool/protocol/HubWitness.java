@@ -53,6 +53,10 @@ public final class HubWitness implements ConnectionListener, AutoCloseable {
     private final AtomicReference<Marks> highestMark;
     private final Map<Integer, UnlistedSite> unlistedSites = new ConcurrentHashMap<>();
     private final Map<RpcConnection, CatalogSnapshot> newerSiteCatalogs = new ConcurrentHashMap<>();
+    /** A hub without a received topology usually belongs to a new cluster, so it waits for the first site only. */
+    private final boolean isNew;
+
+    private volatile boolean hasConnected;
     private Marks storedMark;
     private boolean hasWriteFailed;
 
@@ -103,10 +107,7 @@ public final class HubWitness implements ConnectionListener, AutoCloseable {
         catalog = config.catalog();
         tls = config.tls();
         siteLists = new SiteListRelay(topology, tls);
-        if (topology.getVersioned().version() == 0) {
-            // A hub that has received no topology was not restored.
-            sitesConnected.complete(true);
-        }
+        isNew = topology.getVersioned().version() == 0;
         file = new NodeStateFile<>(config, "commit-mark", Marks.class);
         storedMark = file.readIfIntact().orElse(Marks.NONE);
         highestMark = new AtomicReference<>(storedMark);
@@ -123,7 +124,7 @@ public final class HubWitness implements ConnectionListener, AutoCloseable {
         LiveTopology.Versioned ownTopology = topology.getVersioned();
         CatalogSnapshot ownCatalog = catalog.getSnapshot();
         // Read first, so that a reply which ends the wait has everything that the sites reported during it.
-        boolean isAwaitingSites = !sitesConnected.isDone();
+        boolean isAwaitingSites = !sitesConnected.isDone() && (hasConnected || !isNew);
         siteLists.publishList(request.topologyVersion(), request.countedSites());
         return new Reply(
                 highestMark.accumulateAndGet(request.marks(), Marks::max),
@@ -141,10 +142,14 @@ public final class HubWitness implements ConnectionListener, AutoCloseable {
     /** A removed site has an older topology than the hub. One with a later topology was added after the hub's backup. */
     @Override
     public void onConnected(RpcConnection connection) {
+        hasConnected = true;
         var _ = sitesConnected.completeOnTimeout(true, SITE_CONNECTION_PERIOD.toMillis(), TimeUnit.MILLISECONDS);
         if (SiteLink.findSiteId(connection.getPeerName()).stream()
                 .anyMatch(topology.get().getSiteIds()::contains)) {
-            siteLists.addSite(connection);
+            CompletableFuture<?> listRead = siteLists.addSite(connection);
+            if (isNew) {
+                var _ = listRead.thenRun(() -> sitesConnected.complete(true));
+            }
             var _ = SignedState.CATALOG
                     .findNewerValue(connection, tls, catalog.getSnapshot().version())
                     .thenAccept(newer -> newerSiteCatalogs.compute(

@@ -40,9 +40,12 @@ final class SiteListRelay {
         this.tls = tls;
     }
 
-    synchronized void addSite(RpcConnection connection) {
+    /** Completes once the site's list has been read. */
+    synchronized CompletableFuture<?> addSite(RpcConnection connection) {
         long version = topology.getVersioned().version();
-        publications.put(connection, createPublication(0, SignedState.SITES.findNewerValue(connection, tls, version)));
+        Publication first = createPublication(0, SignedState.SITES.findNewerValue(connection, tls, version));
+        publications.put(connection, first);
+        return first.reply();
     }
 
     synchronized void removeSite(RpcConnection connection) {

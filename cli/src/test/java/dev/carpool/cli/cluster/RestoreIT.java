@@ -243,6 +243,30 @@ class RestoreIT {
         assertThat(testing.querySum()).isEqualTo(7);
     }
 
+    @Test
+    void siteReturnsToCoordinatorsAndHubsThatAreSetUpAgain() throws Exception {
+        List<String> names = List.of("hub-1", COORDINATOR);
+        for (String name : names) {
+            Path nodeDirectory = testing.clusterDirectory.getNodeDirectory(name);
+            Path backup = Files.createDirectory(directory.resolve("backup-" + name));
+            Files.copy(nodeDirectory.resolve("node.json"), backup.resolve("node.json"));
+            copyDirectory(nodeDirectory.resolve("tls"), backup.resolve("tls"));
+        }
+        testing.membership.addSite(2, testing.writeSite(2, 2), null);
+        awaitSiteList();
+        for (String name : names) {
+            testing.cluster.stopNode(getNode(name));
+            restoreNode(name);
+        }
+        testing.cluster.startNodes(List.of(getNode("hub-1"), getNode(COORDINATOR)));
+
+        testing.querySum();
+        while (!testing.getMembership().membership().getSites().contains(2)) {
+            Thread.sleep(100);
+        }
+        assertThat(testing.querySum()).isEqualTo(3);
+    }
+
     private void startAndAcceptLoss() throws Exception {
         Thread starter = Thread.ofVirtual().start(() -> startNode(COORDINATOR));
         try (ClusterClient client = new ClusterClient(testing.cluster.readClusterFile())) {

@@ -194,12 +194,12 @@ public final class MembershipService implements AutoCloseable {
         Membership current = log.getTable().findMembership().orElse(null);
         LiveTopology.Versioned newest = topology.getVersioned();
         if (current == null || newest.version() > current.version()) {
-            // The first version follows the clock, and would replace a topology that only the hubs have.
+            // The first version could replace a topology that only the hubs have.
             if (isLeader && pendingChange.isDone() && hasHubReplied) {
                 pendingChange = log.append(new Command.ChangeMembership(
                         current == null ? 0 : current.version(),
-                        // A restored hub's version must stay below those that the sites have signed since.
-                        newest.version() > 0 ? newest.version() + 1 : getNowMicros(),
+                        // The log and the hubs may be restored or new, so this must stay below the sites' signed versions.
+                        newest.version() + 1,
                         newest.topology(),
                         List.of(),
                         newest.topology().getSiteIds()));

@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 /**
  * The nodes of a running cluster, and the sites that each snapshot version covers. The query log holds it.
  *
- * @param version grows with every change. It follows the clock, so it also grows if the log is created anew.
+ * @param version grows with every change. A requested change follows the clock, and so outranks those of a lost log.
  * @param topology the requested nodes. A site that is not yet in the last of siteSets is joining.
  * @param leavingCoordinators removed from the topology, but possibly still voting
  * @param siteSets in order of version
