@@ -40,8 +40,8 @@ final class LostSites {
     }
 
     /**
-     * Returns the change that counts the lost sites, if there are any. It advances the version by 1 only, which thus stays
-     * below that of the evidence which has not been reported yet.
+     * Returns the change that counts the lost sites and takes the newest list's version, unless both have been done. Older
+     * evidence is then void, also after a restart, while later evidence that has not been reported yet still counts.
      */
     synchronized Optional<Command.ChangeMembership> findChange(Membership current) {
         List<HubWitness.UnlistedSite> lostSites = Stream.concat(
@@ -56,7 +56,7 @@ final class LostSites {
                 .filter(site -> site.topologyVersion() > current.version()
                         && !current.getSites().contains(site.link().siteId()))
                 .toList();
-        if (lostSites.isEmpty()) {
+        if (lostSites.isEmpty() && uncountedSites.version() <= current.version()) {
             return Optional.empty();
         }
         Topology topology = current.topology();
@@ -75,7 +75,7 @@ final class LostSites {
         }
         return Optional.of(new Command.ChangeMembership(
                 current.version(),
-                0,
+                uncountedSites.version(),
                 topology.withMinNotBefore(minNotBefore).withSites(List.copyOf(linksById.values())),
                 current.leavingCoordinators(),
                 current.getSites()

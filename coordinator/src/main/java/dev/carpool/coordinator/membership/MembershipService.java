@@ -230,7 +230,7 @@ public final class MembershipService implements AutoCloseable {
 
     private void addLostSites(Membership current, Command.ChangeMembership change) {
         LOG.warn(
-                "Adding the sites that the restored query log lacks: site_ids={}",
+                "The sites know a later membership than the restored query log: added_site_ids={}",
                 change.sites().subtract(current.getSites()).stream().boxed().toList());
         pendingChange = log.append(change);
     }

@@ -17,14 +17,31 @@ import org.junit.jupiter.api.Test;
 class LostSitesTest {
     private static final Membership RESTORED = Membership.createInitial(10, createTopology(0));
 
-    private final LostSites lostSites = new LostSites();
+    private LostSites lostSites = new LostSites();
 
     @Test
     void runningSiteStaysRemovedIfALaterListLacksIt() {
         addRunningSite(20, 1);
         addList(30);
 
-        assertThat(lostSites.findChange(RESTORED)).isEmpty();
+        assertThat(lostSites.findChange(RESTORED).map(Command.ChangeMembership::sites))
+                .contains(IntRanges.of(0));
+    }
+
+    @Test
+    void olderListIsVoidAfterARestart() {
+        addList(30);
+        Command.ChangeMembership change = lostSites.findChange(RESTORED).orElseThrow();
+        Membership logged = Membership.createInitial(change.minVersion(), change.topology());
+        assertThat(lostSites.findChange(logged)).isEmpty();
+
+        lostSites = new LostSites();
+        addList(20, 1);
+
+        assertThat(lostSites.findChange(logged)).isEmpty();
+        addList(40, 1);
+        assertThat(lostSites.findChange(logged).map(Command.ChangeMembership::sites))
+                .contains(IntRanges.range(0, 2));
     }
 
     @Test
