@@ -101,11 +101,12 @@ class CoordinatorFailureTest {
                 new TestingCoordinators(directory, 3, Map.of("raft.snapshot_entries", "10"))) {
             List<String> queryIds = runQueries(cluster, 0, 5);
             fillSegment(cluster, 0);
-            while (IntStream.range(0, 3)
-                    .anyMatch(index -> !findLogFiles(cluster, index, "log_(inprogress_0|0-.*)")
-                            .isEmpty())) {
+            TestingCoordinators.waitUntil("every node to purge its first segment", () -> {
                 runQueries(cluster, 0, 1);
-            }
+                return IntStream.range(0, 3)
+                        .allMatch(index -> findLogFiles(cluster, index, "log_(inprogress_0|0-.*)")
+                                .isEmpty());
+            });
             for (int index = 0; index < 3; index++) {
                 Path dataDirectory = cluster.getConfig(index).dataDirectory();
                 cluster.stopNode(index);

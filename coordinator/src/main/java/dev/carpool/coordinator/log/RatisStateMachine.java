@@ -51,7 +51,13 @@ import org.slf4j.LoggerFactory;
 final class RatisStateMachine extends BaseStateMachine {
     private static final Logger LOG = LoggerFactory.getLogger(RatisStateMachine.class);
 
-    private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
+    private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage() {
+        // Ratis passes null after an empty search, and throws if the first snapshot has been written meanwhile.
+        @Override
+        public @Nullable SingleFileSnapshotInfo updateLatestSnapshot(@Nullable SingleFileSnapshotInfo info) {
+            return info == null ? null : super.updateLatestSnapshot(info);
+        }
+    };
     private final AtomicBoolean isWritingSnapshot = new AtomicBoolean();
     private final AtomicBoolean hasLogFailed = new AtomicBoolean();
     private final QueryTable table;
@@ -125,8 +131,8 @@ final class RatisStateMachine extends BaseStateMachine {
     void synchronizeSnapshots() throws IOException {
         Path snapshotDirectory =
                 Objects.requireNonNull(directory).getStateMachineDir().toPath();
-        try (Stream<Path> files = Files.walk(snapshotDirectory)) {
-            for (Path file : files.toList()) {
+        try (Stream<Path> files = Files.list(snapshotDirectory)) {
+            for (Path file : Stream.concat(files, Stream.of(snapshotDirectory)).toList()) {
                 try (FileChannel channel = FileChannel.open(file)) {
                     channel.force(true);
                 } catch (NoSuchFileException e) {

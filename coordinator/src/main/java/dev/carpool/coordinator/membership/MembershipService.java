@@ -198,7 +198,8 @@ public final class MembershipService implements AutoCloseable {
             if (isLeader && pendingChange.isDone() && hasHubReplied) {
                 pendingChange = log.append(new Command.ChangeMembership(
                         current == null ? 0 : current.version(),
-                        // The log and the hubs may be restored or new, so this must stay below the sites' signed versions.
+                        // The log and the hubs may be restored or new, so this must stay below the sites' signed
+                        // versions.
                         newest.version() + 1,
                         newest.topology(),
                         List.of(),

@@ -20,6 +20,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -73,6 +77,20 @@ class QueryLogTest {
                             .join())
                     .isEqualTo(ErrorCode.CANNOT_CONNECT_NOW);
         }
+    }
+
+    @Test
+    void emptySearchKeepsTheSnapshotThatWasWrittenMeanwhile() {
+        SimpleStateMachineStorage storage = (SimpleStateMachineStorage)
+                new RatisStateMachine(new QueryTable(), new RaftTransportTest.IgnoringListener(), 5)
+                        .getStateMachineStorage();
+        SingleFileSnapshotInfo written =
+                new SingleFileSnapshotInfo(new FileInfo(directory, null), TermIndex.valueOf(1, 9));
+        storage.updateLatestSnapshot(written);
+
+        storage.updateLatestSnapshot(null);
+
+        assertThat(storage.getLatestSnapshot()).isSameAs(written);
     }
 
     private NodeConfig createConfig() {
