@@ -14,6 +14,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Map;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
@@ -302,6 +303,27 @@ class SessionStateTest {
                 assertThat(rows.getString(1)).isEqualTo("2026-01-01 03:00:00+00");
             }
         }
+    }
+
+    @Test
+    void preparedStatementAndViewKeepTheTimeOfTheirLiterals() throws SQLException {
+        String columns = "'now'::timestamptz AS instant, 'today'::date AS day";
+        execute("SET TimeZone = 'Pacific/Kiritimati'; BEGIN");
+        List<String> expected = queryRows(connection, "SELECT extract(epoch FROM now()), current_date, true");
+        execute("CREATE VIEW creation_time AS SELECT " + columns);
+        for (String name : List.of("true", "version()")) {
+            execute(
+                    "PREPARE \"%s\" AS SELECT extract(epoch FROM instant), day, $1::timestamptz = now() FROM (SELECT %s, %s) t"
+                            .formatted(name, name, columns));
+        }
+        execute("COMMIT; SET TimeZone = 'Pacific/Pago_Pago'");
+
+        assertThat(List.of(
+                        "SELECT extract(epoch FROM instant), day, 'now'::timestamptz = now() FROM creation_time",
+                        "EXECUTE \"true\" ('now')",
+                        "EXECUTE \"version()\" ('now')"))
+                .allSatisfy(sql -> assertThat(queryRows(connection, sql)).isEqualTo(expected));
+        execute("DROP VIEW creation_time");
     }
 
     @Test

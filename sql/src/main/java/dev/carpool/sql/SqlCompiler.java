@@ -39,7 +39,7 @@ public final class SqlCompiler {
                     key.getLength() + query.residualSql().length())
             .build();
 
-    /** The context has nowMicros 0 unless dependsOnTime, which is set for a query that reads {@code now()}. */
+    /** The context has no timestamps unless dependsOnTime, which is set for a query that reads {@code now()}. */
     private record CacheKey(String sql, QueryContext context, boolean dependsOnTime) {
         int getLength() {
             return sql.length()
@@ -98,7 +98,7 @@ public final class SqlCompiler {
     }
 
     private static CacheKey createKey(String sql, QueryContext context, boolean dependsOnTime) {
-        return new CacheKey(sql, dependsOnTime ? context : context.withNowMicros(0), dependsOnTime);
+        return new CacheKey(sql, dependsOnTime ? context : context.withoutTimestamps(), dependsOnTime);
     }
 
     private CompiledQuery decompose(BoundQuery bound, QueryContext context) {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param timeZone the session's IANA time zone
  * @param parameters the values of {@code $1..}
  * @param literalTimeZone the zone of timestamptz literals, if the statement was prepared in another one than timeZone
+ * @param literalMicros the time of the literals {@code 'now'} and {@code 'today'} in a prepared statement; 0 for nowMicros
  * @param escapesBytea whether {@code bytea_output} is {@code escape}
  */
 public record QueryContext(
@@ -21,6 +22,7 @@ public record QueryContext(
         List<Parameter> parameters,
         Namespace namespace,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String literalTimeZone,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long literalMicros,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean escapesBytea) {
     public QueryContext {
         // Submissions in version 1 of the query log have no namespace.
@@ -32,15 +34,16 @@ public record QueryContext(
     }
 
     public QueryContext(long nowMicros, String timeZone, List<Parameter> parameters, Namespace namespace) {
-        this(nowMicros, timeZone, parameters, namespace, null, false);
+        this(nowMicros, timeZone, parameters, namespace, null, 0, false);
     }
 
     public QueryContext withNamespace(Namespace newNamespace) {
-        return new QueryContext(nowMicros, timeZone, parameters, newNamespace, literalTimeZone, escapesBytea);
+        return new QueryContext(
+                nowMicros, timeZone, parameters, newNamespace, literalTimeZone, literalMicros, escapesBytea);
     }
 
-    public QueryContext withNowMicros(long newMicros) {
-        return new QueryContext(newMicros, timeZone, parameters, namespace, literalTimeZone, escapesBytea);
+    public QueryContext withoutTimestamps() {
+        return new QueryContext(0, timeZone, parameters, namespace, literalTimeZone, 0, escapesBytea);
     }
 
     /**

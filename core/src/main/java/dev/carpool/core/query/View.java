@@ -1,5 +1,6 @@
 package dev.carpool.core.query;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param inputs the tables and views that sql names, by declared name
  * @param timeZone the zone of its timestamptz literals; null for a view that predates this, which uses the reader's
+ * @param creationMicros the time of its literals {@code 'now'} and {@code 'today'}; 0 for a view that predates this, which uses the reader's
  */
 public record View(
         String name,
@@ -18,7 +20,8 @@ public record View(
         String sql,
         List<ResultColumn> columns,
         Map<String, Input> inputs,
-        @Nullable String timeZone) {
+        @Nullable String timeZone,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long creationMicros) {
     /**
      * A relation as the view's owner saw it at the view's creation. The view is always bound against these columns, so
      * {@code *} and unqualified names mean the same for every reader and after every schema change.
@@ -28,11 +31,11 @@ public record View(
     public record Input(boolean isView, List<String> columnNames, Set<String> usedColumnNames) {}
 
     public View withOwnerName(String newOwnerName) {
-        return new View(name, newOwnerName, sql, columns, inputs, timeZone);
+        return new View(name, newOwnerName, sql, columns, inputs, timeZone, creationMicros);
     }
 
     public View withColumns(List<ResultColumn> newColumns) {
-        return new View(name, ownerName, sql, newColumns, inputs, timeZone);
+        return new View(name, ownerName, sql, newColumns, inputs, timeZone, creationMicros);
     }
 
     public List<String> getColumnNames() {

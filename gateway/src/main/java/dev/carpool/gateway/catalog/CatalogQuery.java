@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * A query on the catalog, with the session state that it can read.
  *
  * @param settings by display name
+ * @param sessionContext supplies only now(), and the zone and the time of literals
  */
 public record CatalogQuery(
         String sql,
@@ -25,7 +26,7 @@ public record CatalogQuery(
         String userName,
         int processId,
         Map<String, String> settings,
-        long nowMicros,
+        QueryContext sessionContext,
         VisibleSchema schema) {
     /** The session state is in two tables, which the catalog's functions and views read. */
     QueryContext toContext() {
@@ -38,7 +39,7 @@ public record CatalogQuery(
                         .map(setting -> createRow(setting.getKey(), setting.getValue()))
                         .toList());
         return new QueryContext(
-                nowMicros,
+                sessionContext.nowMicros(),
                 Objects.requireNonNull(settings.get("TimeZone")),
                 arguments.stream().map(Argument::toParameter).toList(),
                 new Namespace(
@@ -46,7 +47,8 @@ public record CatalogQuery(
                         0,
                         Map.of(),
                         Map.of("pg_session", session, "pg_session_settings", sessionSettings)),
-                null,
+                sessionContext.literalTimeZone(),
+                sessionContext.literalMicros(),
                 "escape".equals(settings.get("bytea_output")));
     }
 

@@ -10,6 +10,7 @@ import dev.carpool.core.SqlText;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.config.User;
 import dev.carpool.core.query.InlineTable;
+import dev.carpool.core.query.QueryContext;
 import dev.carpool.core.query.ResultColumn;
 import dev.carpool.gateway.catalog.CatalogDatabase;
 import dev.carpool.gateway.catalog.CatalogQuery;
@@ -51,7 +52,7 @@ record CatalogSubmission(Requester requester, String sql) {
                 user.name(),
                 0,
                 Session.getDefaultSettings(user),
-                service.getNowMicros(),
+                new QueryContext(service.getNowMicros(), "UTC", List.of()),
                 schema.get()));
         String selectList = IntStream.range(0, answer.fields().size())
                 .mapToObj(index -> "c" + index + " AS "

@@ -89,7 +89,8 @@ public final class TableRoutes {
         }
         StatementAudit audit = new StatementAudit(auditLog, HistoryRoutes.getActor(request));
         try {
-            ViewChange change = ViewCommands.createChange(service, Requester.of(request.getUser()), "UTC", statement);
+            ViewChange change = ViewCommands.createChange(
+                    service, Requester.of(request.getUser()), "UTC", service.getNowMicros(), statement);
             Requester requester = new Requester(request.getUser(), List.of(change), Map.of());
             service.getNamespaces().checkViewChanges(requester);
             service.getNamespaces().commitViewChanges(requester);

@@ -50,7 +50,7 @@ final class ClusterQueries {
     private final SessionTransaction transaction;
     private final BooleanSupplier isClientGone;
     private final PageReservation reservation = new PageReservation();
-    private @Nullable String literalTimeZone;
+    private @Nullable PreparedQuery runningStatement;
     private @Nullable RowIterator batchOwner;
     private Iterator<List<@Nullable String>> batch = Collections.emptyIterator();
     private volatile boolean isCancelRequested;
@@ -115,25 +115,34 @@ final class ClusterQueries {
         };
     }
 
+    long getNowMicros() {
+        return transaction.getNowMicros(service.getNowMicros());
+    }
+
     QueryContext createContext(List<Argument> arguments) {
         String timeZone = settings.getValue("timezone");
         return new QueryContext(
-                transaction.getNowMicros(service.getNowMicros()),
+                getNowMicros(),
                 timeZone,
                 arguments.stream().map(this::toParameter).toList(),
                 Namespace.TABLES,
-                timeZone.equals(literalTimeZone) ? null : literalTimeZone,
+                runningStatement == null || runningStatement.timeZone().equals(timeZone)
+                        ? null
+                        : runningStatement.timeZone(),
+                runningStatement == null || runningStatement.nowMicros() == getNowMicros()
+                        ? 0
+                        : runningStatement.nowMicros(),
                 settings.getValue("bytea_output").equals("escape"));
     }
 
-    /** Runs a statement whose timestamptz literals are in timeZone, or in the session's zone if that is null. */
-    Result runWithLiteralZone(@Nullable String timeZone, Supplier<Result> statement) {
-        String previousZone = literalTimeZone;
-        literalTimeZone = timeZone;
+    /** Runs a statement whose literals are read with the time zone and the time of prepared. */
+    Result runWithLiteralContext(PreparedQuery prepared, Supplier<Result> statement) {
+        PreparedQuery previousStatement = runningStatement;
+        runningStatement = prepared;
         try {
             return statement.get();
         } finally {
-            literalTimeZone = previousZone;
+            runningStatement = previousStatement;
         }
     }
 

@@ -28,7 +28,7 @@ public final class Portal {
     private final @Nullable List<Field> fields;
     private final BitSet binaryColumns;
     private @Nullable Result result;
-    private @Nullable String preparedTimeZone;
+    private @Nullable PreparedQuery prepared;
     private @Nullable String resultTimeZone;
     private boolean isHoldable;
     private boolean needsDescription;
@@ -40,7 +40,7 @@ public final class Portal {
             PreparedQuery prepared, List<Argument> arguments, @Nullable List<Field> fields, BitSet binaryColumns) {
         this(prepared.statement(), arguments, fields, binaryColumns);
         needsDescription = !Objects.equals(fields, prepared.fields());
-        preparedTimeZone = prepared.timeZone();
+        this.prepared = prepared;
     }
 
     private Portal(
@@ -94,7 +94,7 @@ public final class Portal {
         if (result != null) {
             return new Result(result.fields(), convertRows(result, session.getTimeZone()), result.tag(), List.of());
         }
-        Result executed = session.executeInZone(statement, arguments, preparedTimeZone);
+        Result executed = session.executePrepared(Objects.requireNonNull(prepared), arguments);
         // The SQL is compiled again for each execution, with the current tables and views.
         if (fields != null && !fields.equals(executed.fields()) && hasDescriptionChanged(session, fields, executed)) {
             throw new ResultTypeChangedException();

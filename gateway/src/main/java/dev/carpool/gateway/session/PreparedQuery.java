@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param fields null if the statement returns no rows
  * @param sqlLength the length of the statement's text, which counts towards the session's memory limit
  * @param timeZone the session's zone at preparation, which applies to the timestamptz literals
+ * @param nowMicros the value of now() at preparation, which applies to the literals {@code 'now'} and {@code 'today'}
  */
 public record PreparedQuery(
         SessionStatement statement,
@@ -23,7 +24,8 @@ public record PreparedQuery(
         List<WireType> parameterTypes,
         @Nullable List<Field> fields,
         int sqlLength,
-        String timeZone) {
+        String timeZone,
+        long nowMicros) {
     /** Returns whether the statement uses a parameter other than as the array of ANY, ALL or unnest, which ignore its bounds. */
     public boolean mayReadBounds(int parameterNumber) {
         if (!(statement instanceof SessionStatement.Query query)) {

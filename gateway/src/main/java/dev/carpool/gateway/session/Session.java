@@ -235,7 +235,13 @@ public final class Session {
             parameterTypes.add(Objects.requireNonNullElse(allDeclaredTypes.get(index), inferred));
         }
         return new PreparedQuery(
-                statement, allDeclaredTypes, parameterTypes, signature.fields(), sqlLength, getTimeZone());
+                statement,
+                allDeclaredTypes,
+                parameterTypes,
+                signature.fields(),
+                sqlLength,
+                getTimeZone(),
+                clusterQueries.getNowMicros());
     }
 
     public Result executeStatement(SessionStatement statement, List<Argument> arguments) {
@@ -290,9 +296,8 @@ public final class Session {
         return settings.getValue("timezone");
     }
 
-    /** Executes a statement that was prepared in timeZone. */
-    Result executeInZone(SessionStatement statement, List<Argument> arguments, @Nullable String timeZone) {
-        return clusterQueries.runWithLiteralZone(timeZone, () -> executeStatement(statement, arguments));
+    Result executePrepared(PreparedQuery prepared, List<Argument> arguments) {
+        return clusterQueries.runWithLiteralContext(prepared, () -> executeStatement(prepared.statement(), arguments));
     }
 
     /** Throws if the transaction has failed and the statement does not end it. */
@@ -335,7 +340,8 @@ public final class Session {
                     ErrorCode.READ_ONLY_SQL_TRANSACTION,
                     "cannot execute %s in a read-only transaction".formatted(ViewCommands.getTag(command)));
         }
-        relations.addViewChange(ViewCommands.createChange(service, relations.getRequester(), getTimeZone(), command));
+        relations.addViewChange(ViewCommands.createChange(
+                service, relations.getRequester(), getTimeZone(), clusterQueries.getNowMicros(), command));
     }
 
     private void addPreparedQuery(Prepare prepare) {
@@ -348,13 +354,12 @@ public final class Session {
 
     private Result executePreparedQuery(Execute execute) {
         PreparedQuery prepared = statements.get(execute.name());
-        if (!(prepared.statement() instanceof Query query)) {
+        if (!(prepared.statement() instanceof Query)) {
             throw new CarpoolException(
                     ErrorCode.FEATURE_NOT_SUPPORTED,
                     "prepared statement \"%s\" is not a query".formatted(execute.name()));
         }
-        return executeInZone(
-                query, ParameterLists.evaluateArguments(clusterQueries, execute, prepared), prepared.timeZone());
+        return executePrepared(prepared, ParameterLists.evaluateArguments(clusterQueries, execute, prepared));
     }
 
     private Result executeSetConfig(SetConfig calls, List<Argument> arguments) {
@@ -381,7 +386,7 @@ public final class Session {
                 client.user().name(),
                 client.processId(),
                 settings.getValues(false),
-                transaction.getNowMicros(service.getNowMicros()),
+                clusterQueries.createContext(List.of()),
                 relations.getVisibleSchema());
     }
 

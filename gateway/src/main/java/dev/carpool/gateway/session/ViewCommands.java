@@ -23,11 +23,12 @@ public final class ViewCommands {
 
     /** Binds a new view's query as the requester, who therefore cannot name anything that it may not read. */
     public static ViewChange createChange(
-            QueryService service, Requester requester, String timeZone, ViewStatement statement) {
+            QueryService service, Requester requester, String timeZone, long nowMicros, ViewStatement statement) {
         return switch (statement) {
             case DropViews drop -> drop.change();
             case CreateView create ->
-                new ViewChange.Create(describeView(service, requester, timeZone, create), create.allowsReplacement());
+                new ViewChange.Create(
+                        describeView(service, requester, timeZone, nowMicros, create), create.allowsReplacement());
         };
     }
 
@@ -35,13 +36,14 @@ public final class ViewCommands {
         return statement instanceof CreateView ? "CREATE VIEW" : "DROP VIEW";
     }
 
-    private static View describeView(QueryService service, Requester requester, String timeZone, CreateView create) {
+    private static View describeView(
+            QueryService service, Requester requester, String timeZone, long nowMicros, CreateView create) {
         String sql = create.query().sql();
         // The service would accept an EXPLAIN prefix.
         var _ = SqlParser.parse(sql);
         service.synchronizeWithLeader();
         QueryDescription description =
-                service.describeQuery(requester, sql, new QueryContext(service.getNowMicros(), timeZone, List.of()));
+                service.describeQuery(requester, sql, new QueryContext(nowMicros, timeZone, List.of()));
         if (!description.parameterTypes().isEmpty()) {
             throw fail(ErrorCode.UNDEFINED_PARAMETER, "a view cannot have parameters");
         }
@@ -54,7 +56,8 @@ public final class ViewCommands {
                 sql,
                 ColumnLists.renameColumns(description.declaredColumns(), create.columnNames()),
                 description.inputs(),
-                timeZone);
+                timeZone,
+                nowMicros);
         for (String name : Stream.concat(Stream.of(view.name()), view.getColumnNames().stream())
                 .toList()) {
             if (CatalogDatabase.isReservedName(name)) {

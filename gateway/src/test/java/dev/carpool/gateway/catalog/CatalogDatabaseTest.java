@@ -9,6 +9,7 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.core.query.QueryContext;
 import dev.carpool.core.query.ResultColumn;
 import dev.carpool.core.query.View;
 import dev.carpool.gateway.types.WireType;
@@ -95,7 +96,7 @@ class CatalogDatabaseTest {
                 .mapToObj(index -> new ResultColumn("c" + index, SqlType.INTEGER))
                 .toList();
         List<View> views = IntStream.range(0, 200)
-                .mapToObj(index -> new View("v" + index, "bob", "SELECT 1", columns, Map.of(), "UTC"))
+                .mapToObj(index -> new View("v" + index, "bob", "SELECT 1", columns, Map.of(), "UTC", 0))
                 .toList();
         VisibleSchema schema = new VisibleSchema(SCHEMA.tables(), views, List.of());
 
@@ -122,7 +123,8 @@ class CatalogDatabaseTest {
     }
 
     private static CatalogQuery createQuery(String sql, VisibleSchema schema) {
-        return new CatalogQuery(sql, List.of(), "ana", 1, Map.of("TimeZone", "UTC"), 0, schema);
+        return new CatalogQuery(
+                sql, List.of(), "ana", 1, Map.of("TimeZone", "UTC"), new QueryContext(0, "UTC", List.of()), schema);
     }
 
     private static List<String> queryRow(String sql, VisibleSchema schema) {

@@ -58,10 +58,11 @@ final class CastBinder {
         }
         TimeUnit unit = cast.intervalUnit();
         if (unit != null) {
-            Expression interval =
-                    value instanceof Literal(String text, SqlType source) && text != null && source.isString()
-                            ? Literals.of(IntervalParser.parse(text, unit), type)
-                            : Casts.convert(value, type);
+            Expression interval = value instanceof Literal(String text, SqlType source)
+                            && text != null
+                            && source.equals(Types.UNKNOWN)
+                    ? Literals.of(IntervalParser.parse(text, unit), type)
+                    : Casts.convert(value, type);
             return unit == TimeUnit.SECOND ? interval : call("date_trunc", literal(unit.getName()), interval);
         }
         return recordModifiers(applyModifiers(value, type, cast), cast);

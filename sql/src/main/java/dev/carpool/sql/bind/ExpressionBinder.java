@@ -125,7 +125,9 @@ record ExpressionBinder(
             case Node.Parameter parameter -> queries.getContext().bindParameter(parameter.number());
             case Node.Name name -> scope.resolve(name.parts());
             case Node.FieldReference reference -> scope.resolve(reference.index());
-            case Node.Star _ -> throw unsupported("a whole-row reference");
+            case Node.Star star ->
+                scope.resolve(scope.findFunctionField(star.qualifier())
+                        .orElseThrow(() -> unsupported("a whole-row reference")));
             case Node.Construct construct -> bindConstruct(construct.form(), construct.operands());
             case Node.Cast cast -> CastBinder.bind(cast, this);
             case Node.FunctionCall call -> bindCall(call);
@@ -380,7 +382,7 @@ record ExpressionBinder(
     /** Returns the name of the table whose whole row node denotes, or else an empty list. */
     List<String> findRowQualifier(Node node) {
         return switch (node) {
-            case Node.Star star -> star.qualifier();
+            case Node.Star star when scope.findFunctionField(star.qualifier()).isEmpty() -> star.qualifier();
             case Node.Name(List<String> parts)
             when parts.size() == 1 && scope.findLevel(List.of(parts)).isEmpty() && scope.hasTable(parts) -> parts;
             default -> List.of();

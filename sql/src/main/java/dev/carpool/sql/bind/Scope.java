@@ -125,12 +125,17 @@ final class Scope {
                 : fieldMapper.apply(new Field(field.table(), "*", marker, false, field.primaryKey()));
     }
 
+    /** Returns the index of the only field of the function whose alias is qualifier. That value is also its whole row. */
+    OptionalInt findFunctionField(List<String> qualifier) {
+        return IntStream.range(0, qualifier.size() == 1 ? fields.size() : 0)
+                .filter(candidate -> fields.get(candidate).isFunctionValue()
+                        && qualifier.getFirst().equals(fields.get(candidate).table()))
+                .findFirst();
+    }
+
     /** The alias of a function names its value, unless a column of any level has that name. */
     private OptionalInt findFunctionValue(List<String> parts) {
-        OptionalInt index = IntStream.range(0, parts.size() == 1 ? fields.size() : 0)
-                .filter(candidate -> fields.get(candidate).isFunctionValue()
-                        && parts.getFirst().equals(fields.get(candidate).table()))
-                .findFirst();
+        OptionalInt index = findFunctionField(parts);
         for (Scope level = this; level != null && index.isPresent(); level = level.parent) {
             if (level.hasColumn(parts.getFirst())) {
                 return OptionalInt.empty();

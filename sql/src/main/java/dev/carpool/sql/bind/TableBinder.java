@@ -214,8 +214,9 @@ final class TableBinder {
     }
 
     private Reference bindView(View view) {
-        Plan plan = BindingSession.runWithLiteralZone(
+        Plan plan = BindingSession.runWithLiteralContext(
                         view.timeZone(),
+                        view.creationMicros(),
                         () -> new QueryBinder(context, new TableBinder(context, namespace, view))
                                 .bind(SqlParser.parse(view.sql()), null))
                 .rename(view.name(), view.getColumnNames());

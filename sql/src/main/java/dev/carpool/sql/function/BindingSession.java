@@ -41,6 +41,7 @@ public final class BindingSession {
     private final IdentityHashMap<Expression, List<Integer>> declaredModifiers = new IdentityHashMap<>();
     private final IdentityHashMap<Expression, List<Expression>> modifierSources = new IdentityHashMap<>();
     private ZoneId literalZone;
+    private long literalMicros;
     private boolean dependsOnTime;
     private long foldedLength;
     private long foldingNanos;
@@ -49,6 +50,7 @@ public final class BindingSession {
         zone = DateTimes.parseSessionZone(context.timeZone());
         literalZone = context.literalTimeZone() == null ? zone : DateTimes.parseSessionZone(context.literalTimeZone());
         nowMicros = context.nowMicros();
+        literalMicros = context.literalMicros();
         escapesBytea = context.escapesBytea();
     }
 
@@ -67,15 +69,18 @@ public final class BindingSession {
         return CURRENT.isBound() ? CURRENT.get().literalZone : ZoneOffset.UTC;
     }
 
-    /** Runs an action with another {@link #getLiteralZone}, or with the session's zone if timeZone is null. */
-    public static <T> T runWithLiteralZone(@Nullable String timeZone, Supplier<T> action) {
+    /** Runs an action with another {@link #getLiteralZone} and {@link #readLiteralNow}. Null and 0 select those of the session. */
+    public static <T> T runWithLiteralContext(@Nullable String timeZone, long creationMicros, Supplier<T> action) {
         BindingSession session = CURRENT.get();
         ZoneId previous = session.literalZone;
+        long previousMicros = session.literalMicros;
+        session.literalMicros = creationMicros;
         session.literalZone = timeZone == null ? session.zone : DateTimes.parseSessionZone(timeZone);
         try {
             return action.get();
         } finally {
             session.literalZone = previous;
+            session.literalMicros = previousMicros;
         }
     }
 
@@ -125,6 +130,13 @@ public final class BindingSession {
         BindingSession session = CURRENT.get();
         session.dependsOnTime = true;
         return DateTimes.ofEpochMicros(session.nowMicros);
+    }
+
+    /** Returns the literal {@code 'now'} in UTC. A view or a prepared statement keeps the time of its creation. */
+    static LocalDateTime readLiteralNow() {
+        LocalDateTime now = readNow();
+        long creationMicros = CURRENT.get().literalMicros;
+        return creationMicros == 0 ? now : DateTimes.ofEpochMicros(creationMicros);
     }
 
     /** Folds a constant call within the statement's budget, since a short statement can ask for any amount of work. */

@@ -187,20 +187,21 @@ public final class Casts {
         if (text == null) {
             return nullOf(target);
         }
-        ZoneId zone = BindingSession.getZone();
+        ZoneId zone = isParameter ? BindingSession.getZone() : BindingSession.getLiteralZone();
         if (Types.getCategory(target) == Types.Category.DATETIME) {
             String word = text.strip().toLowerCase(Locale.ROOT);
-            if (word.equals("now")) {
-                return convert(Literals.of(BindingSession.readNow(), Types.TIMESTAMPTZ), target);
-            }
-            if (RELATIVE_DAYS.containsKey(word)) {
-                LocalDate today =
-                        DateTimes.toLocal(BindingSession.readNow(), zone).toLocalDate();
-                return convert(Literals.of(today.plusDays(RELATIVE_DAYS.get(word)), SqlType.DATE), target);
+            if (word.equals("now") || RELATIVE_DAYS.containsKey(word)) {
+                LocalDateTime now = isParameter ? BindingSession.readNow() : BindingSession.readLiteralNow();
+                LocalDateTime local = DateTimes.toLocal(now, zone);
+                if (!RELATIVE_DAYS.containsKey(word)) {
+                    return target.kind() == Kind.TIMESTAMPTZ
+                            ? Literals.of(now, target)
+                            : convert(Literals.of(local, SqlType.TIMESTAMP), target);
+                }
+                text = DateTimes.formatDate(local.toLocalDate().plusDays(RELATIVE_DAYS.get(word)));
             }
         }
-        return Literals.of(
-                Values.parseInput(text, target, isParameter ? zone : BindingSession.getLiteralZone()), target);
+        return Literals.of(Values.parseInput(text, target, zone), target);
     }
 
     private static boolean isCastable(SqlType source, SqlType target) {

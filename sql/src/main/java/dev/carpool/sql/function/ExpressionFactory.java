@@ -21,6 +21,9 @@ public final class ExpressionFactory {
     /** Each guard repeats the operands before it, so the SQL grows quadratically up to this count. */
     private static final int MAX_GUARDED_OPERANDS = 32;
 
+    /** The later operands share one guard, which doubles the SQL. A longer list has none, to stay within the size limit. */
+    private static final int MAX_SHARED_GUARD_OPERANDS = 1000;
+
     /** DuckDB optimizes an OR in over quadratic time, and cannot be interrupted. It skips one inside {@code least()}. */
     private static final int MAX_OPTIMIZED_DISJUNCTS = 64;
 
@@ -67,15 +70,22 @@ public final class ExpressionFactory {
         }
         String separator = " " + name.toUpperCase(Locale.ROOT) + " ";
         List<String> operandSql = new ArrayList<>();
+        List<String> sharedOperandSql = new ArrayList<>();
+        int lastSharedIndex = 0;
         for (int index = 0; index < terms.size(); index++) {
-            boolean needsGuard = index > 0 && index < MAX_GUARDED_OPERANDS && Expressions.canFail(terms.get(index));
-            operandSql.add(
-                    needsGuard
-                            ? IntStream.range(0, index)
-                                    .mapToObj(earlier ->
-                                            " WHEN {%d} IS %2$s THEN %2$s".formatted(earlier, absorbing.text()))
-                                    .collect(Collectors.joining("", "(CASE", " ELSE {" + index + "} END)"))
-                            : "{" + index + "}");
+            String placeholder = "{" + index + "}";
+            boolean allowsGuard = index < MAX_GUARDED_OPERANDS || terms.size() <= MAX_SHARED_GUARD_OPERANDS;
+            if (index == 0 || !allowsGuard || !Expressions.canFail(terms.get(index))) {
+                operandSql.add(placeholder);
+            } else if (index < MAX_GUARDED_OPERANDS) {
+                operandSql.add(createGuardSql(index, absorbing, placeholder));
+            } else {
+                sharedOperandSql.add(placeholder);
+                lastSharedIndex = index;
+            }
+        }
+        if (!sharedOperandSql.isEmpty()) {
+            operandSql.add(createGuardSql(lastSharedIndex, absorbing, String.join(separator, sharedOperandSql)));
         }
         boolean isOpaque = name.equals("or") && terms.size() > MAX_OPTIMIZED_DISJUNCTS;
         return new Call(
@@ -84,6 +94,13 @@ public final class ExpressionFactory {
                 terms,
                 SqlType.BOOLEAN,
                 false);
+    }
+
+    /** Returns a template that evaluates guardedSql only if none of the first operandCount operands is absorbing. */
+    private static String createGuardSql(int operandCount, Literal absorbing, String guardedSql) {
+        return IntStream.range(0, operandCount)
+                .mapToObj(index -> " WHEN {%d} IS %2$s THEN %2$s".formatted(index, absorbing.text()))
+                .collect(Collectors.joining("", "(CASE", " ELSE " + guardedSql + " END)"));
     }
 
     public static Expression not(Expression operand) {

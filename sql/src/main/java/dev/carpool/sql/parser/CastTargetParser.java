@@ -49,7 +49,11 @@ final class CastTargetParser {
         TypeName type = TypeName.parse(tokens);
         String name = type.name().equals("name") ? "text" : type.name();
         TimeUnit unit = name.equals("interval") ? parseIntervalQualifier() : null;
-        return new Node.Cast(value, name, type.modifiers(), unit, tokens.accept("[", "]") || tokens.accept("array"));
+        boolean isArray = tokens.accept("[", "]") || tokens.accept("array");
+        if (isArray && unit != null && unit != TimeUnit.SECOND) {
+            throw unsupported("an array of intervals with the qualifier " + unit);
+        }
+        return new Node.Cast(value, name, type.modifiers(), unit, isArray);
     }
 
     private @Nullable TimeUnit parseIntervalQualifier() {
@@ -60,6 +64,10 @@ final class CastTargetParser {
         if (first.is("minute") && tokens.peek().is("to")) {
             throw unsupported("the interval qualifier MINUTE TO SECOND");
         }
-        return TimeUnit.parse(tokens.accept("to") ? tokens.expect(Token.Type.WORD) : first.text());
+        TimeUnit unit = TimeUnit.parse(tokens.accept("to") ? tokens.expect(Token.Type.WORD) : first.text());
+        if (unit == TimeUnit.SECOND && tokens.peek().is("(")) {
+            throw unsupported("a precision after the interval qualifier SECOND");
+        }
+        return unit;
     }
 }

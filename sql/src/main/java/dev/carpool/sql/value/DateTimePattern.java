@@ -31,7 +31,7 @@ public record DateTimePattern(List<Element> elements) {
     private static final String TEXT_FIELDS =
             "MONTH|MON|DAY|DY|AM|PM|A\\.M\\.|P\\.M\\.|AD|BC|A\\.D\\.|B\\.C\\.|RM|TZH|TZM|TZ|OF|FX";
     private static final Pattern ELEMENT = Pattern.compile(
-            "(?<prefix>FM|fm|TM|tm)?(?<field>Month|Mon|Day|Dy|%s|%s|%s|%s)(?<suffix>TH|th)?|\"(?<quoted>(?:[^\"\\\\]|\\\\.)*+)\"?|\\\\(?<escaped>\")|(?:FM|fm)?(?<other>.)"
+            "(?<prefix>FM|fm|TM|tm)?(?:(?<field>Month|Mon|Day|Dy|%s|%s|%s|%s)(?<suffix>TH|th)?|\"(?<quoted>(?:[^\"\\\\]|\\\\.)*+)\"?|\\\\(?<escaped>\")|(?<other>.))?"
                     .formatted(
                             TEXT_FIELDS,
                             TEXT_FIELDS.toLowerCase(Locale.ROOT),
@@ -82,7 +82,7 @@ public record DateTimePattern(List<Element> elements) {
                         false));
             } else if (element.group("quoted") != null) {
                 elements.add(new Element("", element.group("quoted").replaceAll("\\\\(.)", "$1"), false, "", true));
-            } else {
+            } else if (element.group("other") != null || element.group("escaped") != null) {
                 elements.add(
                         new Element("", Objects.requireNonNullElse(element.group("other"), "\""), false, "", false));
             }

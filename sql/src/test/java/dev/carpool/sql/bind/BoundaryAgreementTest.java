@@ -167,7 +167,8 @@ final class BoundaryAgreementTest {
         try {
             for (String sql : TestingEngines.expandAlternatives("SELECT " + expression
                     + " AS x FROM (SELECT id, convert_to(tx, 'UTF8') || '\\x00017f' b FROM samples) t ORDER BY id")) {
-                assertThat(engines.runInDuckDb(sql, new QueryContext(0, "UTC", List.of(), Namespace.TABLES, null, true))
+                assertThat(engines.runInDuckDb(
+                                        sql, new QueryContext(0, "UTC", List.of(), Namespace.TABLES, null, 0, true))
                                 .lines())
                         .as(sql)
                         .isEqualTo(engines.runInPostgres(sql, "UTC").lines());
@@ -265,6 +266,66 @@ final class BoundaryAgreementTest {
     void castAppliesModifiersToArrayElements() {
         assertAgreement(
                 "SELECT {{ARRAY[n3, NULL]::numeric(9, 1)[];ARRAY[n2]::numeric(3)[];ARRAY[tx]::varchar(3)[];ARRAY[tx]::char(3)[];ARRAY[ts]::timestamp(0)[];ARRAY[iv]::interval(0)[]}} AS x FROM samples ORDER BY id",
+                "UTC");
+    }
+
+    @Test
+    void intervalQualifierGivesItsUnitOnlyToAnUntypedLiteral() {
+        assertAgreement(
+                "SELECT {{'90';'90'::text;('9' || '0');(id * 50)::text}}::interval {{day;minute;second}} AS x FROM samples ORDER BY id",
+                "UTC");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ARRAY[iv]::interval day[]",
+                "'{25 hours}'::interval day to minute ARRAY",
+                "iv::interval second(1)"
+            })
+    void refusesIntervalQualifiersThatItCannotApply(String expression) {
+        Outcome outcome =
+                engines.runInDuckDb("SELECT " + expression + " FROM samples", new QueryContext(0, "UTC", List.of()));
+
+        assertThat(outcome.lines()).containsExactly("0A000");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "unnest(ARRAY[1, NULL, 2]) {{g;g(x);WITH ORDINALITY g}}",
+                "shops LEFT JOIN unnest(ARRAY[region]) g ON shop_id > 1",
+                "jsonb_array_elements_text('[1, null]') g",
+                "(VALUES (1), (NULL)) g"
+            })
+    void wholeRowOfAScalarFunctionIsItsValue(String source) {
+        assertAgreement("SELECT {{count(g.*);to_jsonb(g.*);count(g.*) OVER ()}} FROM " + source + " ORDER BY 1", "UTC");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {31, 40, 100})
+    void longConditionListKeepsItsGuards(int termCount) {
+        String disjunction = IntStream.range(0, termCount)
+                .mapToObj(number -> "(shop_id = %d AND quantity > %d)".formatted(number % 3, number))
+                .collect(Collectors.joining(" OR "));
+        String conjunction = IntStream.range(0, termCount)
+                .mapToObj(number -> "quantity + %d > shop_id".formatted(number))
+                .collect(Collectors.joining(" AND "));
+        for (String condition : List.of(
+                "order_id = 5 OR " + disjunction
+                        + " OR 9 / (order_id - 5) = 3 OR order_id = 6 OR 9 / (order_id - 6) = 9",
+                conjunction
+                        + " AND order_id <> 5 AND 9 / (order_id - 5) < 3 AND order_id <> 6 AND 9 / (order_id - 6) > -3")) {
+            assertAgreement(
+                    "SELECT order_id{{, %1$s FROM orders; FROM orders WHERE %1$s}} ORDER BY 1".formatted(condition),
+                    "UTC");
+        }
+    }
+
+    @Test
+    void formatDropsAPrefixWithoutAField() {
+        assertAgreement(
+                "SELECT to_char(ts, '{{YYYYTMM;DDTMI;YYYY FM;tm-MM;TM\"x\"DD;FM\"DD\"}}'), to_date('1999  02, 5', 'YYYYTMM, DD') FROM samples ORDER BY id",
                 "UTC");
     }
 
