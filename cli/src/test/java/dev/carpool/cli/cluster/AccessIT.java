@@ -192,10 +192,12 @@ class AccessIT {
     }
 
     @Test
+    @Timeout(180)
     @ExpectedToFail(value = "offline_site_accepts_removed_user", withExceptions = AssertionError.class)
     void offlineSiteRefusesARemovedUser() throws Exception {
         users.setUser(createAnalyst("gone"));
         UserFile.Entry gone = getEntry("gone");
+        awaitStatusCode("site-1", gone, 200);
         testing.cluster.stopNode(testing.cluster.readClusterFile().getNode("hub-1"));
         try (HttpClient client = HttpClient.newHttpClient()) {
             users.removeUser("gone");

@@ -119,6 +119,7 @@ final class TestingScanSite implements AutoCloseable {
     private SiteScanner scanner;
     private HistoryTable products;
     private long moveVersion;
+    private String batchErrorPattern = "convert|Checksum mismatch";
 
     /** A transfer and its outcome. */
     final class Task implements ScanTask {
@@ -219,6 +220,7 @@ final class TestingScanSite implements AutoCloseable {
 
     /** Adds equal sales whose sum has more than 18 digits. */
     long addLargeSales() {
+        batchErrorPattern += "|Could not cast|out of range";
         return commit(IntStream.range(10, 10_100)
                 .mapToObj(Integer::toString)
                 .map(line -> new Change(
@@ -313,7 +315,7 @@ final class TestingScanSite implements AutoCloseable {
             try {
                 database.run(connection -> scanner.scanBatch(connection, batch, members));
             } catch (RuntimeException e) {
-                assertThat(e).hasMessageFindingMatch("convert|Checksum mismatch|Could not cast|out of range");
+                assertThat(e).hasMessageFindingMatch(batchErrorPattern);
             }
         });
         for (Task task : tasks) {
