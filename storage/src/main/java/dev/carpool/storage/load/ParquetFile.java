@@ -23,8 +23,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.commons.io.IOUtils;
+import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.DecimalType;
+import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.RowGroup;
@@ -35,7 +38,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A Parquet file in a form that DuckDB reads exactly. DuckDB rounds a decimal of over 38 digits, truncates INT96 and zoned
- * nanoseconds, and lets a column hide its row numbers. For such a file, it reads a copy whose footer declares plainer types.
+ * nanoseconds, misreads the logical type UNKNOWN, and lets a column hide its row numbers. For such a file, it reads a copy
+ * whose footer declares plainer types.
  */
 final class ParquetFile implements AutoCloseable {
     static final int MAGIC_BYTES = 4;
@@ -49,6 +53,7 @@ final class ParquetFile implements AutoCloseable {
     private final List<Column> columns = new ArrayList<>();
     private final Set<Integer> retypedLeafIndexes = new HashSet<>();
     private final Map<String, String> timeZones;
+    private final Set<String> undecodableNames;
     private final Path readPath;
     private int leafCount;
     private boolean isAltered;
@@ -70,6 +75,7 @@ final class ParquetFile implements AutoCloseable {
                     new BufferedInputStream(Channels.newInputStream(input.position(footerOffset))));
             ParquetChecksums.verifyPages(input, footer);
             timeZones = ArrowSchema.readTimeZones(footer);
+            undecodableNames = findUndecodableNames(footer);
             Iterator<SchemaElement> elements = footer.getSchemaIterator();
             for (int remaining = elements.next().getNum_children(); remaining > 0; remaining--) {
                 SchemaElement element = elements.next();
@@ -94,6 +100,16 @@ final class ParquetFile implements AutoCloseable {
     /** Returns the zone in which the writer shows a column's timestamps. The file holds them in UTC. */
     Optional<String> findTimeZone(Column column) {
         return Optional.ofNullable(timeZones.get(column.name()));
+    }
+
+    /** Throws FEATURE_NOT_SUPPORTED if DuckDB cannot decode the pages of {@code column}. */
+    void checkEncoding(Column column) {
+        if (undecodableNames.contains(column.name())) {
+            throw new CarpoolException(
+                    ErrorCode.FEATURE_NOT_SUPPORTED,
+                    "column \"%s\" has the encoding BYTE_STREAM_SPLIT, which is supported only for FLOAT and DOUBLE; export it with another encoding"
+                            .formatted(column.name()));
+        }
     }
 
     String getScanSql() {
@@ -141,6 +157,10 @@ final class ParquetFile implements AutoCloseable {
                 && logical.getTIME().getUnit().isSetNANOS()) {
             logical.getTIME().setIsAdjustedToUTC(false);
             isAltered = true;
+        } else if (logical.isSetUNKNOWN()) {
+            // DuckDB reads this type as NULL, and cannot skip its rows. parquet-java also writes it for intervals.
+            element.unsetLogicalType();
+            isAltered = true;
         }
         leafCount++;
         return column;
@@ -168,6 +188,18 @@ final class ParquetFile implements AutoCloseable {
                     .put(MAGIC)
                     .array());
         }
+    }
+
+    private static Set<String> findUndecodableNames(FileMetaData footer) {
+        return footer.getRow_groups().stream()
+                .flatMap(group -> group.getColumns().stream())
+                .filter(ColumnChunk::isSetMeta_data)
+                .map(ColumnChunk::getMeta_data)
+                .filter(chunk -> chunk.getEncodings().contains(Encoding.BYTE_STREAM_SPLIT)
+                        && chunk.getType() != Type.FLOAT
+                        && chunk.getType() != Type.DOUBLE)
+                .map(chunk -> chunk.getPath_in_schema().getFirst())
+                .collect(Collectors.toSet());
     }
 
     private static long findFooterOffset(FileChannel input) throws IOException {

@@ -82,6 +82,7 @@ final class ParquetReader {
                 continue;
             }
             int index = indexes.get(fields.size());
+            file.checkEncoding(file.getColumns().get(index));
             file.findTimeZone(file.getColumns().get(index)).ifPresent(zone -> checkTimeZone(zone, column));
             fields.add(createField(
                     "f." + quoteIdentifier(typesByName.get(index).getKey()),

@@ -3,6 +3,7 @@ package dev.carpool.storage.load;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.carpool.core.ErrorCode;
 import dev.carpool.core.SqlText;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.SchemaChange;
@@ -35,6 +36,7 @@ import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.DecimalType;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.LogicalType;
+import org.apache.parquet.format.NullType;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Type;
@@ -297,6 +299,43 @@ class ExactImportTest {
 
         writeParquet("SELECT 1 AS id, %s AS v".formatted(validSql));
         assertThat(importValues("id int, v " + type)).hasSize(1);
+    }
+
+    @Test
+    void readsIntervalWhoseLogicalTypeIsUnknown() throws IOException {
+        writeParquet("SELECT 1 AS id, INTERVAL '1 month 2 days 3 seconds' AS v");
+        alterLastLeaf(element -> element.setLogicalType(LogicalType.UNKNOWN(new NullType())));
+
+        assertThat(importValues("id int, v interval")).containsExactly("1 month 2 days 00:00:03");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"text", "date", "int[]"})
+    void readsUntypedNullColumnInSeveralBatches(String type) throws IOException {
+        writeParquet("SELECT range AS id, NULL::INTEGER AS v FROM range(30000)");
+        alterLastLeaf(element ->
+                element.setLogicalType(LogicalType.UNKNOWN(new NullType())).unsetConverted_type());
+
+        assertThat(importValues("id int, v " + type)).hasSize(30_000).containsOnlyNulls();
+    }
+
+    @Test
+    void refusesByteStreamSplitIntegersOnlyInAnImportedColumn() throws IOException {
+        writeParquet("SELECT 1 AS id, 0.5::FLOAT AS v, 0::FLOAT AS w", "PARQUET_VERSION V2, DICTIONARY_SIZE_LIMIT 0");
+        alterFile((footer, _) -> {
+            footer.getSchema().getLast().setType(Type.INT32);
+            footer.getRow_groups()
+                    .getFirst()
+                    .getColumns()
+                    .getLast()
+                    .getMeta_data()
+                    .setType(Type.INT32);
+        });
+
+        assertThatThrownBy(() -> importValues("id int, v real, w int"))
+                .hasMessageContainingAll("column \"w\"", "BYTE_STREAM_SPLIT", "export")
+                .hasFieldOrPropertyWithValue("code", ErrorCode.FEATURE_NOT_SUPPORTED);
+        assertThat(importValues("id int, v real")).containsExactly("0.5");
     }
 
     /** DuckDB writes neither type, but its 12-byte intervals and its nanoseconds without a zone have the same encodings. */
