@@ -10,6 +10,7 @@ import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.storage.ChunkIo;
 import dev.carpool.storage.ChunkScan;
 import dev.carpool.storage.Database;
+import dev.carpool.storage.version.RowInserts;
 import dev.carpool.storage.version.VersionedTable;
 import dev.carpool.storage.version.ZeroSigns;
 import dev.carpool.transport.codec.Compression;
@@ -138,11 +139,10 @@ public final class HistoryTable {
                     CREATE TEMPORARY TABLE "$signed" AS SELECT *, unnest(range(abs("$weight"))) AS "$copy"
                     FROM %s AS s WHERE "$version" > %d""".formatted(scan.getRelationSql(), afterVersion));
         }
-        Database.execute(
-                connection,
-                "INSERT INTO %s BY NAME SELECT \"$version\" AS \"$start\", %d AS \"$end\", %s FROM \"$signed\" WHERE \"$weight\" > 0"
+        RowInserts.insertRows(
+                connection, nameSql,
+                "SELECT \"$version\" AS \"$start\", %d AS \"$end\", %s FROM \"$signed\" WHERE \"$weight\" > 0"
                         .formatted(
-                                nameSql,
                                 Long.MAX_VALUE,
                                 columns.stream().map(ZeroSigns::getInsertedSql).collect(Collectors.joining(", "))));
         long removalCount = Database.query(

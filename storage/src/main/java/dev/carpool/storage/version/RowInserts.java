@@ -10,11 +10,11 @@ import java.sql.SQLException;
  * <p>An INSERT of no rows gives the transaction an empty row group. If another INSERT adds a whole row group, DuckDB commits
  * both, and its parallel scans end at the empty one. So no INSERT runs unless its query has a row.
  */
-final class RowInserts {
+public final class RowInserts {
     private RowInserts() {}
 
     /** Matches columns by name. {@code selectSql} runs twice, the first time until its first row. */
-    static void insertRows(Connection connection, String tableSql, String selectSql) throws SQLException {
+    public static void insertRows(Connection connection, String tableSql, String selectSql) throws SQLException {
         insertRows(connection, tableSql, selectSql, "");
     }
 

@@ -25,9 +25,10 @@ record StoreState(
         ColumnStates columnStates) {
     /**
      * Format 2 added the stored catalog, the column states and the digests of transactions. Format 3 added the digests of
-     * requests, the columns of {@link ZeroSigns}, and the components of {@link Incarnation} after its second.
+     * requests, the columns of {@link ZeroSigns}, and the components of {@link Incarnation} after its second. Format 4
+     * records that {@link EmptyRowGroupRepair} is not needed.
      */
-    static final int FORMAT_VERSION = 3;
+    static final int FORMAT_VERSION = 4;
 
     /** The configuration that must not change while the store exists. */
     record Identity(int siteId, boolean isReplica) {}

@@ -62,14 +62,17 @@ final class StoreTables {
                 COMMIT""");
         state = StoreState.createUnloaded(new StoreState.Identity(options.siteId(), isReplica));
         layout = createLayout(options, options.catalog().getSnapshot());
-        database.query("SELECT json FROM store.state WHERE json IS NOT NULL", row -> row.getString(1))
-                .forEach(this::restoreState);
+        int storedFormatVersion = database.query("SELECT json FROM store.state WHERE json IS NOT NULL", row -> row.getString(1))
+                .stream().findFirst().map(this::restoreState).orElse(StoreState.FORMAT_VERSION);
         if (state.isLoaded()) {
             database.runInTransaction(connection -> {
                 for (VersionedTable table : getTables()) {
                     table.addSignColumns(connection);
                 }
             });
+            if (storedFormatVersion <= EmptyRowGroupRepair.LAST_FORMAT_VERSION) {
+                saveState(EmptyRowGroupRepair.repairStore(database, state, getTables()));
+            }
         }
     }
 
@@ -326,8 +329,8 @@ final class StoreTables {
         return created;
     }
 
-    /** A store of an earlier format gets the current format with its next transaction. */
-    private void restoreState(String json) {
+    /** Returns the format of {@code json}. The store's next transaction writes the current format. */
+    private int restoreState(String json) {
         try {
             ObjectNode fields = Json.MAPPER.readValue(json, ObjectNode.class);
             int formatVersion = fields.path("format_version").asInt();
@@ -356,6 +359,7 @@ final class StoreTables {
                                 ? StoredCatalog.readFormat1(database, options, format1Digest)
                                 : StoredCatalog.read(database, getCatalog()));
             }
+            return formatVersion;
         } catch (JsonProcessingException e) {
             throw new CarpoolException(ErrorCode.DATA_CORRUPTED, "The site's store has invalid metadata: " + json, e);
         }

@@ -1,0 +1,92 @@
+package dev.carpool.storage.version;
+
+import static dev.carpool.storage.version.TestingStore.deleteSale;
+import static dev.carpool.storage.version.TestingStore.upsertSale;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.carpool.storage.Database;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class EmptyRowGroupRepairTest {
+    private TestingStore site;
+    private long incarnation;
+
+    @BeforeEach
+    void createStore(@TempDir Path directory) {
+        site = new TestingStore(directory, TableLoader.EMPTY);
+        incarnation = site.store.getIncarnation();
+        site.commit(upsertSale(1, 1, "2030-01-01", "1.00"));
+        site.store.flush();
+    }
+
+    @AfterEach
+    void closeStore() {
+        site.close();
+    }
+
+    @Test
+    void upgradeRevealsHiddenHistoryAndRaisesTheIncarnationOnce() throws SQLException {
+        site.database.execute("""
+                CREATE TABLE removed AS
+                SELECT 7 AS site_id, n AS receipt_id, 1 AS "$version", 2 AS "$removed_version" FROM range(130000) r(n)""");
+        try (Connection reader = site.database.openConnection()) {
+            // Beside an older transaction, the checkpoint writes the empty row group to the file.
+            Database.execute(reader, "BEGIN; FROM store.state");
+            site.database.execute("""
+                    BEGIN;
+                    INSERT INTO history.sales BY NAME FROM removed WHERE receipt_id % 2 = 3;
+                    INSERT INTO history.sales BY NAME FROM removed;
+                    COMMIT;
+                    CHECKPOINT""");
+        }
+        assertThat(site.readRows("sales", 1)).isEmpty();
+
+        upgradeStore();
+
+        assertThat(site.readRows("sales", 1)).hasSize(130_000);
+        assertThat(site.store.getIncarnation()).isEqualTo(incarnation + 1);
+        site.restart();
+        assertThat(site.store.getIncarnation()).isEqualTo(incarnation + 1);
+        assertThat(site.store.findUnavailableReason()).isEmpty();
+    }
+
+    @Test
+    void upgradeRaisesTheIncarnationIfHistoryWasPurged() {
+        deleteStoredSale();
+        site.advanceClock(Duration.ofDays(1));
+        site.store.closeVersion(site.getWallVersion());
+        site.store.purgeHistory();
+
+        upgradeStore();
+
+        assertThat(site.store.getIncarnation()).isEqualTo(incarnation + 1);
+    }
+
+    @Test
+    void upgradeKeepsTheIncarnationIfHistoryIsSmallAndComplete() {
+        deleteStoredSale();
+
+        upgradeStore();
+
+        assertThat(site.store.getIncarnation()).isEqualTo(incarnation);
+    }
+
+    private void deleteStoredSale() {
+        site.commit(deleteSale(1, 1));
+        site.store.flush();
+    }
+
+    private void upgradeStore() {
+        site.database.execute("""
+                UPDATE store.state SET json = regexp_replace(json, '"format_version":\\d+', '"format_version":3');
+                PRAGMA disable_checkpoint_on_shutdown""");
+        site.restart();
+    }
+}
