@@ -31,7 +31,7 @@ public final class DuckDbErrors {
                     "^(IO|TransactionContext|FATAL):.*(No space left on device|Disk quota exceeded)",
                     ErrorCode.DISK_FULL),
             new Rule(
-                    "(?s)^(TransactionContext|FATAL):.*(Input/output error|Read-only file system|fsync failed!)",
+                    "(?s)^(TransactionContext|FATAL):.*(Input/output error|Read-only file system|fsync failed!|Could not fsync)",
                     ErrorCode.IO_ERROR),
             new Rule("^(IO|FATAL):.*(?i:corrupt|checksum)", ErrorCode.DATA_CORRUPTED),
             new Rule("^IO:", ErrorCode.IO_ERROR),
@@ -71,7 +71,7 @@ public final class DuckDbErrors {
     private static final Pattern STORAGE_FAILURE = Pattern.compile(
             "(Invalid Input Error: Attempting to execute an unsuccessful or closed pending query result\\s+Error: )?"
                     + "(FATAL Error: |(IO|TransactionContext) Error: .*(No space left on device|Input/output error"
-                    + "|Read-only file system|Disk quota exceeded|Corrupt database file|Could not read enough bytes))");
+                    + "|Read-only file system|Disk quota exceeded|Corrupt database file|Could not read enough bytes|Could not fsync))");
 
     private record Rule(Pattern pattern, ErrorCode code) {
         Rule(String regex, ErrorCode code) {
