@@ -140,7 +140,8 @@ public final class HistoryTable {
                     FROM %s AS s WHERE "$version" > %d""".formatted(scan.getRelationSql(), afterVersion));
         }
         RowInserts.insertRows(
-                connection, nameSql,
+                connection,
+                nameSql,
                 "SELECT \"$version\" AS \"$start\", %d AS \"$end\", %s FROM \"$signed\" WHERE \"$weight\" > 0"
                         .formatted(
                                 Long.MAX_VALUE,

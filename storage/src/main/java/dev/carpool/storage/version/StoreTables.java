@@ -62,8 +62,11 @@ final class StoreTables {
                 COMMIT""");
         state = StoreState.createUnloaded(new StoreState.Identity(options.siteId(), isReplica));
         layout = createLayout(options, options.catalog().getSnapshot());
-        int storedFormatVersion = database.query("SELECT json FROM store.state WHERE json IS NOT NULL", row -> row.getString(1))
-                .stream().findFirst().map(this::restoreState).orElse(StoreState.FORMAT_VERSION);
+        int storedFormatVersion =
+                database.query("SELECT json FROM store.state WHERE json IS NOT NULL", row -> row.getString(1)).stream()
+                        .findFirst()
+                        .map(this::restoreState)
+                        .orElse(StoreState.FORMAT_VERSION);
         if (state.isLoaded()) {
             database.runInTransaction(connection -> {
                 for (VersionedTable table : getTables()) {
