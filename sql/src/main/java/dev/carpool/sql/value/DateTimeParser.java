@@ -25,6 +25,9 @@ import java.util.regex.Pattern;
 public final class DateTimeParser {
     private static final Pattern DATE_PREFIX = Pattern.compile("^\\s*+\\d{4}-\\d{2}-\\d{2}\\s++");
 
+    private static final Pattern LABELLED_FIELD = Pattern.compile("[dhjmsty]\\d");
+    private static final Pattern MERIDIEM_ZONE = Pattern.compile("[\\d\\s][ap]m-\\d");
+
     private static final Pattern DISTANT_DATE =
             Pattern.compile("(?<year>\\d{4,7})(?<day>-\\d\\d-\\d\\d)(?<era> \\(BC\\))?(?<time>.*)");
 
@@ -41,6 +44,12 @@ public final class DateTimeParser {
         }
         DateTimeLiteral literal = parseLiteral(text, type, DateTimeLiteral::parseDateTime);
         String zoneName = literal.zone();
+        // PostgreSQL reads "t0130" as a time and "pm-8" as a POSIX zone.
+        if (zoneName != null
+                && (LABELLED_FIELD.matcher(zoneName).lookingAt()
+                        || MERIDIEM_ZONE.matcher(input).find())) {
+            throw unsupported("the format of \"" + text + "\"");
+        }
         ZoneId zone = zoneName == null
                 ? sessionZone
                 : DateTimes.findOffset(zoneName)

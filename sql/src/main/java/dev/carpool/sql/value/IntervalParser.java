@@ -64,22 +64,31 @@ public final class IntervalParser {
         }
         Matcher field = FIELD.matcher(input);
         boolean isAgo = false;
+        boolean hasBareDays = false;
         int end = 0;
         while (field.find()) {
             end = field.end();
             if (field.group("first") != null) {
                 addClock(field);
+                hasBareDays = false;
+            } else if (hasBareDays && field.group("amount") == null) {
+                throw createSyntaxError();
             } else if (field.group("years") != null) {
                 add(new BigDecimal(field.group("yearSign") + field.group("years")), TimeUnit.YEAR);
                 add(checkBelow(field.group("yearSign") + field.group("months"), 12), TimeUnit.MONTH);
             } else if (field.group("ago") != null) {
                 isAgo = true;
             } else {
-                String unit = field.group("unit");
+                String unitName = field.group("unit");
                 TimeUnit impliedUnit = end < input.length() ? TimeUnit.DAY : defaultUnit;
-                add(
-                        new BigDecimal(field.group("amount").replace(" ", "")),
-                        unit == null ? impliedUnit : TimeUnit.find(unit).orElseThrow(this::createSyntaxError));
+                TimeUnit unit =
+                        unitName == null ? impliedUnit : TimeUnit.find(unitName).orElseThrow(this::createSyntaxError);
+                // A number without a unit counts days only before hours or a clock time.
+                if (hasBareDays && unit != TimeUnit.HOUR) {
+                    throw createSyntaxError();
+                }
+                hasBareDays = unitName == null;
+                add(new BigDecimal(field.group("amount").replace(" ", "")), unit);
             }
         }
         if (end != input.length() || seenUnits.isEmpty()) {

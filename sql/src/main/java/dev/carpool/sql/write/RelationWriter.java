@@ -197,8 +197,11 @@ public final class RelationWriter {
         return (apply.kind() == ApplyKind.EXISTS ? "EXISTS (" : "(") + renderRelation(apply.subquery()) + ")";
     }
 
-    /** The use of a value in one window call, after {@code index} earlier uses of the same value. */
-    private record Occurrence(Expression value, int index) {}
+    /**
+     * The use of a value in one window call, after {@code index} earlier uses of the same value. An argument shares no
+     * column with a key of another call, since DuckDB turns -0 into 0 in the columns that it sorts by.
+     */
+    private record Occurrence(Expression value, int index, boolean isArgument) {}
 
     /**
      * Gives the operands of each call different columns. DuckDB compares partition keys as sets of one size, so it takes
@@ -210,8 +213,10 @@ public final class RelationWriter {
         for (WindowCall call : window.calls()) {
             List<Expression> operands = new ArrayList<>();
             for (Expression value : call.operands()) {
+                boolean isArgument = call.template().indexOf("{" + operands.size() + "}")
+                        < call.template().indexOf(" OVER (");
                 Occurrence occurrence = new Occurrence(
-                        value, Collections.frequency(call.operands().subList(0, operands.size()), value));
+                        value, Collections.frequency(call.operands().subList(0, operands.size()), value), isArgument);
                 operands.add(
                         value instanceof Expression.Literal
                                 ? value

@@ -330,6 +330,32 @@ final class BoundaryAgreementTest {
     }
 
     @Test
+    void windowArgumentKeepsTheSignOfZero() {
+        assertAgreement(
+                "SELECT rank() OVER ({{ORDER;PARTITION}} BY x), {{lag;lead;last_value}}(x) OVER (ORDER BY {{id;x, id}}) FROM (SELECT id, round(id::{{real;float8}} / 4 - 1) x FROM samples) t ORDER BY id",
+                "UTC");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"2026-03-08 T10:30", "20260308T0130", "2026-03-08T10", "2026-03-08 h10", "2026-03-08 1:30 PM-8"})
+    void readsNoPartOfATimeAsAZone(String text) {
+        for (String type : List.of("timestamp", "timestamptz")) {
+            Outcome outcome = engines.runInDuckDb(
+                    "SELECT %s '%s'".formatted(type, text), new QueryContext(0, "Asia/Tokyo", List.of()));
+
+            assertThat(outcome.lines()).containsExactly("0A000");
+        }
+    }
+
+    @Test
+    void bareNumberCountsDaysOnlyBeforeHours() {
+        assertAgreement(
+                "SELECT interval '{{3 ago;2 30 min;1 2;1 2 hours;1 2:30;1-2 3 4:05;1 day 2;3 4 5 h;1 2 ago}}' {{;hour;minute}}",
+                "UTC");
+    }
+
+    @Test
     void answersNestedGroupingsOverASharedWithQuery() {
         assertAgreement(PlanShapeTest.createNestedGroupings(14), "UTC");
     }

@@ -1,0 +1,15 @@
+# The time in a timestamp literal was read as a time zone
+
+**Found by:** a developer, with random queries against PostgreSQL 15.
+
+**Symptom:** `timestamp '2026-03-08 T10:30'` and `'20260308T0130'` were midnight. `interval '3 ago'` and `'2 30 min'`, which PostgreSQL refuses, counted days.
+
+**Cause:** A time in an unknown format matched as the zone, and `t10:30` is a valid POSIX zone. Every interval number without a unit, except the last, counted days.
+
+**Fix:** A zone that PostgreSQL reads as a labelled field fails with 0A000. So does `pm-8`, which PostgreSQL reads as a zone. A bare number counts days only before hours.
+
+**What failed on the way:** Nothing.
+
+**Cost:** These formats are refused instead of read.
+
+**Test:** `BoundaryAgreementTest.readsNoPartOfATimeAsAZone` and `bareNumberCountsDaysOnlyBeforeHours`.
