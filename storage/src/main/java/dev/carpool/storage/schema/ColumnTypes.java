@@ -5,9 +5,11 @@ import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.SqlType.Kind;
 import dev.carpool.core.syntax.Token;
 import dev.carpool.core.syntax.TypeName;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -80,7 +82,8 @@ final class ColumnTypes {
         while (tokens.isAtAny("[", "array")) {
             tokens.skipGroup();
         }
-        QualifiedName name = new QualifiedName(namespace, typeName.name());
+        boolean isBuiltIn = namespace == null && findType(typeName.name(), typeName.modifiers()) != null;
+        QualifiedName name = new QualifiedName(isBuiltIn ? "pg_catalog" : namespace, typeName.name());
         ColumnDefinition column =
                 findDeclared(domains, name).map(ColumnDefinition::copy).orElse(null);
         if (column == null) {
@@ -99,8 +102,9 @@ final class ColumnTypes {
         }
         if (isArray) {
             column.type = column.type == null || column.type.isArray() ? null : column.type.toArrayType();
-            // The NOT NULL of a domain applies to the elements.
+            // The NOT NULL and the default of a domain do not apply to an array of it.
             column.isNotNull = false;
+            column.dropDefault();
         }
         if (column.type == null) {
             column.unsupportedItem = "type " + tokens.getSourceFrom(first);
@@ -108,11 +112,16 @@ final class ColumnTypes {
         return column;
     }
 
+    /** Of several types with that name, prefers the one in the same namespace. */
     private static <T> Optional<T> findDeclared(Map<QualifiedName, T> declared, QualifiedName name) {
         return declared.entrySet().stream()
                 .filter(entry -> entry.getKey().matches(name))
-                .map(Map.Entry::getValue)
-                .findFirst();
+                .min(Comparator.comparing(entry -> !getNamespace(entry.getKey()).equals(getNamespace(name))))
+                .map(Map.Entry::getValue);
+    }
+
+    private static String getNamespace(QualifiedName name) {
+        return Objects.requireNonNullElse(name.namespace(), "public");
     }
 
     private static @Nullable SqlType findType(String name, List<Integer> modifiers) {

@@ -11,6 +11,7 @@ import dev.carpool.storage.value.ValueParser;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -69,6 +70,23 @@ final class ConstantDefaults {
         return value;
     }
 
+    /** Outside brackets, these keywords would be a constraint or a syntax error. */
+    private Value readEnclosedExpression() {
+        Value value = readExpression();
+        String keyword = tokens.peek().text();
+        if (isConstant
+                && (tokens.accept("at", "time", "zone")
+                        || (tokens.isAtAny("and", "or", "is") && tokens.accept(keyword)))) {
+            readEnclosedExpression();
+            return refuseOperator(keyword);
+        }
+        if (isConstant && tokens.accept("collate")) {
+            tokens.readQualifiedName();
+            return refuseOperator(keyword);
+        }
+        return value;
+    }
+
     private Value readSum() {
         Value value = readProduct();
         while (isConstant && tokens.isAtAny("+", "-")) {
@@ -93,6 +111,11 @@ final class ConstantDefaults {
                     ? new Value(sign + value.text, value.type)
                     : applyOperator(sign, new Value("0", NUMERIC), value);
         }
+        if (tokens.isAtAny("not") || tokens.peek().type() == Token.Type.OPERATOR) {
+            String operator = tokens.next().text();
+            readSigned();
+            return refuseOperator(operator);
+        }
         Value value = readPrimary();
         while (isConstant && tokens.accept("::")) {
             value = castValue(value, types.readType(tokens), true);
@@ -112,20 +135,31 @@ final class ConstantDefaults {
             return Value.NULL;
         }
         if (tokens.accept("(")) {
-            Value value = readExpression();
+            Value value = readEnclosedExpression();
             isConstant &= tokens.accept(")");
             return value;
         }
         if (tokens.accept("cast", "(")) {
-            Value value = readExpression();
+            Value value = readEnclosedExpression();
             isConstant &= tokens.accept("as");
             value = isConstant ? castValue(value, types.readType(tokens), true) : value;
             isConstant &= tokens.accept(")");
             return value;
         }
-        if (tokens.accept("array", "[")) {
-            List<Value> elements = tokens.isAtAny("]") ? List.of() : tokens.parseList(this::readExpression);
+        if (tokens.accept("case")) {
+            while (isConstant && !tokens.accept("end")) {
+                var _ = tokens.accept("when") || tokens.accept("then") || tokens.accept("else");
+                readEnclosedExpression();
+            }
+            return refuseOperator("case");
+        }
+        if (tokens.accept("array", "[") || tokens.accept("[")) {
+            boolean isNested = tokens.isAtAny("array", "[");
+            List<Value> elements = tokens.isAtAny("]") ? List.of() : tokens.parseList(this::readEnclosedExpression);
             isConstant &= tokens.accept("]");
+            if (isNested) {
+                return refuse("it is an array with several dimensions");
+            }
             return new Value(ArrayText.format(elements.stream().map(Value::text).toList(), Object::toString), null);
         }
         return readTypedLiteral();
@@ -159,7 +193,7 @@ final class ConstantDefaults {
         if (!isDecimal(left.type)
                 || !isDecimal(right.type)
                 || !Set.of("+", "-", "*").contains(operator)) {
-            return refuse("Carpool does not evaluate its operator " + operator);
+            return refuseOperator(operator);
         }
         BigDecimal first = new BigDecimal(left.text.strip());
         BigDecimal second = new BigDecimal(right.text.strip());
@@ -242,6 +276,10 @@ final class ConstantDefaults {
                 ? Float.toString(number.floatValue())
                 : Double.toString(isFromReal ? number.floatValue() : number.doubleValue());
         return rounded.contains("Infinity") || new BigDecimal(rounded).compareTo(number) == 0 ? text : rounded;
+    }
+
+    private Value refuseOperator(String operator) {
+        return refuse("Carpool does not evaluate its operator " + operator.toUpperCase(Locale.ROOT));
     }
 
     private Value refuse(String reason) {

@@ -177,6 +177,64 @@ class SchemaParserTest {
     }
 
     @Test
+    void arrayOfADomainDoesNotInheritItsDefault() {
+        TableSchema table = SchemaParser.parseTables("""
+                CREATE DOMAIN quantity AS int DEFAULT 1;
+                CREATE DOMAIN end_date AS date DEFAULT 'infinity';
+                CREATE TABLE t (a quantity[], b end_date[])
+                """, Settings.EMPTY).getFirst();
+
+        assertThat(table.columns())
+                .containsExactly(
+                        new ColumnSchema("a", SqlType.INTEGER.toArrayType(), true),
+                        new ColumnSchema("b", SqlType.DATE.toArrayType(), true));
+    }
+
+    @Test
+    void resolvesUnqualifiedTypesInTheDefaultSearchPathFirst() {
+        TableSchema table = SchemaParser.parseTables("""
+                CREATE TYPE public."interval" AS ENUM ('month');
+                CREATE DOMAIN billing.code AS integer;
+                CREATE DOMAIN code AS text;
+                CREATE TABLE t (a interval, b public."interval", c code, d billing.code)
+                """, Settings.EMPTY).getFirst();
+
+        assertThat(table.columns())
+                .map(ColumnSchema::type)
+                .containsExactly(
+                        SqlType.of(SqlType.Kind.INTERVAL),
+                        SqlType.ofEncoded("interval", List.of("month")),
+                        SqlType.TEXT,
+                        SqlType.INTEGER);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            boolean DEFAULT (NOT false)                                       | true
+            boolean DEFAULT (true OR NULL)                                    | true
+            boolean DEFAULT (1 IS NOT NULL)                                   | true
+            int DEFAULT ~1                                                    | true
+            text DEFAULT CASE WHEN true THEN 'a' END                          | true
+            text DEFAULT ('a' COLLATE "C")                                    | true
+            text[] DEFAULT ARRAY[['a'], ['b']]                                | true
+            text[] DEFAULT ARRAY[ARRAY['a'], ARRAY['b']]                      | true
+            timestamp DEFAULT (timestamptz '2026-01-01' AT TIME ZONE 'UTC')   | true
+            timestamp DEFAULT (now() AT TIME ZONE 'UTC')                      | false
+            timestamp DEFAULT (CURRENT_TIMESTAMP AT TIME ZONE 'UTC')          | false
+            text DEFAULT CASE WHEN random() < 0.5 THEN 'a' END                | false
+            boolean DEFAULT (NOT pg_is_in_recovery())                         | false
+            """)
+    void skipsADefaultOnlyIfItCallsAFunction(String definition, boolean isRefused) {
+        ColumnSchema column = SchemaParser.parseTables("CREATE TABLE t (v %s)".formatted(definition), Settings.EMPTY)
+                .getFirst()
+                .columns()
+                .getFirst();
+
+        assertThat(column.defaultValue()).isNull();
+        assertThat(column.defaultError() != null).isEqualTo(isRefused);
+    }
+
+    @Test
     void readsEveryFormOfTableConstraintAndOption() {
         TableSchema table = SchemaParser.parseTables("""
                 CREATE TABLE t (a int, b int, add int,
