@@ -1,5 +1,6 @@
 package dev.carpool.transport.http;
 
+import java.util.stream.Stream;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.config.User;
@@ -46,7 +47,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private static final int MAX_PIPELINED_REQUESTS = 128;
 
     /** The state that all connections of a server share. */
-    record Shared(Routes routes, LiveUsers users, int siteId, int maxBodyBytes, BodyBudget bodyBudget) {}
+    record Shared(Routes routes, LiveUsers users, int siteId, int maxBodyBytes, BodyBudget bodyBudget, ConnectionLimit connectionLimit) {}
 
     /** One request, from its headers until its response is written. */
     private static final class Exchange {
@@ -58,6 +59,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         @Nullable
         User bodyOwner;
 
+        boolean isAuthorized;
         boolean refused;
         boolean keepAlive;
     }
@@ -80,6 +82,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             if (head.decoderResult().isSuccess()) {
                 routeRequest(
                         head, exchange, ((InetSocketAddress) context.channel().remoteAddress()).getHostString());
+                updateIdleState(context);
                 if (HttpUtil.is100ContinueExpected(head)) {
                     if (exchange.refused) {
                         exchange.keepAlive = false;
@@ -144,6 +147,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             refuseLargeBody(exchange);
         } else {
             boolean isRead = method.equals("GET");
+            exchange.isAuthorized = user != null;
             exchange.bodyOwner = isRead || access == Access.PUBLIC ? null : user;
             exchange.action = body -> {
                 while (true) {
@@ -278,8 +282,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                 } else if (!completeExchanges.isEmpty()) {
                     respond(context, completeExchanges.getFirst());
                 }
+                updateIdleState(context);
             });
         });
+    }
+
+    private void updateIdleState(ChannelHandlerContext context) {
+        boolean isIdle = Stream.concat(Stream.ofNullable(receivingExchange), completeExchanges.stream())
+                .noneMatch(exchange -> exchange.isAuthorized);
+        shared.connectionLimit().setIdle(context.channel(), isIdle);
     }
 
     private static HttpResponse runHandler(String target, Routes.Handler handler, HttpRequest request) {

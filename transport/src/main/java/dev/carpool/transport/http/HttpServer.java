@@ -32,6 +32,10 @@ public final class HttpServer implements AutoCloseable {
 
     /** Returns once the server listens. An httpPort of 0 selects a free port. */
     public static HttpServer start(NodeConfig config, LiveUsers users, Routes routes) {
+        return start(config, users, routes, new ConnectionLimit(ConnectionLimit.computeMaxConnectionCount()));
+    }
+
+    static HttpServer start(NodeConfig config, LiveUsers users, Routes routes, ConnectionLimit connectionLimit) {
         Supplier<SslContext> tls =
                 isEncrypted(config.listenHost()) ? TlsContexts.createServerContext(config.tls()) : null;
         if (config.role() == Role.SITE) {
@@ -39,7 +43,7 @@ public final class HttpServer implements AutoCloseable {
         }
         int maxBodyBytes = config.settings().get(ClusterSettings.HTTP_MAX_BODY_BYTES);
         HttpConnection.Shared shared =
-                new HttpConnection.Shared(routes, users, config.siteId(), maxBodyBytes, new BodyBudget(maxBodyBytes));
+                new HttpConnection.Shared(routes, users, config.siteId(), maxBodyBytes, new BodyBudget(maxBodyBytes), connectionLimit);
         return new HttpServer(TcpListener.bind(config.role(), config.listenHost(), config.httpPort(), channel -> {
             if (tls != null) {
                 channel.pipeline().addLast(tls.get().newHandler(channel.alloc(), EventLoops.VIRTUAL_THREADS));
@@ -49,6 +53,7 @@ public final class HttpServer implements AutoCloseable {
                             new IdleStateHandler(REQUEST_READ_TIMEOUT_SECONDS, 0, IDLE_TIMEOUT_SECONDS),
                             new HttpServerCodec(),
                             new HttpConnection(shared));
+            connectionLimit.addChannel(channel);
         }));
     }
 

@@ -49,6 +49,7 @@ final class HttpServerTest {
     Path directory;
 
     private LiveUsers users;
+    private long maxConnectionCount = ConnectionLimit.computeMaxConnectionCount();
 
     private final Routes routes = new Routes()
             .add("POST", "/echo", Access.QUERY, request -> HttpResponse.json(202, request.readJson(Submission.class)))
@@ -219,7 +220,6 @@ final class HttpServerTest {
         assertThat(users.get()).isEqualTo(new UserList(0, List.of()));
     }
 
-    /** Returns once the server has routed a request for 1,000 bytes, of which sentByteCount have been sent. */
     @Test
     void operatorRemovesAUserAtTheSiteItself() throws IOException {
         try (HttpServer server = startServer("127.0.0.1")) {
@@ -238,6 +238,29 @@ final class HttpServerTest {
         }
     }
 
+    @Test
+    void closesTheLongestIdleConnectionAtTheLimit() throws IOException {
+        maxConnectionCount = 3;
+        try (HttpServer server = startServer("127.0.0.1");
+                Socket authorized = beginRequest(server, "POST /write", "source-7", 999);
+                Socket oldest = beginRequest(server, "GET /health", "", 0);
+                Socket newest = beginRequest(server, "GET /health", "", 999)) {
+            assertThat(exchange(server, "POST /write", "source-7", "{}")).contains(" 200 ");
+
+            assertThat(readUntilClosed(oldest)).isEqualToIgnoringWhitespace("Continue");
+            authorized.getOutputStream().write(' ');
+            assertThat(readUntilClosed(authorized)).contains(" 200 ");
+            newest.getOutputStream().write(' ');
+            assertThat(readUntilClosed(newest)).contains(" 503 ");
+        }
+    }
+
+    private static String readUntilClosed(Socket socket) throws IOException {
+        socket.setSoTimeout(30_000);
+        return new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    }
+
+    /** Returns once the server has routed a request for 1,000 bytes, of which sentByteCount have been sent. */
     private static Socket beginRequest(HttpServer server, String target, String token, int sentByteCount)
             throws IOException {
         Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort());
@@ -269,7 +292,7 @@ final class HttpServerTest {
                 null,
                 settings);
         users = new LiveUsers(config);
-        return HttpServer.start(config, users, routes);
+        return HttpServer.start(config, users, routes, new ConnectionLimit(maxConnectionCount));
     }
 
     private static String exchange(HttpServer server, String target, String token, String body) throws IOException {

@@ -1,0 +1,15 @@
+# Idle HTTP connections blocked a node
+
+**Found by:** a review of the HTTP server, confirmed on a cluster.
+
+**Symptom:** With a limit of 20,000 open files, 19,900 idle connections without a token stopped a coordinator from accepting any client or opening any file. Its heap of 512 MiB sufficed, also with TLS.
+
+**Cause:** The server accepted any number of connections, and kept an idle one for 30 minutes.
+
+**Fix:** `ConnectionLimit` bounds them by the limit on open files and by the heap. A new connection closes the one that has been idle longest. One with an authorized request in progress stays open.
+
+**What failed on the way:** Nothing.
+
+**Cost:** A node holds at most three quarters of its limit on open files in HTTP connections, and 32 for each MiB of heap.
+
+**Test:** `HttpServerTest.closesTheLongestIdleConnectionAtTheLimit`.
