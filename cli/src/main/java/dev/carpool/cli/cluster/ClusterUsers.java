@@ -114,7 +114,12 @@ public final class ClusterUsers {
                                     .filter(account -> !account.name().equals(name)),
                             Stream.ofNullable(replacement))
                     .toList();
-            ClusterDirectory.parseCatalog(spec.withUsers(accounts));
+            if (replacement != null) {
+                // An earlier release may have accepted a schema.sql that this one refuses.
+                try (ClusterClient client = new ClusterClient(directory.readClusterFile())) {
+                    replacement.checkTables(client.getCatalog());
+                }
+            }
             commitUser(current, UserFile.read(file).withChangesOf(current).withAccount(name, replacement), name);
             JsonFiles.write(directory.getSpecFile(), spec.withUsers(accounts));
         }

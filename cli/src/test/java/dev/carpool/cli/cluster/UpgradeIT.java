@@ -1,5 +1,7 @@
 package dev.carpool.cli.cluster;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -135,7 +137,26 @@ class UpgradeIT {
                         .as(node.name())
                         .isEqualTo(401);
             }
+            assertUsersChangeWithAnInvalidSchemaFile(chain.clusterDirectory);
         }
+    }
+
+    /** Earlier releases accepted a column definition without its comma. */
+    private static void assertUsersChangeWithAnInvalidSchemaFile(ClusterDirectory files) throws Exception {
+        Files.writeString(files.getSchemaFile(), "CREATE TABLE sales (sale_id integer NOT NULL note text);");
+        ClusterUsers users = new ClusterUsers(files);
+
+        users.removeUser("north");
+        users.setUser(createAnalyst("amount"));
+
+        assertThatThrownBy(() -> users.setUser(createAnalyst("typo"))).hasMessageContaining("has no column typo");
+        try (ClusterClient client = new ClusterClient(files.readClusterFile())) {
+            assertThat(client.getUsers().userNames()).contains("clerk").doesNotContain("north");
+        }
+    }
+
+    private static ClusterSpec.Account createAnalyst(String columnName) {
+        return new ClusterSpec.Account("clerk", "analyst", 0, Map.of(), null, Map.of("sales", Set.of(columnName)));
     }
 
     /** Returns the first id of a coordinator that restarts now. Any restart may be a restore, so ids follow the clock. */
