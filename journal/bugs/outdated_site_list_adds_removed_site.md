@@ -12,4 +12,4 @@
 
 **Cost:** None.
 
-**Test:** `LostSitesTest.olderListIsVoidAfterARestart`.
+**Test:** `LostSitesTest.olderListIsVoidAfterARestart`. On the earlier code it fails where the older list adds the site.
