@@ -138,10 +138,13 @@ class AccessControlTest {
             for (String sql : List.of(
                     "CREATE VIEW leak AS SELECT price FROM items",
                     "CREATE TEMP TABLE leak AS SELECT price FROM items",
+                    "DROP VIEW cheap_count",
                     "COPY items (price) TO STDOUT")) {
                 assertThatThrownBy(() -> clerk.createStatement().execute(sql), sql)
                         .hasMessageContaining("does not exist");
             }
+            clerk.createStatement().execute("DROP VIEW IF EXISTS cheap CASCADE");
+            assertThat(queryRows(ann, "TABLE cheap_count")).isNotEmpty();
             assertThat(queryRows(clerk, "SELECT * FROM items ORDER BY 1 LIMIT 1"))
                     .containsExactly("item 1");
             assertThat(queryRows(clerk, "SELECT min(label) FROM names")).containsExactly("item 1");

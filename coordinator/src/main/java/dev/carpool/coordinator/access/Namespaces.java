@@ -1,5 +1,6 @@
 package dev.carpool.coordinator.access;
 
+import dev.carpool.core.config.User;
 import dev.carpool.coordinator.log.Command;
 import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.coordinator.log.ViewState;
@@ -167,9 +168,19 @@ public final class Namespaces {
                 Optional.ofNullable(views.get(create.view().name()))
                         .ifPresent(old -> views.put(old.name(), viewTypes.updateTypes(old, Map.copyOf(views))));
             }
-            change.applyTo(views, requester.user());
+            ViewChange visibleChange = change instanceof ViewChange.Drop drop
+                    ? drop.excludeHiddenViews(name -> !isOwnedOrVisible(name, views, requester.user()))
+                    : change;
+            visibleChange.applyTo(views, requester.user());
         }
         return views;
+    }
+
+    /** An owner can still drop a view that its privileges no longer cover. */
+    private static boolean isOwnedOrVisible(String name, Map<String, View> views, User user) {
+        View view = views.get(name);
+        return view != null
+                && (view.ownerName().equals(user.name()) || addIfVisible(name, views, user.privileges(), new HashMap<>()));
     }
 
     /** Adds a view and the views that it reads, if the privileges cover every column that they use. */

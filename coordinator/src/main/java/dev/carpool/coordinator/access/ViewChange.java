@@ -1,5 +1,6 @@
 package dev.carpool.coordinator.access;
 
+import java.util.function.Predicate;
 import static dev.carpool.sql.value.SqlErrors.fail;
 
 import dev.carpool.core.ErrorCode;
@@ -106,8 +107,8 @@ public sealed interface ViewChange {
                 View view = views.get(name);
                 if (view != null) {
                     checkOwner(view, user);
-                } else if (!allowsMissing) {
-                    throw fail(ErrorCode.UNDEFINED_TABLE, "view \"%s\" does not exist", name);
+                } else {
+                    checkMissingView(name);
                 }
             }
             Set<String> droppedNames = findDependents(views, names);
@@ -118,6 +119,18 @@ public sealed interface ViewChange {
                         String.join(", ", names));
             }
             views.keySet().removeAll(droppedNames);
+        }
+
+        /** Returns the statement without the hidden views, which it treats like missing ones. */
+        Drop excludeHiddenViews(Predicate<String> isHidden) {
+            names.stream().filter(isHidden).forEach(this::checkMissingView);
+            return new Drop(names.stream().filter(isHidden.negate()).toList(), allowsMissing, isCascade);
+        }
+
+        private void checkMissingView(String name) {
+            if (!allowsMissing) {
+                throw fail(ErrorCode.UNDEFINED_TABLE, "view \"%s\" does not exist", name);
+            }
         }
     }
 
