@@ -141,6 +141,8 @@
           </environmentVariables>
           <!-- Each class starts its own cluster: one at a time on a small machine, and four on 32 cores. -->
           <forkCount>0.125C</forkCount>
+          <!-- This starts the longest classes first. -->
+          <runOrder>reversealphabetical</runOrder>
           <systemPropertyVariables>
             <carpool.home>${project.build.directory}/carpool</carpool.home>
           </systemPropertyVariables>
