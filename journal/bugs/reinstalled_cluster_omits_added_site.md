@@ -12,4 +12,4 @@
 
 **Cost:** A new cluster completes no query until a site has connected, or a hub has listened for 4 s.
 
-**Test:** `RestoreIT.siteReturnsToCoordinatorsAndHubsThatAreSetUpAgain`.
+**Test:** `SignedStateRestoreIT.siteReturnsToCoordinatorsAndHubsThatAreSetUpAgain`.

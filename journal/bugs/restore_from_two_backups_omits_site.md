@@ -12,4 +12,4 @@
 
 **Cost:** None.
 
-**Test:** `RestoreIT.siteReturnsAlthoughTheRestoredHubIsNewerThanTheCoordinator`.
+**Test:** `SignedStateRestoreIT.siteReturnsAlthoughTheRestoredHubIsNewerThanTheCoordinator`.

@@ -12,4 +12,4 @@
 
 **Cost:** Sites store the table and column names of limited users.
 
-**Test:** `UserListTest.newerSiteViewRemovesOnlyUsersWhoseTablesWereReduced` and `RestoreIT`. Only the reproduction covers several hubs.
+**Test:** `UserListTest.newerSiteViewRemovesOnlyUsersWhoseTablesWereReduced` and `SignedStateRestoreIT`. Only the reproduction covers several hubs.

@@ -16,4 +16,4 @@ The rest has no fix. If every running node was restored, or was offline since be
 
 **Cost:** Each change of the membership or the schema sends every site about 100 bytes for each site of the cluster. A site learns the ids and link settings of the others. After a restart of all coordinators and hubs, a joining site is counted up to 4 s later.
 
-**Test:** `RestoreIT.otherSitesTellRestoredCoordinatorsAndHubsOfAnOfflineSite`. `RestoreIT.restoreOfEveryRunningNodeKeepsAnOfflineSite` is expected to fail.
+**Test:** `SignedStateRestoreIT.otherSitesTellRestoredCoordinatorsAndHubsOfAnOfflineSite`. `SignedStateRestoreIT.restoreOfEveryRunningNodeKeepsAnOfflineSite` is expected to fail.

@@ -12,4 +12,4 @@
 
 **Cost:** After a restart of all coordinators and hubs, the first answer takes up to 4 s longer.
 
-**Test:** `RestoreIT.siteThatWasRemovedBeforeTheBackupAndAddedAfterItReturns`.
+**Test:** `SignedStateRestoreIT.siteThatWasRemovedBeforeTheBackupAndAddedAfterItReturns`.

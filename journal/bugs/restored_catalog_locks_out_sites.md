@@ -12,4 +12,4 @@
 
 **Cost:** One more call for each connection of a site.
 
-**Test:** `RestoreIT.currentSchemaTakesOverTheSitesCatalogAfterARestore`.
+**Test:** `SignedStateRestoreIT.currentSchemaTakesOverTheSitesCatalogAfterARestore`.

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Stores the signed list of the snapshots' sites at every connected site, and keeps the newest list that a site returns.
- * After a restore of coordinators and hubs, any one site thus names the sites that were added since the backup.
+ * After a restore of coordinators and hubs, any one site thus names the sites that were added or removed since.
  */
 final class SiteListRelay {
     private static final Duration RETRY_INTERVAL = Duration.ofSeconds(5);
@@ -90,6 +90,10 @@ final class SiteListRelay {
                     SiteLink.getNodeName(link.siteId()),
                     (name, _) -> source.topology().minNotBeforeByName().get(name));
         }
-        return new LiveTopology.Versioned(source.version(), new Topology(List.of(), List.of(), links, 0, minNotBefore));
+        return new LiveTopology.Versioned(
+                source.version(),
+                new Topology(List.of(), List.of(), links, 0, minNotBefore),
+                IntRanges.EMPTY,
+                source.removedSites());
     }
 }

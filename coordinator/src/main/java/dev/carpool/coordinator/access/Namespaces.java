@@ -1,6 +1,5 @@
 package dev.carpool.coordinator.access;
 
-import dev.carpool.core.config.User;
 import dev.carpool.coordinator.log.Command;
 import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.coordinator.log.ViewState;
@@ -11,6 +10,7 @@ import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.config.Privileges;
+import dev.carpool.core.config.User;
 import dev.carpool.core.query.InlineTable;
 import dev.carpool.core.query.Namespace;
 import dev.carpool.core.query.QueryContext;
@@ -180,7 +180,8 @@ public final class Namespaces {
     private static boolean isOwnedOrVisible(String name, Map<String, View> views, User user) {
         View view = views.get(name);
         return view != null
-                && (view.ownerName().equals(user.name()) || addIfVisible(name, views, user.privileges(), new HashMap<>()));
+                && (view.ownerName().equals(user.name())
+                        || addIfVisible(name, views, user.privileges(), new HashMap<>()));
     }
 
     /** Adds a view and the views that it reads, if the privileges cover every column that they use. */

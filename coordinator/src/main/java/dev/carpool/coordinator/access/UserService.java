@@ -52,6 +52,7 @@ public final class UserService implements AutoCloseable {
     private final CoordinatorPeers peers;
     private final HubCaller hubs;
     private final NodeConfig config;
+    private final long startMicros = getNowMicros();
     private CompletableFuture<?> pendingAdoption = CompletableFuture.completedFuture(true);
 
     public UserService(NodeConfig config, LiveTopology topology, QueryLog log, CoordinatorPeers peers, HubCaller hubs) {
@@ -81,7 +82,11 @@ public final class UserService implements AutoCloseable {
      */
     public void replaceUsers(@Nullable Long expectedVersion, List<User> requested) {
         UserState state = commit(new Command.Barrier());
-        while (!state.toUserList().users().equals(requested)) {
+        // Any restart may be a restore, after which equal users need a version above that of the sites.
+        boolean needsNewVersion =
+                state.version() < startMicros && (expectedVersion == null || expectedVersion == state.version());
+        while (needsNewVersion || !state.toUserList().users().equals(requested)) {
+            needsNewVersion = false;
             long version = Math.max(state.version(), users.get().version());
             if (expectedVersion != null && expectedVersion != version) {
                 throw new CarpoolException(
@@ -89,7 +94,7 @@ public final class UserService implements AutoCloseable {
                         "The users have changed meanwhile: expected_version=%d, version=%d"
                                 .formatted(expectedVersion, version));
             }
-            long minVersion = Math.max(ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()), version + 1);
+            long minVersion = Math.max(getNowMicros(), version + 1);
             state = commit(createChange(state, minVersion, requested));
         }
     }
@@ -125,6 +130,10 @@ public final class UserService implements AutoCloseable {
     @Override
     public void close() {
         timer.close();
+    }
+
+    private static long getNowMicros() {
+        return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
     }
 
     private UserState commit(Command command) {

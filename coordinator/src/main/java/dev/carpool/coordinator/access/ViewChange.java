@@ -1,6 +1,5 @@
 package dev.carpool.coordinator.access;
 
-import java.util.function.Predicate;
 import static dev.carpool.sql.value.SqlErrors.fail;
 
 import dev.carpool.core.ErrorCode;
@@ -13,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** A CREATE VIEW or DROP VIEW. A transaction applies it to its own copy of the views, and again to the latest at commit. */

@@ -245,7 +245,7 @@ public final class QueryTable {
         if (change.expectedVersion() == getMembershipVersion()) {
             long version = Math.max(change.minVersion(), getMembershipVersion() + 1);
             membership = membership == null
-                    ? Membership.createInitial(version, change.topology())
+                    ? Membership.createInitial(version, change.topology(), change.sites())
                     : membership.change(
                             version,
                             change.topology(),

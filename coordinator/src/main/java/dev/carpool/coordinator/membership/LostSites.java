@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 /**
  * Finds the sites that were added after the backup of the log and the hubs. The evidence is a signed version above the
  * log's: a running site's own topology, or any site's list of all sites. That of a removed site precedes its removal.
+ * A counted site leaves only if the list names it as removed, since a new log may have sites that no list has seen.
  */
 final class LostSites {
     private final Map<Integer, HubWitness.UnlistedSite> unlistedSites = new HashMap<>();
@@ -44,6 +45,7 @@ final class LostSites {
      * evidence is then void, also after a restart, while later evidence that has not been reported yet still counts.
      */
     synchronized Optional<Command.ChangeMembership> findChange(Membership current) {
+        IntRanges keptSites = current.getSites().subtract(uncountedSites.removedSites());
         List<HubWitness.UnlistedSite> lostSites = Stream.concat(
                         // A later list decides instead: the site may have been removed again, and still run.
                         unlistedSites.values().stream()
@@ -54,7 +56,7 @@ final class LostSites {
                                         link,
                                         uncountedSites.topology().minNotBeforeByName())))
                 .filter(site -> site.topologyVersion() > current.version()
-                        && !current.getSites().contains(site.link().siteId()))
+                        && !keptSites.contains(site.link().siteId()))
                 .toList();
         if (lostSites.isEmpty() && uncountedSites.version() <= current.version()) {
             return Optional.empty();
@@ -63,6 +65,7 @@ final class LostSites {
         List<String> hubNames = topology.hubs().stream().map(NodeAddress::name).toList();
         Map<Integer, SiteLink> linksById = new TreeMap<>();
         topology.sites().forEach(link -> linksById.put(link.siteId(), link));
+        linksById.keySet().removeIf(uncountedSites.removedSites()::contains);
         Map<String, Long> minNotBefore = new HashMap<>(topology.minNotBeforeByName());
         for (HubWitness.UnlistedSite site : lostSites) {
             SiteLink link = site.link();
@@ -78,8 +81,7 @@ final class LostSites {
                 uncountedSites.version(),
                 topology.withMinNotBefore(minNotBefore).withSites(List.copyOf(linksById.values())),
                 current.leavingCoordinators(),
-                current.getSites()
-                        .union(IntRanges.from(
-                                lostSites.stream().mapToInt(site -> site.link().siteId())))));
+                keptSites.union(IntRanges.from(
+                        lostSites.stream().mapToInt(site -> site.link().siteId())))));
     }
 }

@@ -203,7 +203,7 @@ public final class MembershipService implements AutoCloseable {
                         newest.version() + 1,
                         newest.topology(),
                         List.of(),
-                        newest.topology().getSiteIds()));
+                        newest.topology().getSiteIds().subtract(newest.joiningSites())));
             }
             return;
         }
@@ -213,8 +213,11 @@ public final class MembershipService implements AutoCloseable {
         }
         // Publishing sends the catalog too, so a hub that has this membership version also has its catalog.
         catalog.runStep(isLeader);
-        LiveTopology.Versioned versioned =
-                new LiveTopology.Versioned(current.version(), current.getConnectedTopology());
+        LiveTopology.Versioned versioned = new LiveTopology.Versioned(
+                current.version(),
+                current.getConnectedTopology(),
+                current.getJoiningSites(),
+                current.getRemovedSites());
         topology.update(versioned);
         publisher.publish(versioned);
         // A completed change outranks every signed version, so the sites must have reported theirs before it.
@@ -231,8 +234,9 @@ public final class MembershipService implements AutoCloseable {
 
     private void addLostSites(Membership current, Command.ChangeMembership change) {
         LOG.warn(
-                "The sites know a later membership than the restored query log: added_site_ids={}",
-                change.sites().subtract(current.getSites()).stream().boxed().toList());
+                "The sites know a later membership than the restored query log: added_site_ids={}, removed_site_ids={}",
+                change.sites().subtract(current.getSites()).stream().boxed().toList(),
+                current.getSites().subtract(change.sites()).stream().boxed().toList());
         pendingChange = log.append(change);
     }
 

@@ -65,13 +65,30 @@ class LostSitesTest {
                 .contains(IntRanges.range(0, 2));
     }
 
+    @Test
+    void countedSiteLeavesOnlyIfTheListNamesItAsRemoved() {
+        addList(new LiveTopology.Versioned(30, createTopology(), IntRanges.EMPTY, IntRanges.of(2)));
+
+        Command.ChangeMembership change = lostSites
+                .findChange(Membership.createInitial(10, createTopology(0, 1, 2)))
+                .orElseThrow();
+
+        assertThat(change.sites()).isEqualTo(IntRanges.range(0, 2));
+        assertThat(change.topology().getSiteIds()).isEqualTo(IntRanges.range(0, 2));
+        assertThat(lostSites.findChange(Membership.createInitial(40, createTopology(0, 1, 2))))
+                .isEmpty();
+    }
+
     private void addRunningSite(long version, int siteId) {
         HubWitness.UnlistedSite site = new HubWitness.UnlistedSite(version, createLink(siteId), Map.of());
         lostSites.addHubReply(new HubWitness.Reply(HubWitness.Marks.NONE, null, null, List.of(site), null, false));
     }
 
     private void addList(long version, int... uncountedSiteIds) {
-        LiveTopology.Versioned list = new LiveTopology.Versioned(version, createTopology(uncountedSiteIds));
+        addList(new LiveTopology.Versioned(version, createTopology(uncountedSiteIds)));
+    }
+
+    private void addList(LiveTopology.Versioned list) {
         lostSites.addHubReply(new HubWitness.Reply(HubWitness.Marks.NONE, null, null, List.of(), list, false));
     }
 

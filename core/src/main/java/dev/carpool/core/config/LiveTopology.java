@@ -2,11 +2,13 @@ package dev.carpool.core.config;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import dev.carpool.core.IntRanges;
 import java.io.IOException;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -29,8 +31,20 @@ public final class LiveTopology {
     private volatile Versioned current;
     private volatile boolean isStored = true;
 
-    /** A topology and the {@link Membership#version} that it belongs to; 0 for a configured one. */
-    public record Versioned(long version, Topology topology) {}
+    /**
+     * A topology and the {@link Membership#version} that it belongs to; 0 for a configured one. A lost or restored query log
+     * also needs that membership's joining and removed sites, which the files of earlier releases lack.
+     */
+    public record Versioned(long version, Topology topology, IntRanges joiningSites, IntRanges removedSites) {
+        public Versioned {
+            joiningSites = Objects.requireNonNullElse(joiningSites, IntRanges.EMPTY);
+            removedSites = Objects.requireNonNullElse(removedSites, IntRanges.EMPTY);
+        }
+
+        public Versioned(long version, Topology topology) {
+            this(version, topology, IntRanges.EMPTY, IntRanges.EMPTY);
+        }
+    }
 
     record Content(
             Topology configured,
@@ -127,6 +141,10 @@ public final class LiveTopology {
         }
         // A replaced node.json may be older or newer than the file, so the nodes of both are accepted. The lower
         // version makes the cluster send its topology again.
-        return new Versioned(received.version() - 1, configured.union(received.topology()));
+        return new Versioned(
+                received.version() - 1,
+                configured.union(received.topology()),
+                received.joiningSites(),
+                received.removedSites());
     }
 }

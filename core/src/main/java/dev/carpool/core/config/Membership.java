@@ -28,7 +28,12 @@ public record Membership(
 
     /** Returns a cluster's first membership, whose sites also belong to every earlier snapshot. */
     public static Membership createInitial(long version, Topology topology) {
-        return new Membership(version, topology, List.of(), List.of(new SiteSet(0, topology.getSiteIds())));
+        return createInitial(version, topology, topology.getSiteIds());
+    }
+
+    /** The topology's sites that are not in {@code sites} are joining. */
+    public static Membership createInitial(long version, Topology topology, IntRanges sites) {
+        return new Membership(version, topology, List.of(), List.of(new SiteSet(0, sites)));
     }
 
     /** Returns the next membership, in which the snapshots above answeredVersion cover the given sites. */
@@ -74,6 +79,14 @@ public record Membership(
     /** Returns the sites that may connect, but that no snapshot covers yet. */
     public IntRanges getJoiningSites() {
         return topology.getSiteIds().subtract(getSites());
+    }
+
+    /** Returns the sites that earlier snapshots cover, but that the topology no longer has. */
+    public IntRanges getRemovedSites() {
+        return siteSets.stream()
+                .map(SiteSet::sites)
+                .reduce(IntRanges.EMPTY, IntRanges::union)
+                .subtract(topology.getSiteIds());
     }
 
     /** Returns the topology without the joining sites. */

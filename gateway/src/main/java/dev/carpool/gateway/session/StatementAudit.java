@@ -27,7 +27,11 @@ public record StatementAudit(AuditLog log, AuditLog.Actor actor) {
                         create.view().name() + " AS " + create.view().sql());
             case ViewChange.Drop drop ->
                 log.recordEvent(
-                        actor, "view_dropped", (drop.allowsMissing() ? "IF EXISTS " : "") + String.join(", ", drop.names()) + (drop.isCascade() ? " CASCADE" : ""));
+                        actor,
+                        "view_dropped",
+                        (drop.allowsMissing() ? "IF EXISTS " : "")
+                                + String.join(", ", drop.names())
+                                + (drop.isCascade() ? " CASCADE" : ""));
         }
     }
 }

@@ -1,6 +1,5 @@
 package dev.carpool.transport.http;
 
-import java.util.stream.Stream;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.config.User;
@@ -32,6 +31,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,7 +47,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private static final int MAX_PIPELINED_REQUESTS = 128;
 
     /** The state that all connections of a server share. */
-    record Shared(Routes routes, LiveUsers users, int siteId, int maxBodyBytes, BodyBudget bodyBudget, ConnectionLimit connectionLimit) {}
+    record Shared(
+            Routes routes,
+            LiveUsers users,
+            int siteId,
+            int maxBodyBytes,
+            BodyBudget bodyBudget,
+            ConnectionLimit connectionLimit) {}
 
     /** One request, from its headers until its response is written. */
     private static final class Exchange {

@@ -42,8 +42,8 @@ public final class HttpServer implements AutoCloseable {
             routes.add("DELETE", "/v1/users/{name}", Access.OPERATOR, request -> removeUser(users, request));
         }
         int maxBodyBytes = config.settings().get(ClusterSettings.HTTP_MAX_BODY_BYTES);
-        HttpConnection.Shared shared =
-                new HttpConnection.Shared(routes, users, config.siteId(), maxBodyBytes, new BodyBudget(maxBodyBytes), connectionLimit);
+        HttpConnection.Shared shared = new HttpConnection.Shared(
+                routes, users, config.siteId(), maxBodyBytes, new BodyBudget(maxBodyBytes), connectionLimit);
         return new HttpServer(TcpListener.bind(config.role(), config.listenHost(), config.httpPort(), channel -> {
             if (tls != null) {
                 channel.pipeline().addLast(tls.get().newHandler(channel.alloc(), EventLoops.VIRTUAL_THREADS));

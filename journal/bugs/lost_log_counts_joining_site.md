@@ -1,0 +1,15 @@
+# A recovered query log counted a site that had never joined
+
+**Found by:** the operator's tools tester.
+
+**Symptom:** `cluster apply` listed a store that had not started, and then the coordinator lost its disk. Every query over all stores failed with 08006.
+
+**Cause:** The leader took the topology from a hub, and counted all its sites. That topology did not say which were joining.
+
+**Fix:** A published topology names its joining sites, and the recovered log leaves them out until they connect.
+
+**What failed on the way:** Nothing.
+
+**Cost:** The topology files have a new field. One from an earlier release gets it with the next change of the nodes or the schema.
+
+**Test:** `RestoreIT.recoveredLogDoesNotCountASiteThatHasNeverJoined`.
