@@ -170,7 +170,7 @@ final class QueryExecution {
         if (limit == null) {
             return false;
         }
-        if (freshness.mayOmitCommitBeforeCopy()) {
+        if (freshness.mayOmitCommitBeforeCopy() || freshness.precedesMerge()) {
             return true;
         }
         long confirmationAgeNanos = receivedAtNanos - freshness.completeAtNanos();

@@ -55,7 +55,8 @@ final class Replies {
                 freshness.completeAtNanos() - receivedAtNanos,
                 freshness.latestCommitVersion(),
                 freshness.unreachableSites(),
-                freshness.copiedAtNanos() == null ? null : System.nanoTime() - freshness.copiedAtNanos());
+                freshness.copiedAtNanos() == null ? null : System.nanoTime() - freshness.copiedAtNanos(),
+                freshness.precedesMerge());
     }
 
     static Freshness toFreshness(Confirmation confirmation, long sentAtNanos) {
@@ -63,7 +64,8 @@ final class Replies {
                 sentAtNanos + confirmation.completeAtOffsetNanos(),
                 confirmation.latestCommitVersion(),
                 confirmation.unreachableSites(),
-                confirmation.copyAgeNanos() == null ? null : System.nanoTime() - confirmation.copyAgeNanos());
+                confirmation.copyAgeNanos() == null ? null : System.nanoTime() - confirmation.copyAgeNanos(),
+                confirmation.precedesMerge());
     }
 
     static <T> CompletableFuture<List<T>> concatenateAll(List<CompletableFuture<List<T>>> futures) {

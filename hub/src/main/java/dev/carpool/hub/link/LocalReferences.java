@@ -192,7 +192,8 @@ final class LocalReferences {
     }
 
     void addConfirmation(long version, long completeAtNanos, ChangeReport report) {
-        confirmations.put(version, new Freshness(completeAtNanos, report.latestCommitVersion(), IntRanges.EMPTY));
+        confirmations.put(
+                version, new Freshness(completeAtNanos, report.latestCommitVersion(), report.precedesMerge()));
         if (confirmations.size() > MAX_CONFIRMATION_COUNT) {
             confirmations.pollFirstEntry();
         }

@@ -164,7 +164,8 @@ final class ReferenceCopy {
      * Returns the signed rows of all tables up to laterVersion: the changes after fromVersion or, if that is before
      * baseVersion, a complete copy.
      */
-    ChangeReport exportReport(long fromVersion, long laterVersion, long latestCommitVersion, long omittedAgeMs) {
+    ChangeReport exportReport(
+            long fromVersion, long laterVersion, long latestCommitVersion, long omittedAgeMs, boolean precedesMerge) {
         long oldestVersion = baseVersion;
         long copyVersion = fromVersion < oldestVersion ? oldestVersion : 0;
         List<TableReport> reports = new ArrayList<>();
@@ -193,7 +194,7 @@ final class ReferenceCopy {
                 }
             });
         }
-        return new ChangeReport(latestCommitVersion, omittedAgeMs, copyVersion, layout, reports);
+        return new ChangeReport(latestCommitVersion, omittedAgeMs, copyVersion, layout, reports, precedesMerge);
     }
 
     /**

@@ -89,7 +89,7 @@ final class ReferenceFiles {
         }
         ChangeReport report;
         try {
-            report = copy.exportReport(isContinued ? copyVersion : 0, toVersion, 0, 0);
+            report = copy.exportReport(isContinued ? copyVersion : 0, toVersion, 0, 0, false);
         } catch (CarpoolException e) {
             oversizedCopy = e.getCode() == ErrorCode.PROGRAM_LIMIT_EXCEEDED ? copy : null;
             throw e;

@@ -141,7 +141,8 @@ final class ReplicatedReferenceStore implements ReferenceStore {
                         : 0,
                 toVersion,
                 freshness.map(Freshness::latestCommitVersion).orElse(0L),
-                ageMs));
+                ageMs,
+                freshness.filter(Freshness::precedesMerge).isPresent()));
         return new PeerResponse(current.getIncarnation(), toVersion, report.encode(catalog, toVersion));
     }
 
@@ -190,10 +191,7 @@ final class ReplicatedReferenceStore implements ReferenceStore {
         }
         Freshness freshness = local.getFreshnessBound(current, version);
         IntRanges unreachableSites = isSiteUnreachable ? IntRanges.of(REFERENCE_SITE_ID) : IntRanges.EMPTY;
-        return new Snapshot(
-                current,
-                version,
-                new Freshness(freshness.completeAtNanos(), freshness.latestCommitVersion(), unreachableSites));
+        return new Snapshot(current, version, freshness.addUnreachableSites(unreachableSites));
     }
 
     void updateFromHubs(long version) {

@@ -188,10 +188,7 @@ final class CoverReader implements AggregateStore.CoverLease {
         return new FragmentCells(
                 chunks,
                 ChunkCodec.getRowCount(chunks),
-                new Freshness(
-                        freshness.completeAtNanos(),
-                        freshness.latestCommitVersion(),
-                        freshness.unreachableSites().union(slice.sites().subtract(connectedSites))));
+                freshness.addUnreachableSites(slice.sites().subtract(connectedSites)));
     }
 
     private List<SiteInput> readSites(SiteReader reader, Slice slice, IntRanges connectedSites) {

@@ -141,7 +141,8 @@ final class PayloadProducer {
                 ? List.of()
                 : callOn(pools.getChangeExecutor(), () -> readChanges(advance, requester));
         SiteScanner.checkIncarnation(closed.incarnation(), requester.getIncarnation());
-        ChangeReport report = new ChangeReport(closed.latestCommitVersion(), omittedAgeMs, 0, layout, tables);
+        ChangeReport report =
+                new ChangeReport(closed.latestCommitVersion(), omittedAgeMs, 0, layout, tables, closed.precedesMerge());
         return spoolBytes(
                 advance.transfersRows()
                         ? callOn(pools.getChangeExecutor(), () -> stream.encode(report, advance, catalog))
@@ -158,9 +159,14 @@ final class PayloadProducer {
                 ReferenceLayout layout = ReferenceLayout.of(stored, store.getColumnStates());
                 Object uniqueKey = new Object();
                 return new Result(uniqueKey, spool.write(uniqueKey, output -> {
-                    output.accept(
-                            new ChangeReport(closed.latestCommitVersion(), omittedAgeMs, baseVersion, layout, List.of())
-                                    .encode(catalog, copy.toVersion()));
+                    output.accept(new ChangeReport(
+                                    closed.latestCommitVersion(),
+                                    omittedAgeMs,
+                                    baseVersion,
+                                    layout,
+                                    List.of(),
+                                    closed.precedesMerge())
+                            .encode(catalog, copy.toVersion()));
                     referenceEncoder.writeTables(stored, reader, baseVersion, copy, output);
                 }));
             }

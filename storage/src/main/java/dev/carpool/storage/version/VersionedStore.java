@@ -61,6 +61,7 @@ public final class VersionedStore implements AutoCloseable {
     private final ImportRecord importRecord;
     private final HistoryVerifier verifier;
     private final DiskFaults diskFaults;
+    private volatile long lastMergeVersion;
 
     private VersionedStore(
             Database database, StoreOptions options, @Nullable SourceBarrier source, TableLoader loader) {
@@ -170,10 +171,11 @@ public final class VersionedStore implements AutoCloseable {
         writer.flushIfFull();
     }
 
-    /** Applies a transaction of the external source that is too large for memory. */
+    /** Applies a transaction of the external source that is too large for memory, or several as one. */
     public void applyReplicated(ReplicatedCommit commit, Stream<List<Change>> batches) {
         checkAvailable();
         writer.applyReplicated(commit, batches);
+        lastMergeVersion = writer.getDurableVersion();
     }
 
     /** Returns the position after the last durable transaction of the external source; empty before the first copy. */
@@ -201,7 +203,10 @@ public final class VersionedStore implements AutoCloseable {
                 }
             }
             return new ClosedVersion(
-                    reader.getIncarnation(), writer.getDurableVersion(), queue.getCompleteAtNanos(version));
+                    reader.getIncarnation(),
+                    writer.getDurableVersion(),
+                    queue.getCompleteAtNanos(version),
+                    version < lastMergeVersion);
         }
     }
 

@@ -18,13 +18,27 @@ import org.jspecify.annotations.Nullable;
  * @param baseVersion for a copy of the tables, the version at which its initial rows are inserted; otherwise 0
  * @param layout null unless the tables are the reference tables
  * @param tables only the tables that changed
+ * @param precedesMerge whether the source may have merged commits from before the version's time into a later version
  */
 public record ChangeReport(
         long latestCommitVersion,
         long omittedAgeMs,
         long baseVersion,
         @Nullable ReferenceLayout layout,
-        List<TableReport> tables) {
+        List<TableReport> tables,
+        boolean precedesMerge) {
+    private static final int LAYOUT_FLAG = 1;
+    private static final int MERGE_FLAG = 2;
+
+    public ChangeReport(
+            long latestCommitVersion,
+            long omittedAgeMs,
+            long baseVersion,
+            @Nullable ReferenceLayout layout,
+            List<TableReport> tables) {
+        this(latestCommitVersion, omittedAgeMs, baseVersion, layout, tables, false);
+    }
+
     /**
      * The changes of one table.
      *
@@ -54,7 +68,7 @@ public record ChangeReport(
         WireWriter output = new WireWriter(Math.toIntExact(chunkBytes + chunkBytes / 64));
         output.writeSigned(latestCommitVersion - toVersion);
         output.writeUnsigned(omittedAgeMs);
-        output.writeBoolean(layout != null);
+        output.writeUnsigned((layout == null ? 0 : LAYOUT_FLAG) | (precedesMerge ? MERGE_FLAG : 0));
         if (layout != null) {
             output.writeUnsigned(baseVersion);
             layout.write(output);
@@ -67,7 +81,8 @@ public record ChangeReport(
         WireReader input = new WireReader(payload);
         long latestCommitVersion = input.readSigned() + toVersion;
         long omittedAgeMs = input.readUnsigned();
-        boolean hasLayout = input.readBoolean();
+        long flags = input.readUnsigned();
+        boolean hasLayout = (flags & LAYOUT_FLAG) != 0;
         long baseVersion = hasLayout ? input.readUnsigned() : 0;
         ReferenceLayout layout = hasLayout ? ReferenceLayout.read(input) : null;
         List<String> names = catalog.getSnapshot().tableNames();
@@ -89,6 +104,12 @@ public record ChangeReport(
                                 .formatted(catalog.getSnapshot().version()));
             }
         }
-        return new ChangeReport(latestCommitVersion, omittedAgeMs, baseVersion, layout, List.copyOf(tables.values()));
+        return new ChangeReport(
+                latestCommitVersion,
+                omittedAgeMs,
+                baseVersion,
+                layout,
+                List.copyOf(tables.values()),
+                (flags & MERGE_FLAG) != 0);
     }
 }

@@ -73,7 +73,9 @@ public final class ChangeStream {
             tables.add(new ChangeReport.TableReport(table.table(), table.dates(), chunks));
         }
         Outline outline = new Outline(
-                loggedTables, ByteBuffer.wrap(new ChangeReport(0, 0, 0, report.layout(), tables).encode(catalog, 0)));
+                loggedTables,
+                ByteBuffer.wrap(
+                        new ChangeReport(0, 0, 0, report.layout(), tables, report.precedesMerge()).encode(catalog, 0)));
         boolean hasChunks = tables.stream().anyMatch(table -> !table.chunks().isEmpty());
         WireWriter output = new WireWriter();
         output.writeSigned(report.latestCommitVersion() - getLastVersion(loggedRows, request));
@@ -114,7 +116,12 @@ public final class ChangeStream {
                                     ChunkCodec.encodeFast(List.of(loggedRows.get(index)))));
         }
         return new ChangeReport(
-                getLastVersion(loggedRows, request) + versionOffset, ageAndFlag / 2, 0, report.layout(), tables);
+                getLastVersion(loggedRows, request) + versionOffset,
+                ageAndFlag / 2,
+                0,
+                report.layout(),
+                tables,
+                report.precedesMerge());
     }
 
     /** The site's latest commit is usually the last logged one. */
