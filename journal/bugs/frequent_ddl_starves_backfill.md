@@ -8,7 +8,7 @@
 
 **Fix:** The backfill reads 4,096 blocks in each snapshot, and the next session continues at the first unread block. It starts again only if the table itself was rewritten or its columns changed, or after a restart of the site.
 
-**What failed on the way:** Dividing the blocks among all partitions gave one large partition among 365 empty ones a thousand passes, as the source tester found. Only the partitions that reach a pass count now. With so many heartbeats, the backfill was also usually waiting for one when DDL ended its session, which delayed the next session by 10 s. That wait now ends with the session.
+**What failed on the way:** The first fix caused [skewed_partitions_slow_backfill](skewed_partitions_slow_backfill.md) and [ddl_during_backfill_stalls_site](ddl_during_backfill_stalls_site.md).
 
 **Cost:** Two heartbeats and a catalog read for each 32 MiB.
 
