@@ -34,6 +34,9 @@ final class CommitQueue {
     /** The System.nanoTime of the Unix epoch, at the latest, according to a hub's clock. */
     private OptionalLong clusterEpochNanos = OptionalLong.empty();
 
+    /** The earliest {@link #clusterEpochNanos} so far. A later value may come from a hub whose machine was suspended. */
+    private long earliestEpochNanos;
+
     private final Map<Long, ChangeInterval> intervalsByCatalogVersion = new HashMap<>();
 
     /** The instants between which a catalog version was committed, on System.nanoTime. */
@@ -135,7 +138,11 @@ final class CommitQueue {
     }
 
     synchronized void observeClusterTime(long epochMicros) {
-        clusterEpochNanos = OptionalLong.of(System.nanoTime() - TimeUnit.MICROSECONDS.toNanos(epochMicros));
+        long epochNanos = System.nanoTime() - TimeUnit.MICROSECONDS.toNanos(epochMicros);
+        if (clusterEpochNanos.isEmpty() || epochNanos - earliestEpochNanos < 0) {
+            earliestEpochNanos = epochNanos;
+        }
+        clusterEpochNanos = OptionalLong.of(epochNanos);
     }
 
     synchronized void observeCatalogAges(Map<Long, CatalogChangeAges.Age> agesByVersion, long connectedAtNanos) {
@@ -163,8 +170,9 @@ final class CommitQueue {
         }
         long earlierVersion = 0;
         if (interval.startNanos != null && clusterEpochNanos.isPresent()) {
-            // A restored cluster can adopt a catalog long after its change, so the hub's wall clock must agree.
-            long changeNanos = clusterEpochNanos.getAsLong() + TimeUnit.MICROSECONDS.toNanos(epochMicros);
+            // A restored cluster can adopt a catalog long after its change, so the wall clock of every handshake must
+            // agree.
+            long changeNanos = earliestEpochNanos + TimeUnit.MICROSECONDS.toNanos(epochMicros);
             earlierVersion = timeline.findVersionBefore(
                     changeNanos - interval.startNanos < 0 ? changeNanos : interval.startNanos);
         }

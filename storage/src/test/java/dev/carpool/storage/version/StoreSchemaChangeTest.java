@@ -313,6 +313,21 @@ class StoreSchemaChangeTest {
     }
 
     @Test
+    void keepsTheLateRowsOfADropThatASuspendedHubDates() throws InterruptedException {
+        createStore("id int PRIMARY KEY");
+        store.observeClusterTime(getEpochMicros(Duration.ZERO));
+        long dropMicros = getEpochMicros(Duration.ofMinutes(-1));
+        long version = upsertRow("2");
+        Thread.sleep(260);
+        // Both clocks of the hub have been stopped since the drop.
+        store.observeClusterTime(dropMicros);
+        store.observeCatalogAges(Map.of(1L, new CatalogChangeAges.Age(0, 0L)), System.nanoTime());
+        changeOffline(dropMicros, "CREATE TABLE other (site_id int);", createDdl("id int PRIMARY KEY"));
+
+        assertThat(readRows(version)).containsExactly("7|2");
+    }
+
+    @Test
     void dropsTheEarlyRowsOfASiteWhoseVersionsFollowAnotherClock() throws InterruptedException {
         createStore("id int PRIMARY KEY");
         store.closeVersion(getEpochMicros(Duration.ofMinutes(5)));

@@ -1,0 +1,15 @@
+# A suspended hub made a site delete its writes after a drop
+
+**Found by:** a tester's lead, confirmed on a cluster whose hub lost 60 s on both clocks.
+
+**Symptom:** A table was dropped and added again while a site was offline. The site then acknowledged a row, and deleted it when it reached the hub.
+
+**Cause:** The hub's monotonic and wall clocks both understated the drop's age. Since they agreed, they overruled the site's clock.
+
+**Fix:** The hub's time in every earlier handshake must agree too. The site carries those forward on its own monotonic clock.
+
+**What failed on the way:** Nothing.
+
+**Cost:** A site whose clock runs fast, rather than jumps, keeps the writes from before the drop by as much as it has gained since its start. The bug remains if the site restarted during its outage, and its first hub has not set its wall clock since the suspension. That site gets the same messages as one whose clock is ahead; see [late_commits_follow_site_clock](late_commits_follow_site_clock.md).
+
+**Test:** `StoreSchemaChangeTest.keepsTheLateRowsOfADropThatASuspendedHubDates`.
