@@ -118,7 +118,7 @@ final class Evictor {
         Stream<Candidate> aggregates = state.aggregates().getUsages().stream()
                 .map(usage -> new Candidate(
                         usage.readNanos(),
-                        SegmentDirectory.sumBytes(usage.revision().streamSegments()),
+                        SegmentDirectory.sumBytes(usage.streamSegments()),
                         () -> state.aggregates().removeRevisions(usage.revision()::equals)));
         return Stream.concat(segments, aggregates);
     }

@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Slice;
+import dev.carpool.storage.segment.Segment;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -76,8 +77,15 @@ final class SiteAggregates {
     record CellRequest(
             AggregateDefinition definition, boolean hasDateKey, IntRanges missingDates, IntRanges readDates) {}
 
-    /** A partition's newest revision, and when it was last read. */
-    record LastRead(AggregateRevision revision, long readNanos) {}
+    /** A partition's newest revision, its pinned ones, and when it was last read. */
+    record LastRead(AggregateRevision revision, List<AggregateRevision> pinnedRevisions, long readNanos) {
+        /** Returns each segment once, though revisions share them. */
+        Stream<Segment> streamSegments() {
+            return Stream.concat(Stream.of(revision), pinnedRevisions.stream())
+                    .flatMap(AggregateRevision::streamSegments)
+                    .distinct();
+        }
+    }
 
     /** Chooses the way to a partition's cells. */
     interface Router {
@@ -216,7 +224,10 @@ final class SiteAggregates {
         return partitionsByDefinition.values().stream()
                 .flatMap(List::stream)
                 .filter(partition -> !partition.revisions.isEmpty())
-                .map(partition -> new LastRead(partition.revisions.lastEntry().getValue(), partition.readNanos))
+                .map(partition -> new LastRead(
+                        partition.revisions.lastEntry().getValue(),
+                        List.copyOf(partition.pinned.getRevisions()),
+                        partition.readNanos))
                 .toList();
     }
 

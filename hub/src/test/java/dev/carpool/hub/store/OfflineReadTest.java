@@ -10,10 +10,12 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.hub.link.SitesUnavailableException;
 import dev.carpool.hub.store.SiteAggregates.CellRequest;
+import dev.carpool.hub.store.StoreSettings.Materialization;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -146,6 +148,54 @@ class OfflineReadTest {
                             .getDurableRevisions())
                     .extracting(AggregateRevision::getVersion)
                     .containsOnly(sources.getVersion());
+        }
+    }
+
+    @Test
+    void evictionCountsThePinnedCellsThatItRemoves() {
+        long budgetBytes;
+        try (TestingHub hub = new TestingHub(sources, TestingHub.AGGREGATES, directory)) {
+            readBothAggregates(hub);
+            long version = sources.insert(1, 3);
+            hub.verifyRead(MAX_SLICE, version);
+            hub.runMaintenance();
+            SiteFiles files = hub.store.getSites().getSite(1).files();
+            long olderBytes = files.getHeldBytes();
+            hub.verifyRead(FINE_SLICE, sources.insert(2, 3));
+            hub.runMaintenance();
+            budgetBytes = files.getHeldBytes() - olderBytes;
+        }
+        StoreSettings settings = TestingHub.createSettings(Materialization.NEVER, budgetBytes, Duration.ofHours(1));
+        try (TestingHub hub = new TestingHub(sources, settings, directory)) {
+            hub.nanos.incrementAndGet();
+            hub.verifyRead(FINE_SLICE, sources.getVersion());
+            hub.runMaintenance();
+
+            assertThat(hub.store
+                            .getSites()
+                            .getSite(1)
+                            .store()
+                            .getState()
+                            .aggregates()
+                            .getSlices())
+                    .extracting(Slice::definition)
+                    .containsExactly(FINE);
+        }
+    }
+
+    @ExpectedToFail(value = "offline_sites_lack_common_version", withExceptions = AssertionError.class)
+    @Test
+    void twoOfflineSitesKeepACommonVersion() {
+        Slice twoSites = new Slice(TestingDefinitions.DAILY_MAX, IntRanges.range(1, 3), IntRanges.ALL);
+        try (TestingHub hub = new TestingHub(sources, TestingHub.AGGREGATES, directory)) {
+            long version = sources.insert(1, 3);
+            hub.verifyRead(twoSites, version);
+            sources.insert(2, 3);
+            for (int index = 0; index < 6; index++) {
+                hub.verifyRead(MAX_SLICE, sources.insert(1, 3));
+            }
+
+            assertThat(findOfflineVersion(hub, twoSites)).isEqualTo(version);
         }
     }
 
