@@ -113,8 +113,8 @@ public final class ObservedSiteGateway implements SiteGateway {
     }
 
     @Override
-    public @Nullable Long getCopiedAtNanos(IntRanges siteIds) {
-        return delegate.getCopiedAtNanos(siteIds);
+    public @Nullable Long getCopiedAtNanos(IntRanges siteIds, long version) {
+        return delegate.getCopiedAtNanos(siteIds, version);
     }
 
     @Override

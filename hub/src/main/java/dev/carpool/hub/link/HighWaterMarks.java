@@ -4,8 +4,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.carpool.core.ImportSummary;
 import dev.carpool.core.IntRanges;
-import dev.carpool.storage.version.VersionedStore;
-import dev.carpool.transport.protocol.LinkProtocol.CommitReport;
+import dev.carpool.core.SourceCopy;
 import dev.carpool.transport.protocol.LinkProtocol.HighWaterMark;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -14,7 +13,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +30,9 @@ final class HighWaterMarks {
     private final HighWaterMarkFile<ImportContent> importFile;
     private final Map<String, Map<Integer, HighWaterMark>> marksByHub = new ConcurrentHashMap<>();
     private final Map<Integer, ImportSummary> imports = new ConcurrentHashMap<>();
-    private final Map<Integer, Long> copiedAtNanosBySite = new ConcurrentHashMap<>();
+    private final Map<Integer, CopyTime> copyTimesBySite = new ConcurrentHashMap<>();
+
+    private record CopyTime(long version, long nanos) {}
 
     /** {@code sites} has this hub's marks, and {@code copies} those of the others, by hub name. */
     record MarkContent(
@@ -71,20 +71,19 @@ final class HighWaterMarks {
 
     /** See {@link SiteGateway#getCopiedAtNanos}. */
     @Nullable
-    Long getCopiedAtNanos(IntRanges siteIds) {
-        return copiedAtNanosBySite.entrySet().stream()
-                .filter(entry -> siteIds.contains(entry.getKey()))
-                .map(Map.Entry::getValue)
+    Long getCopiedAtNanos(IntRanges siteIds, long version) {
+        return copyTimesBySite.entrySet().stream()
+                .filter(entry ->
+                        siteIds.contains(entry.getKey()) && entry.getValue().version() <= version)
+                .map(entry -> entry.getValue().nanos())
                 .max((left, right) -> Long.signum(left - right))
                 .orElse(null);
     }
 
-    /** An incarnation's number is the site's time just after the snapshot of its copy. */
-    void observeCopy(int siteId, CommitReport report) {
-        if (report.incarnation() > getMark(siteId).incarnation()
-                && report.commitVersion() > VersionedStore.IMPORT_VERSION) {
-            long ageMicros = Math.max(0, report.epochMicros() - report.incarnation());
-            copiedAtNanosBySite.put(siteId, System.nanoTime() - TimeUnit.MICROSECONDS.toNanos(ageMicros));
+    /** Call it before {@link #observeMark}, since it ignores an incarnation that this hub has seen. */
+    void observeCopy(int siteId, long incarnation, SourceCopy copy) {
+        if (incarnation > getMark(siteId).incarnation()) {
+            copyTimesBySite.put(siteId, new CopyTime(copy.version(), System.nanoTime() - copy.ageNanos()));
         }
     }
 

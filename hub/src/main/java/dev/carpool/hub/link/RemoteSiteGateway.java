@@ -95,8 +95,8 @@ final class RemoteSiteGateway implements SiteGateway {
     }
 
     @Override
-    public @Nullable Long getCopiedAtNanos(IntRanges siteIds) {
-        return marks.getCopiedAtNanos(siteIds);
+    public @Nullable Long getCopiedAtNanos(IntRanges siteIds, long version) {
+        return marks.getCopiedAtNanos(siteIds, version);
     }
 
     @Override

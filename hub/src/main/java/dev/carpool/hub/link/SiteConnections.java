@@ -207,7 +207,6 @@ final class SiteConnections implements ConnectionListener {
     }
 
     private void observeCommit(int siteId, CommitReport report) {
-        highWaterMarks.observeCopy(siteId, report);
         observeMark(siteId, new HighWaterMark(report.incarnation(), report.commitVersion(), 0));
         clocks.addReport(siteId, report.epochMicros());
     }
@@ -308,6 +307,8 @@ final class SiteConnections implements ConnectionListener {
             return;
         }
         CommitReport mark = reply.latestCommit();
+        Optional.ofNullable(reply.copy())
+                .ifPresent(copy -> highWaterMarks.observeCopy(siteId, mark.incarnation(), copy));
         observeCommit(siteId, mark);
         highWaterMarks.observeImport(siteId, reply.importSummary());
         findChannel(connection).ifPresent(channel -> channel.attachConnection(connection, mark.incarnation()));

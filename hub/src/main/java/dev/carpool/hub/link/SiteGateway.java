@@ -30,8 +30,8 @@ public interface SiteGateway {
         return 0;
     }
 
-    /** Returns when one of the sites last copied its source, among the incarnations that were new to this hub; else null. */
-    default @Nullable Long getCopiedAtNanos(IntRanges siteIds) {
+    /** Returns when one of the sites last copied its source up to {@code version}, among the incarnations that were new to this hub; else null. */
+    default @Nullable Long getCopiedAtNanos(IntRanges siteIds, long version) {
         return null;
     }
 

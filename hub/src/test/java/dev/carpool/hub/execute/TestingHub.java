@@ -142,7 +142,7 @@ final class TestingHub implements AggregateStore, ReferenceStore, SiteGateway, A
     }
 
     @Override
-    public Long getCopiedAtNanos(IntRanges siteIds) {
+    public Long getCopiedAtNanos(IntRanges siteIds, long version) {
         return copiedAtNanos;
     }
 

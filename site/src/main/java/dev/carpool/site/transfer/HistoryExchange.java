@@ -108,7 +108,10 @@ final class HistoryExchange implements ConnectionListener {
         if (!connection.isOpen()) {
             onDisconnected(connection);
         }
-        return new HandshakeReply(report, store.getVerifier().getImportSummary());
+        return new HandshakeReply(
+                report,
+                store.getVerifier().getImportSummary(),
+                store.getVerifier().findSourceCopy().orElse(null));
     }
 
     /** Sends a new commit or a step of the clock to the hubs that have verified this incarnation. The owner calls it periodically. */

@@ -3,9 +3,13 @@ package dev.carpool.storage.version;
 import static dev.carpool.storage.version.VersionedStore.IMPORT_VERSION;
 
 import dev.carpool.core.ImportSummary;
+import dev.carpool.core.SourceCopy;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.version.StoreState.Incarnation;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -120,6 +124,18 @@ public final class HistoryVerifier {
                 && !writer.isFenced()
                 && !hasSeenImport
                 && importRecord.findSummary().isEmpty();
+    }
+
+    /** Only the wall clock dates a copy by an earlier process. That copy is omitted if the clock is now behind it. */
+    public Optional<SourceCopy> findSourceCopy() {
+        Incarnation own = tables.getState().incarnation();
+        OptionalLong reloadedAtNanos = writer.getReloadedAtNanos();
+        long ageNanos = reloadedAtNanos.isPresent()
+                ? System.nanoTime() - reloadedAtNanos.getAsLong()
+                : TimeUnit.MICROSECONDS.toNanos(queue.getWallVersion() - own.firstNumber());
+        return own.reloadVersion() > IMPORT_VERSION && ageNanos >= 0
+                ? Optional.of(new SourceCopy(own.reloadVersion(), ageNanos))
+                : Optional.empty();
     }
 
     public ImportSummary getImportSummary() {

@@ -12,6 +12,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
@@ -54,6 +55,7 @@ final class StoreWriter implements AutoCloseable {
     /** The commits that the replay at startup has left in the log. */
     private volatile List<Commit> unreplayedCommits;
 
+    private volatile OptionalLong reloadedAtNanos = OptionalLong.empty();
     private long purgedCommitVersion;
 
     StoreWriter(
@@ -237,6 +239,7 @@ final class StoreWriter implements AutoCloseable {
             if (loader == null) {
                 tables.saveState(state);
             } else {
+                reloadedAtNanos = OptionalLong.of(System.nanoTime());
                 tables.replace(
                         loader,
                         catalog,
@@ -250,6 +253,11 @@ final class StoreWriter implements AutoCloseable {
             }
             activateIncarnation();
         });
+    }
+
+    /** Returns when this process last began to replace the rows in {@link #startIncarnation}, on System.nanoTime. */
+    OptionalLong getReloadedAtNanos() {
+        return reloadedAtNanos;
     }
 
     private long createIncarnationNumber() {

@@ -2,6 +2,7 @@ package dev.carpool.transport.protocol;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import dev.carpool.core.ImportSummary;
+import dev.carpool.core.SourceCopy;
 import dev.carpool.core.SourceHealth;
 import dev.carpool.core.catalog.CatalogChangeAges;
 import dev.carpool.core.config.LiveTopology;
@@ -13,6 +14,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The calls on the connection that a site dials to a hub. docs/internals/transfers.md describes the protocol. */
 public final class LinkProtocol {
@@ -102,7 +104,10 @@ public final class LinkProtocol {
     }
 
     /** The site's history. */
-    public record HandshakeReply(CommitReport latestCommit, ImportSummary importSummary) {}
+    public record HandshakeReply(
+            CommitReport latestCommit,
+            ImportSummary importSummary,
+            @Nullable SourceCopy copy) {}
 
     /** A history of a site, its last commit, and its wall clock in microseconds since the Unix epoch. */
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
