@@ -19,15 +19,17 @@ final class ClusterClock {
 
     private final EventLoop loop;
     private final long maxSkewMicros;
+    private final long maxSiteSkewMicros;
     private final Map<String, Report> reportsByHub = new HashMap<>();
     private long siteCount;
 
     private record Report(
             long epochMicros, long siteEpochMicros, long receivedAtNanos, Map<Integer, Long> futureCommitVersions) {}
 
-    ClusterClock(EventLoop loop, Duration maxSkew) {
+    ClusterClock(EventLoop loop, Duration maxSkew, Duration maxSiteSkew) {
         this.loop = loop;
         maxSkewMicros = TimeUnit.MICROSECONDS.convert(maxSkew);
+        maxSiteSkewMicros = TimeUnit.MICROSECONDS.convert(maxSiteSkew);
     }
 
     void addReport(String hub, Heartbeat.Reply reply, long newSiteCount) {
@@ -71,6 +73,12 @@ final class ClusterClock {
                         .sorted(Comparator.reverseOrder())
                         .skip(siteCount / 2)
                         .anyMatch(version -> commitVersion - maxSkewMicros <= version);
+    }
+
+    /** Returns a version above which sites close none, unless they are ahead of all known clocks and of {@code siteMicros}. */
+    long getMaxClosableVersion(long siteMicros) {
+        return Math.max(siteMicros, Math.max(getVersionMicros(), getLatestHubMicros()))
+                + Math.max(maxSkewMicros, maxSiteSkewMicros);
     }
 
     /** Returns by site id the commits that are far ahead of some hub's clock. */

@@ -77,7 +77,7 @@ final class HubMonitor {
         this.calls = calls;
         this.topology = topology;
         hubTimeout = options.hubTimeout();
-        clock = new ClusterClock(loop, options.maxClockSkew());
+        clock = new ClusterClock(loop, options.maxClockSkew(), options.maxSiteClockSkew());
 
         slowHubs = new SlowHubDetector();
         selector = new HubSelector(loop, slowHubs, listener);

@@ -22,6 +22,7 @@ record SchedulerOptions(
 
         Duration hubTimeout,
         Duration maxClockSkew,
+        Duration maxSiteClockSkew,
 
         long minReductionBytes,
         long minPartitionedCells,
@@ -37,6 +38,7 @@ record SchedulerOptions(
                 settings.get(ClusterSettings.SNAPSHOT_INTERVAL),
                 settings.get(ClusterSettings.SCHEDULER_HUB_TIMEOUT),
                 settings.get(ClusterSettings.QUERY_MAX_CLOCK_SKEW),
+                settings.get(ClusterSettings.SITE_MAX_CLOCK_SKEW),
                 settings.get(ClusterSettings.PLANNER_MIN_REDUCTION_BYTES),
                 settings.get(ClusterSettings.HUB_MIN_PARTITIONED_CELLS),
                 TransferLimit.from(settings));

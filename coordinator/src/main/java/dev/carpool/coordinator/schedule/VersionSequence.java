@@ -19,6 +19,7 @@ final class VersionSequence {
     private final long announcementWaitNanos;
     private final TreeMap<Long, Long> chosenAtNanos = new TreeMap<>();
     private long latestCommitVersion;
+    private long commitObservedAtNanos;
     private long announcedVersion;
     private long expiredVersion;
     private volatile long currentVersion;
@@ -26,6 +27,7 @@ final class VersionSequence {
     VersionSequence(EventLoop loop, ClusterClock clock, Duration interval) {
         this.clock = clock;
         this.loop = loop;
+        commitObservedAtNanos = loop.getNanos();
         intervalNanos = interval.toNanos();
         announcementWaitNanos = Math.min(MAX_ANNOUNCEMENT_WAIT.toNanos(), intervalNanos / 2);
     }
@@ -34,6 +36,7 @@ final class VersionSequence {
     boolean observeCommit(long commitVersion) {
         if (commitVersion > latestCommitVersion && clock.isPlausible(commitVersion)) {
             latestCommitVersion = commitVersion;
+            commitObservedAtNanos = loop.getNanos();
         }
         return commitVersion <= latestCommitVersion;
     }
@@ -45,6 +48,7 @@ final class VersionSequence {
 
     /** Returns the version for a window. It moves on when it is below requestedVersion, or too old without an announced successor. */
     long chooseVersion(long requestedVersion) {
+        discardUnclosableVersions();
         long minVersion = Math.max(requestedVersion, expiredVersion + 1);
         if (isAnnouncing() && (currentVersion < minVersion || getAgeNanos(announcedVersion) >= announcementWaitNanos)) {
             useAnnouncedVersion();
@@ -96,6 +100,18 @@ final class VersionSequence {
         return nanos != null
                 ? nanos
                 : loop.getNanos() - TimeUnit.MICROSECONDS.toNanos(Math.max(0, clock.getEpochMicros() - version));
+    }
+
+    /** Starts again below the versions that came from a clock far ahead, which has been corrected. Sites have refused them. */
+    private void discardUnclosableVersions() {
+        long maxVersion = clock.getMaxClosableVersion(
+                latestCommitVersion + TimeUnit.NANOSECONDS.toMicros(loop.getNanos() - commitObservedAtNanos));
+        if (Math.max(currentVersion, announcedVersion) > maxVersion) {
+            chosenAtNanos.tailMap(maxVersion, false).clear();
+            announcedVersion = 0;
+            expiredVersion = 0;
+            currentVersion = createVersion(0);
+        }
     }
 
     private boolean isAnnouncing() {

@@ -65,6 +65,31 @@ class NodeFaultTest {
         assertThat(Math.abs(getVersionOffsetMicros(runQuery()))).isLessThan(MINUTE_MICROS);
     }
 
+    @Test
+    void versionsReturnAfterTheCorrectionOfALeaderAndAHubFarAhead() {
+        long earlierVersion = runQuery().outcome.resultNow().snapshotVersion();
+        simulation.loop.setClockOffset(DAY);
+        simulation.hubs.hubs.get("hub-1").clockOffset = DAY;
+        simulation.runFor(Duration.ofSeconds(15));
+        simulation.loop.setClockOffset(Duration.ZERO);
+        simulation.hubs.hubs.get("hub-1").clockOffset = Duration.ZERO;
+        simulation.runFor(SECOND);
+
+        assertThat(runQuery().outcome.resultNow().snapshotVersion())
+                .isStrictlyBetween(earlierVersion, simulation.loop.getTrueEpochMicros());
+    }
+
+    @Test
+    void versionsDoNotFollowALeaderAndHubsFarBehind() {
+        reportFutureCommits(IntRanges.of(2), Duration.ZERO);
+        long earlierVersion = runQuery().outcome.resultNow().snapshotVersion();
+        simulation.loop.setClockOffset(DAY.negated());
+        simulation.hubs.hubs.values().forEach(hub -> hub.clockOffset = DAY.negated());
+        simulation.runFor(SECOND);
+
+        assertThat(runQuery().outcome.resultNow().snapshotVersion()).isGreaterThan(earlierVersion);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {2, 3})
     void queriesLeaveAHubWhoseDiskHasStalled(int hubCount) {
