@@ -7,6 +7,8 @@ import dev.carpool.transport.protocol.LinkProtocol;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,14 +22,20 @@ final class ReferencePrefetcher {
     private final ReplicatedReferenceStore references;
     private final SiteConnections sites;
     private final HighWaterMarks highWaterMarks;
+    private final LongSupplier maxPlausibleVersion;
     private final Thread thread =
             Thread.ofVirtual().name("reference-prefetcher").unstarted(this::copyTables);
     private volatile OptionalLong startedAtNanos = OptionalLong.empty();
 
-    ReferencePrefetcher(ReplicatedReferenceStore references, SiteConnections sites, HighWaterMarks highWaterMarks) {
+    ReferencePrefetcher(
+            ReplicatedReferenceStore references,
+            SiteConnections sites,
+            HighWaterMarks highWaterMarks,
+            LongSupplier maxPlausibleVersion) {
         this.references = references;
         this.sites = sites;
         this.highWaterMarks = highWaterMarks;
+        this.maxPlausibleVersion = maxPlausibleVersion;
     }
 
     void start() {
@@ -46,6 +54,15 @@ final class ReferencePrefetcher {
         return isCopying ? Optional.of("copying the reference tables") : Optional.empty();
     }
 
+    /** Prefers a past time on site 0's clock. One far ahead would put the site's commits and the copy above all snapshots. */
+    private long chooseVersion() {
+        LinkProtocol.HighWaterMark mark = highWaterMarks.getMark(REFERENCE_SITE_ID);
+        long version = Math.max(mark.incarnation(), mark.latestCommitVersion());
+        return version <= maxPlausibleVersion.getAsLong()
+                ? version
+                : TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
+    }
+
     private void copyTables() {
         try {
             while (!references.hasCopy()) {
@@ -54,9 +71,7 @@ final class ReferencePrefetcher {
                 Thread.sleep(POLL_INTERVAL);
                 if (wasConnected) {
                     startedAtNanos = OptionalLong.of(startedAtNanos.orElse(System.nanoTime()));
-                    // Both are in the past on site 0's clock, whatever this hub's clock says.
-                    LinkProtocol.HighWaterMark mark = highWaterMarks.getMark(REFERENCE_SITE_ID);
-                    references.updateFromHubs(Math.max(mark.incarnation(), mark.latestCommitVersion()));
+                    references.updateFromHubs(chooseVersion());
                 } else {
                     references.copyFromPeers();
                 }

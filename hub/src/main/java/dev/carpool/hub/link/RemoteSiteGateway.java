@@ -191,7 +191,7 @@ final class RemoteSiteGateway implements SiteGateway {
         return result;
     }
 
-    private long getMaxPlausibleVersion() {
+    long getMaxPlausibleVersion() {
         return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now().plus(maxClockSkew));
     }
 

@@ -32,7 +32,7 @@ public final class SiteLinks implements AutoCloseable {
     private final LocalReferences localReferences;
     private final ReplicatedReferenceStore references;
     private final ReferencePrefetcher prefetcher;
-    private final SiteGateway gateway;
+    private final RemoteSiteGateway gateway;
 
     /** {@code hubByName} returns the caller of another hub. */
     public SiteLinks(
@@ -63,8 +63,8 @@ public final class SiteLinks implements AutoCloseable {
                 config, topology, localReferences, databaseExecutor, sites, highWaterMarks, hubByName, clock);
         localReferences.restoreCopy(
                 highWaterMarks.getMark(SiteLink.REFERENCE_SITE_ID).incarnation());
-        prefetcher = new ReferencePrefetcher(references, sites, highWaterMarks);
         gateway = new RemoteSiteGateway(config, topology, sites, highWaterMarks, references);
+        prefetcher = new ReferencePrefetcher(references, sites, highWaterMarks, gateway::getMaxPlausibleVersion);
         ProjectionServer projections = new ProjectionServer(database, config.catalog(), databaseExecutor);
 
         handlers.restrictTo(sites::isSiteName)

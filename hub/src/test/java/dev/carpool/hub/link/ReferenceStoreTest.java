@@ -25,12 +25,14 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Clock;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -188,6 +190,21 @@ class ReferenceStoreTest {
     }
 
     @Test
+    void theFirstCopyClosesNoVersionFarAheadOfTheHub() {
+        cluster.stopSite(0);
+        cluster.startSite(0, options -> options.withClock(Clock.offset(Clock.systemUTC(), Duration.ofDays(3))));
+        cluster.commit(0, List.of(upsert("suppliers", 1, "NL")));
+        waitUntil(() -> cluster.getGateway(0).getFutureCommitVersions().containsKey(0));
+
+        cluster.getHub(0).links().prefetchReferences();
+
+        ReferenceFiles files = new ReferenceFiles(cluster.getHubDirectory(0).resolve("reference"));
+        waitUntil(() -> !files.readParts(TestingLinkCluster.CATALOG).isEmpty());
+        assertThat(files.readParts(TestingLinkCluster.CATALOG).getLast().toVersion())
+                .isLessThan(TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis() + 1));
+    }
+
+    @Test
     void aDamagedStoredCopyIsReplaced() throws IOException {
         long version = commitProducts();
         List<List<String>> expected = readRows(0, "products", version);
@@ -340,7 +357,11 @@ class ReferenceStoreTest {
     }
 
     private long commitProducts() {
-        Random random = new Random(1);
+        return commitProducts(1);
+    }
+
+    private long commitProducts(int seed) {
+        Random random = new Random(seed);
         return cluster.commit(
                 0,
                 IntStream.range(0, PRODUCT_COUNT)
