@@ -327,6 +327,16 @@ class SessionStateTest {
     }
 
     @Test
+    void tableFromAQueryKeepsIntervalQualifiers() throws SQLException {
+        execute("CREATE TEMP TABLE declared (x interval hour)");
+        execute("CREATE TEMP TABLE derived AS SELECT x, x::interval day AS y, x + x AS z FROM declared");
+        execute("INSERT INTO derived VALUES ('1 day 2:30', '1 day 2:30', '1 day 2:30')");
+
+        assertThat(queryRows(connection, "SELECT x::text, y::text, z::text FROM derived"))
+                .containsExactly("1 day 02:00:00|1 day|1 day 02:30:00");
+    }
+
+    @Test
     void characterParameterIgnoresItsPadding() throws SQLException {
         execute("PREPARE p (bpchar) AS SELECT length($1), $1 || '-'");
 

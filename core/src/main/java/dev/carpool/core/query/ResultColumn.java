@@ -8,12 +8,14 @@ import org.jspecify.annotations.Nullable;
  * A column of an answer, a view or a temporary table.
  *
  * @param timePrecision the fractional digits that the type declares for a time, timestamp or interval, if under 6
+ * @param intervalUnit the last field of an interval type's qualifier, such as "day"
  */
 public record ResultColumn(
         String name,
         SqlType type,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer timePrecision) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer timePrecision,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String intervalUnit) {
     public ResultColumn(String name, SqlType type) {
-        this(name, type, null);
+        this(name, type, null, null);
     }
 }

@@ -27,7 +27,8 @@ final class ColumnLists {
                         ? new ResultColumn(
                                 names.get(index),
                                 columns.get(index).type(),
-                                columns.get(index).timePrecision())
+                                columns.get(index).timePrecision(),
+                                columns.get(index).intervalUnit())
                         : columns.get(index))
                 .toList();
         checkDistinct(renamed.stream().map(ResultColumn::name).toList());

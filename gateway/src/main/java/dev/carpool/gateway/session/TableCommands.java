@@ -139,7 +139,9 @@ final class TableCommands {
         SqlType type = column.type();
         SqlType scalar = type.isArray() ? type.toElementType() : type;
         String modifiers = "";
-        if (column.timePrecision() != null) {
+        if (column.intervalUnit() != null) {
+            modifiers = " " + column.intervalUnit();
+        } else if (column.timePrecision() != null) {
             modifiers = "(" + column.timePrecision() + ")";
         } else if (scalar.precision() > 0) {
             modifiers = "(" + scalar.precision() + (scalar.isString() ? "" : "," + scalar.scale()) + ")";

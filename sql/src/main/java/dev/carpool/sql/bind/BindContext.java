@@ -50,6 +50,7 @@ final class BindContext {
     private final BindingSession session;
     private final IdentityHashMap<Call, Long> sizes = new IdentityHashMap<>();
     private final Set<Node> volatileCalls = Collections.newSetFromMap(new IdentityHashMap<>());
+    private final ColumnNames columnNames = new ColumnNames();
     private int parameterCount;
     private int columnCount;
     private int stepCount;
@@ -195,6 +196,10 @@ final class BindContext {
         return Optional.ofNullable(declared)
                 .map(type -> type.isBlankPadded() ? Types.CHARACTER : Types.removeModifiers(type))
                 .or(() -> session.findParameterType(number));
+    }
+
+    ColumnNames getColumnNames() {
+        return columnNames;
     }
 
     List<SqlType> getParameterTypes() {

@@ -63,7 +63,8 @@ final class CastBinder {
                             && source.equals(Types.UNKNOWN)
                     ? Literals.of(IntervalParser.parse(text, unit), type)
                     : Casts.convert(value, type);
-            return unit == TimeUnit.SECOND ? interval : call("date_trunc", literal(unit.getName()), interval);
+            return recordModifiers(
+                    unit == TimeUnit.SECOND ? interval : call("date_trunc", literal(unit.getName()), interval), cast);
         }
         return recordModifiers(applyModifiers(value, type, cast), cast);
     }
@@ -77,6 +78,9 @@ final class CastBinder {
 
     /** Returns the modifiers that a column of the cast's type can record. */
     private static List<Integer> getDeclaredModifiers(Node.Cast cast) {
+        if (cast.intervalUnit() != null) {
+            return DeclaredTypes.getModifiers(cast.intervalUnit());
+        }
         List<Integer> modifiers = cast.modifiers();
         if (modifiers.isEmpty() || cast.typeName().endsWith("char")) {
             return modifiers;

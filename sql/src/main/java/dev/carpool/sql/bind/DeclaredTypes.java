@@ -8,6 +8,7 @@ import dev.carpool.core.query.ResultColumn;
 import dev.carpool.sql.function.BindingSession;
 import dev.carpool.sql.plan.Relation;
 import dev.carpool.sql.rewrite.Relations;
+import dev.carpool.sql.value.TimeUnit;
 import dev.carpool.sql.value.Types;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -17,6 +18,8 @@ import java.util.stream.IntStream;
 
 /** The binder derives a precision and scale for every numeric expression. PostgreSQL keeps only the type modifiers of a column or a cast, also through a conditional or a subquery. */
 final class DeclaredTypes {
+    private static final List<TimeUnit> UNITS = List.of(TimeUnit.values());
+
     private final Relation root;
     private final BindingSession session;
     private final Map<Expression, List<? extends Expression>> sourcesByColumn = new HashMap<>();
@@ -41,6 +44,11 @@ final class DeclaredTypes {
                 : List.of(scalar.precision());
     }
 
+    /** Returns the modifiers of an interval type whose last field is unit: no fractional digits, and its index in UNITS. */
+    static List<Integer> getModifiers(TimeUnit unit) {
+        return unit == TimeUnit.SECOND ? List.of() : List.of(0, UNITS.indexOf(unit));
+    }
+
     List<ResultColumn> getColumns(List<ResultColumn> columns) {
         List<Column> output = root.getOutput();
         return IntStream.range(0, columns.size())
@@ -59,7 +67,12 @@ final class DeclaredTypes {
             default -> {}
         }
         return new ResultColumn(
-                column.name(), column.type().isArray() ? declared.toArrayType() : declared, timePrecision);
+                column.name(),
+                column.type().isArray() ? declared.toArrayType() : declared,
+                timePrecision,
+                scalar.kind() == Kind.INTERVAL && modifiers.size() > 1
+                        ? UNITS.get(modifiers.getLast()).getName()
+                        : null);
     }
 
     private static SqlType getScalarType(SqlType type) {

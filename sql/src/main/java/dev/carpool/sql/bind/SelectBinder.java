@@ -16,6 +16,7 @@ import dev.carpool.sql.plan.Relation;
 import dev.carpool.sql.plan.Relation.SortKey;
 import dev.carpool.sql.rewrite.Predicates;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -35,6 +36,7 @@ final class SelectBinder {
     private final QueryBody.Select select;
     private final Ordering ordering;
     private final List<Node> items = new ArrayList<>();
+    private final BitSet derivedNameIndexes = new BitSet();
     private final List<String> names = new ArrayList<>();
 
     SelectBinder(QueryBinder queries, QueryBody.Select select, Ordering ordering) {
@@ -73,6 +75,8 @@ final class SelectBinder {
                         .flatMap(grouping -> grouping.findItemKey(item))
                         .orElseGet(() -> binder.bind(item)))
                 .toList();
+        derivedNameIndexes.stream()
+                .forEach(index -> names.set(index, context.getColumnNames().derive(items.get(index))));
         Stage whereStage = new Stage(false);
         Relation relation = whereStage.filter(
                 input.relation(),
@@ -156,8 +160,12 @@ final class SelectBinder {
                     names.add(name);
                 }
             } else {
+                derivedNameIndexes.set(items.size(), item.alias() == null);
                 items.add(item.value());
-                names.add(item.alias() != null ? item.alias() : ColumnNames.derive(item.value()));
+                names.add(
+                        item.alias() != null
+                                ? item.alias()
+                                : context.getColumnNames().derive(item.value()));
             }
             if (items.size() > MAX_OUTPUT_COLUMNS) {
                 throw fail(TOO_MANY_COLUMNS, "target lists can have at most %d entries", MAX_OUTPUT_COLUMNS);

@@ -60,6 +60,7 @@ final class SubqueryBinder {
         if (plan.values().size() != 1) {
             throw fail(SYNTAX_ERROR, "subquery must return only one column");
         }
+        context.getColumnNames().recordName(subquery.query(), plan.names().getFirst());
         return addScalar(subquery.kind() == Node.SubqueryKind.ARRAY ? collectArray(plan) : plan, 0);
     }
 

@@ -23,6 +23,7 @@ import dev.carpool.sql.plan.Relation;
 import dev.carpool.sql.plan.Relation.Assignment;
 import dev.carpool.sql.plan.Relation.ScanColumn;
 import dev.carpool.sql.rewrite.Relations;
+import dev.carpool.sql.value.TimeUnit;
 import dev.carpool.sql.value.Types;
 import dev.carpool.sql.value.Values;
 import java.time.ZoneOffset;
@@ -200,7 +201,7 @@ final class TableBinder {
                 table.name(),
                 columns.stream()
                         .map(column -> new ScanColumn(
-                                createDeclaredColumn(column.type(), column.timePrecision()), column.name()))
+                                createDeclaredColumn(column.type(), column.timePrecision(), null), column.name()))
                         .toList());
         List<Expression> primaryKey = table.primaryKey().stream()
                 .<Expression>flatMap(name -> Relations.findScanColumn(scan, name).stream())
@@ -226,7 +227,7 @@ final class TableBinder {
     private Plan bindRows(InlineTable table) {
         context.countSteps(table.rows().size() * table.columns().size());
         List<Column> output = table.columns().stream()
-                .map(column -> createDeclaredColumn(column.type(), column.timePrecision()))
+                .map(column -> createDeclaredColumn(column.type(), column.timePrecision(), column.intervalUnit()))
                 .toList();
         List<List<Expression>> rows = table.rows().stream()
                 .map(row -> IntStream.range(0, output.size())
@@ -240,7 +241,11 @@ final class TableBinder {
                 List.copyOf(output));
     }
 
-    private Column createDeclaredColumn(SqlType type, @Nullable Integer timePrecision) {
+    private Column createDeclaredColumn(SqlType type, @Nullable Integer timePrecision, @Nullable String intervalUnit) {
+        if (intervalUnit != null) {
+            return BindingSession.recordModifiers(
+                    context.createColumn(type), DeclaredTypes.getModifiers(TimeUnit.parse(intervalUnit)));
+        }
         return BindingSession.recordModifiers(
                 context.createColumn(type),
                 timePrecision == null ? DeclaredTypes.getModifiers(type) : List.of(timePrecision));

@@ -92,8 +92,13 @@ final class WindowBinder {
             return emptyResult;
         }
         return caseWhen(List.of(
-                WindowFrames.ignoresOffsets(over.orderBy().getFirst().value()),
-                bindCall(call, new WindowCalls.Over(over.partitionBy(), over.orderBy(), WindowFrames.toPeers(frame))),
+                WindowFrames.hasEqualBounds(frame, over.orderBy().getFirst()),
+                bindCall(
+                        call,
+                        new WindowCalls.Over(
+                                over.partitionBy(),
+                                over.orderBy(),
+                                WindowFrames.collapseFrame(frame, over.orderBy().getFirst()))),
                 emptyResult));
     }
 

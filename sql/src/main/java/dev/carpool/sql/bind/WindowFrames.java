@@ -10,9 +10,11 @@ import dev.carpool.sql.function.Literals;
 import dev.carpool.sql.parser.WindowSpecification;
 import dev.carpool.sql.parser.WindowSpecification.Bound;
 import dev.carpool.sql.parser.WindowSpecification.BoundKind;
+import dev.carpool.sql.plan.Relation.SortKey;
 import dev.carpool.sql.value.Interval;
 import dev.carpool.sql.value.Types;
 import dev.carpool.sql.value.Values;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
@@ -51,18 +53,32 @@ final class WindowFrames {
                 interval.micros());
     }
 
-    /** Returns the condition that a RANGE offset leaves the sort key unchanged, so that the frame is the row's peers. */
-    static Expression ignoresOffsets(Expression key) {
-        return Types.isFloat(key.type())
-                ? new Call("is_not_finite", "(isfinite({0}) IS NOT TRUE)", List.of(key), SqlType.BOOLEAN, false)
-                : ExpressionFactory.isNull(key);
+    /** Returns the condition that both offsets of an inverted RANGE frame give one bound: key is NULL, or a float that rounds so. */
+    static Expression hasEqualBounds(WindowCalls.Frame frame, SortKey key) {
+        if (!Types.isFloat(key.value().type())) {
+            return ExpressionFactory.isNull(key.value());
+        }
+        String operator = (frame.syntax().start().kind() == BoundKind.PRECEDING) == key.isDescending() ? "+" : "-";
+        return new Call(
+                "$has_equal_bounds" + operator,
+                "(isfinite({0}) IS NOT TRUE OR {0} %1$s {1} = {0} %1$s {2})".formatted(operator),
+                List.of(key.value(), frame.offsets().getFirst(), frame.offsets().getLast()),
+                SqlType.BOOLEAN,
+                false);
     }
 
-    static WindowCalls.Frame toPeers(WindowCalls.Frame frame) {
-        return new WindowCalls.Frame(
-                new WindowSpecification.Frame(
-                        "RANGE", CURRENT_ROW, CURRENT_ROW, frame.syntax().exclusion()),
-                List.of());
+    /** Returns the frame of the rows that satisfy {@link #hasEqualBounds}. */
+    static WindowCalls.Frame collapseFrame(WindowCalls.Frame frame, SortKey key) {
+        return Types.isFloat(key.value().type())
+                ? new WindowCalls.Frame(
+                        frame.syntax(), Collections.nCopies(2, frame.offsets().getFirst()))
+                : new WindowCalls.Frame(
+                        new WindowSpecification.Frame(
+                                "RANGE",
+                                CURRENT_ROW,
+                                CURRENT_ROW,
+                                frame.syntax().exclusion()),
+                        List.of());
     }
 
     static String toSql(WindowCalls.Frame frame, Function<Expression, String> expressionSql) {

@@ -247,6 +247,8 @@ public final class Conditionals {
                 values,
                 typed -> Comparisons.needsKey(typed.getFirst().type())
                                 || Types.isEnum(typed.getFirst().type())
+                                // DuckDB's function returns 0 for a real -0.
+                                || typed.getFirst().type().kind() == SqlType.Kind.REAL
                         ? chooseExtreme.apply(typed)
                         : createVariadic(name, typed),
                 chooseExtreme);

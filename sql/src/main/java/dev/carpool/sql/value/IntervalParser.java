@@ -36,6 +36,7 @@ public final class IntervalParser {
     private final String text;
     private final Set<TimeUnit> seenUnits = new HashSet<>();
     private Interval sum = Interval.ZERO;
+    private boolean hasClock;
 
     private IntervalParser(String text) {
         this.text = text;
@@ -102,10 +103,17 @@ public final class IntervalParser {
         String second = field.group("second");
         boolean hasHours = !second.contains(".");
         add(new BigDecimal(sign + field.group("first")), hasHours ? TimeUnit.HOUR : TimeUnit.MINUTE);
-        add(checkBelow(sign + second, 60), hasHours ? TimeUnit.MINUTE : TimeUnit.SECOND);
+        add(roundToMicros(checkBelow(sign + second, 60)), hasHours ? TimeUnit.MINUTE : TimeUnit.SECOND);
         if (field.group("third") != null) {
-            add(checkBelow(sign + field.group("third"), 61), TimeUnit.SECOND);
+            add(roundToMicros(checkBelow(sign + field.group("third"), 61)), TimeUnit.SECOND);
         }
+        hasClock = true;
+    }
+
+    private static BigDecimal roundToMicros(BigDecimal seconds) {
+        BigDecimal fraction = seconds.remainder(BigDecimal.ONE);
+        return seconds.subtract(fraction)
+                .add(BigDecimal.valueOf((long) Math.rint(fraction.doubleValue() * Interval.MICROS_PER_SECOND), 6));
     }
 
     private static BigDecimal checkBelow(String number, int limit) {
@@ -117,35 +125,44 @@ public final class IntervalParser {
     }
 
     private void add(BigDecimal amount, TimeUnit unit) {
-        if (!seenUnits.add(unit)) {
+        if (!seenUnits.add(unit) || (hasClock && unit.isTimeOfDay())) {
             throw createSyntaxError();
         }
-        sum = sum.plus(
-                switch (unit) {
-                    case MICROSECOND -> Interval.of(0, 0, multiply(amount, 1));
-                    case MILLISECOND -> Interval.of(0, 0, multiply(amount, 1000));
-                    case SECOND -> Interval.of(0, 0, multiply(amount, Interval.MICROS_PER_SECOND));
-                    case MINUTE -> Interval.of(0, 0, multiply(amount, Interval.MICROS_PER_MINUTE));
-                    case HOUR -> Interval.of(0, 0, multiply(amount, Interval.MICROS_PER_HOUR));
-                    case DAY -> ofDays(0, amount);
-                    case WEEK -> ofDays(0, amount.multiply(BigDecimal.valueOf(7)));
-                    case MONTH ->
-                        ofDays(
-                                amount.toBigInteger().longValueExact(),
-                                amount.remainder(BigDecimal.ONE).multiply(BigDecimal.valueOf(Interval.DAYS_PER_MONTH)));
-                    case YEAR -> Interval.of(multiply(amount, 12), 0, 0);
-                    case DECADE -> Interval.of(multiply(amount, 120), 0, 0);
-                    case CENTURY -> Interval.of(multiply(amount, 1200), 0, 0);
-                    case MILLENNIUM -> Interval.of(multiply(amount, 12000), 0, 0);
-                    default -> throw createSyntaxError();
-                });
+        Interval addend = switch (unit) {
+            case MICROSECOND -> Interval.of(0, 0, toMicros(amount, 1));
+            case MILLISECOND -> Interval.of(0, 0, toMicros(amount, 1000));
+            case SECOND -> Interval.of(0, 0, toMicros(amount, Interval.MICROS_PER_SECOND));
+            case MINUTE -> Interval.of(0, 0, toMicros(amount, Interval.MICROS_PER_MINUTE));
+            case HOUR -> Interval.of(0, 0, toMicros(amount, Interval.MICROS_PER_HOUR));
+            case DAY -> ofDays(0, amount);
+            case WEEK -> ofDays(0, amount.multiply(BigDecimal.valueOf(7)));
+            case MONTH ->
+                ofDays(
+                        amount.toBigInteger().longValueExact(),
+                        amount.remainder(BigDecimal.ONE).multiply(BigDecimal.valueOf(Interval.DAYS_PER_MONTH)));
+            case YEAR -> Interval.of(multiply(amount, 12), 0, 0);
+            case DECADE -> Interval.of(multiply(amount, 120), 0, 0);
+            case CENTURY -> Interval.of(multiply(amount, 1200), 0, 0);
+            case MILLENNIUM -> Interval.of(multiply(amount, 12000), 0, 0);
+            default -> throw createSyntaxError();
+        };
+        // PostgreSQL reads from the right, and a clock time overwrites the microseconds of the fields after it.
+        sum = sum.plus(hasClock ? new Interval(addend.months(), addend.days(), 0) : addend);
     }
 
     private static Interval ofDays(long months, BigDecimal days) {
         return Interval.of(
                 months,
                 days.toBigInteger().longValueExact(),
-                multiply(days.remainder(BigDecimal.ONE), Interval.MICROS_PER_DAY));
+                toMicros(days.remainder(BigDecimal.ONE), Interval.MICROS_PER_DAY));
+    }
+
+    /** As in PostgreSQL, the fraction is scaled in floating point, and a half rounds towards zero. */
+    private static long toMicros(BigDecimal amount, long unitMicros) {
+        double fractionMicros = amount.remainder(BigDecimal.ONE).abs().doubleValue() * unitMicros;
+        return Math.addExact(
+                Math.multiplyExact(amount.toBigInteger().longValueExact(), unitMicros),
+                amount.signum() * (long) Math.ceil(fractionMicros - 0.5));
     }
 
     private static long multiply(BigDecimal amount, long factor) {

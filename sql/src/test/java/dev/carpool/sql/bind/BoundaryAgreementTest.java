@@ -356,6 +356,40 @@ final class BoundaryAgreementTest {
     }
 
     @Test
+    void extremeOfRealsKeepsTheSignOfZero() {
+        assertAgreement(
+                "SELECT {{least(x, 1::real);greatest(x, -1::real, NULL);least(x, f4, 'NaN');greatest(x, 'NaN')}} FROM (SELECT id, f4, round(id::float8 / 4 - 1)::real x FROM samples) t ORDER BY id",
+                "UTC");
+    }
+
+    @Test
+    void invertedFrameHasRowsWhereItsFloatBoundsRoundAlike() {
+        assertAgreement(
+                "SELECT sum(n) OVER (ORDER BY x {{;DESC}} RANGE BETWEEN {{0 PRECEDING AND 0.1 PRECEDING;2.1 FOLLOWING AND 1.9 FOLLOWING;1.9 PRECEDING AND 2.1 PRECEDING;1 PRECEDING AND 'Infinity' PRECEDING}} {{;EXCLUDE CURRENT ROW}}) FROM unnest('{1,3,1e16,1e16,10000000000000002,NaN,Infinity,-Infinity,NULL}'::float8[]) WITH ORDINALITY t(x, n) ORDER BY n",
+                "UTC");
+    }
+
+    @Test
+    void intervalRoundsFractionsAsPostgresDoes() {
+        assertAgreement(
+                "SELECT interval '{{;-}}{{1.5 us;2.5 us;0.0015 ms;0.0000015 s;7.0000035 s;0:0:0.0000015;1:2.0000025;1.5 days 1:30;1:30 1.5 days;0.125 years;0.375 years;0.7 mon;0.3 weeks}}'",
+                "UTC");
+    }
+
+    @Test
+    void castOfAFunctionRowHasTheNameOfItsAlias() {
+        assertAgreement("SELECT g.*::text FROM unnest(ARRAY[1]) g(x)", "UTC");
+    }
+
+    @Test
+    void scalarSubqueryHasTheNameOfItsExpandedColumn() {
+        assertAgreement(
+                "WITH t AS (SELECT count(*) total FROM orders) SELECT *, ({{SELECT * FROM t;SELECT t.* FROM t;TABLE t;SELECT (TABLE t)}}){{;::text; AS n}} FROM shops {{;GROUP BY 1, 5}} ORDER BY 1",
+                "UTC");
+        assertAgreement("SELECT (SELECT * FROM (SELECT -shop_id AS name) t) FROM shops ORDER BY name", "UTC");
+    }
+
+    @Test
     void answersNestedGroupingsOverASharedWithQuery() {
         assertAgreement(PlanShapeTest.createNestedGroupings(14), "UTC");
     }
