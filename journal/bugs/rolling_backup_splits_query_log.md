@@ -12,4 +12,4 @@
 
 **Cost:** After a restart of the cluster, terms have 8 digits.
 
-**Test:** `CoordinatorFailureTest.newestCopyOfARollingBackupFollowsTheOthers`.
+**Test:** `CoordinatorRejoinTest.newestCopyOfARollingBackupFollowsTheOthers`.

@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class CoordinatorFailureTest {
     @TempDir
@@ -78,23 +76,6 @@ class CoordinatorFailureTest {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"10", "20000"})
-    void wipedFollowerCatchesUpFromSnapshotOrLog(String snapshotEntries) throws IOException {
-        try (TestingCoordinators cluster =
-                new TestingCoordinators(directory, 3, Map.of("raft.snapshot_entries", snapshotEntries))) {
-            int follower = (cluster.getLeaderIndex(0) + 1) % 3;
-            fillSegment(cluster, 0);
-            List<String> queryIds = runQueries(cluster, 0, 20);
-            cluster.stopNode(follower);
-            FileUtils.deleteFully(cluster.getConfig(follower).dataDirectory());
-            cluster.startNode(follower);
-            cluster.awaitHealthy(follower);
-
-            assertAnswers(cluster, follower, queryIds);
-        }
-    }
-
     @Test
     void historySurvivesTheReplacementOfEveryDiskInTurn() throws IOException {
         try (TestingCoordinators cluster =
@@ -121,50 +102,6 @@ class CoordinatorFailureTest {
                             .body()
                             .findValuesAsText("query_id"))
                     .containsExactlyInAnyOrderElementsOf(queryIds);
-        }
-    }
-
-    /** The only two copies of a query are on a node that is down and on a node that loses them. */
-    @ParameterizedTest
-    @CsvSource({"true, true", "false, true", "false, false"})
-    void nodeWithEmptyOrOldDiskDoesNotElectLaggingNode(boolean isEmpty, boolean keepsMarker) throws Exception {
-        try (TestingCoordinators cluster =
-                new TestingCoordinators(directory, 3, Map.of("raft.election_timeout_ms", "600"))) {
-            int leader = cluster.getLeaderIndex(0);
-            int restored = (leader + 1) % 3;
-            int lagging = (leader + 2) % 3;
-            Path dataDirectory = cluster.getConfig(restored).dataDirectory();
-            Path backup = directory.resolve("backup");
-            Path marker = cluster.getConfig(restored).bootstrapMarker();
-            byte[] oldMarker = Files.readAllBytes(marker);
-            copyDirectory(dataDirectory, backup);
-            cluster.stopNode(lagging);
-            List<String> queryIds = runQueries(cluster, restored, 3);
-            awaitCurrentMark(cluster);
-            cluster.stopNode(leader);
-            cluster.stopNode(restored);
-            FileUtils.deleteFully(dataDirectory);
-            if (!isEmpty) {
-                Files.move(backup, dataDirectory);
-            }
-            if (keepsMarker) {
-                cluster.replaceHubs(HubWitness.Marks.NONE);
-            } else {
-                Files.write(marker, oldMarker);
-            }
-
-            cluster.startNode(restored);
-            cluster.startNode(lagging);
-            // Longer than the grace period of an intact node plus several election timeouts.
-            Thread.sleep(Duration.ofSeconds(5));
-            assertThat(List.of(cluster.getLeaderIndex(restored), cluster.getLeaderIndex(lagging)))
-                    .containsOnly(-1);
-            assertThat(cluster.send(restored, "ann", "GET", "/health", "").status())
-                    .isEqualTo(503);
-
-            cluster.startNode(leader);
-            cluster.awaitHealthy(restored);
-            assertAnswers(cluster, restored, queryIds);
         }
     }
 
@@ -337,7 +274,7 @@ class CoordinatorFailureTest {
         }
     }
 
-    private static void awaitCurrentMark(TestingCoordinators cluster) throws IOException {
+    static void awaitCurrentMark(TestingCoordinators cluster) throws IOException {
         cluster.replaceHubs(HubWitness.Marks.NONE);
         TestingCoordinators.waitUntil(
                 "the leader reports its mark",
@@ -372,38 +309,7 @@ class CoordinatorFailureTest {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(strings = {"10", "20000"})
-    void newestCopyOfARollingBackupFollowsTheOthers(String snapshotEntries) throws IOException {
-        try (TestingCoordinators cluster = new TestingCoordinators(
-                directory, 3, Map.of("raft.snapshot_entries", snapshotEntries, "raft.election_timeout_ms", "600"))) {
-            awaitCurrentMark(cluster);
-            HubWitness.Marks backedUpMark = cluster.getHubMarks();
-            for (int index = 0; index < 3; index++) {
-                runQueries(cluster, index, 10);
-                cluster.stopNode(index);
-                copyDirectory(directory.resolve("coordinator-" + index), directory.resolve("backup-" + index));
-                cluster.startNode(index);
-                cluster.awaitHealthy(index);
-            }
-            IntStream.range(0, 3).forEach(cluster::stopNode);
-            for (int index = 0; index < 3; index++) {
-                FileUtils.deleteFully(directory.resolve("coordinator-" + index));
-                Files.move(directory.resolve("backup-" + index), directory.resolve("coordinator-" + index));
-            }
-            cluster.replaceHubs(backedUpMark);
-            IntStream.range(0, 2).forEach(cluster::startNode);
-            cluster.awaitHealthy(0);
-            List<String> queryIds = runQueries(cluster, 0, 2);
-
-            cluster.startNode(2);
-
-            cluster.awaitHealthy(2);
-            assertAnswers(cluster, 2, queryIds);
-        }
-    }
-
-    private static void fillSegment(TestingCoordinators cluster, int nodeIndex) {
+    static void fillSegment(TestingCoordinators cluster, int nodeIndex) {
         for (int index = 0; index < 10; index++) {
             cluster.awaitQuery(
                     nodeIndex, cluster.submitQuery(nodeIndex, Map.of("sql", "SELECT 1 --" + "x".repeat(1_000_000))));
@@ -426,7 +332,7 @@ class CoordinatorFailureTest {
         return children == null ? Stream.of(file) : Stream.of(children).flatMap(CoordinatorFailureTest::listFiles);
     }
 
-    private static List<String> runQueries(TestingCoordinators cluster, int nodeIndex, int queryCount) {
+    static List<String> runQueries(TestingCoordinators cluster, int nodeIndex, int queryCount) {
         List<String> queryIds = IntStream.range(0, queryCount)
                 .mapToObj(index -> cluster.submitQuery(nodeIndex, Map.of("sql", "SELECT " + index)))
                 .toList();
@@ -434,7 +340,7 @@ class CoordinatorFailureTest {
         return queryIds;
     }
 
-    private static void assertAnswers(TestingCoordinators cluster, int nodeIndex, List<String> queryIds) {
+    static void assertAnswers(TestingCoordinators cluster, int nodeIndex, List<String> queryIds) {
         for (int index = 0; index < queryIds.size(); index++) {
             assertThat(cluster.awaitQuery(nodeIndex, queryIds.get(index))
                             .body()
@@ -444,7 +350,7 @@ class CoordinatorFailureTest {
         }
     }
 
-    private static void copyDirectory(Path source, Path target) throws IOException {
+    static void copyDirectory(Path source, Path target) throws IOException {
         try (Stream<Path> paths = Files.walk(source)) {
             for (Path path : paths.toList()) {
                 Files.copy(path, target.resolve(source.relativize(path)));
