@@ -2,7 +2,6 @@ package dev.carpool.cli;
 
 import dev.carpool.bench.replay.ClusterEndpoints;
 import dev.carpool.cli.cluster.ClusterFile;
-import dev.carpool.cli.cluster.JsonFiles;
 import dev.carpool.core.config.Role;
 import dev.carpool.transport.security.TlsContexts;
 import java.io.IOException;
@@ -16,7 +15,7 @@ final class ClusterFiles {
     private ClusterFiles() {}
 
     static ClusterEndpoints readEndpoints(Path clusterFile) throws IOException {
-        ClusterFile cluster = JsonFiles.read(clusterFile, ClusterFile.class);
+        ClusterFile cluster = ClusterFile.read(clusterFile);
         Path caFile = cluster.caFile();
         return new ClusterEndpoints(
                 cluster.token(),

@@ -69,7 +69,7 @@ public final class ClusterDirectory {
         ClusterSpec.require(
                 Files.exists(getClusterFile()),
                 getClusterFile() + " does not exist; create the cluster with cluster up or cluster configure");
-        return JsonFiles.read(getClusterFile(), ClusterFile.class);
+        return ClusterFile.read(getClusterFile());
     }
 
     /** Several commands may run at once, so the update holds a file lock. */

@@ -1,9 +1,11 @@
 package dev.carpool.cli.cluster;
 
+import java.nio.file.Files;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.config.Role;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +33,16 @@ public record ClusterFile(String token, @Nullable Path caFile, List<Node> nodes)
         Node withPid(long newPid) {
             return new Node(name, role, siteId, newPid, dataDirectory, httpUrl, postgresUrl);
         }
+    }
+
+    /** Reads the file. Its absolute {@code ca_file} is outdated once the cluster's directory has moved. */
+    public static ClusterFile read(Path file) throws IOException {
+        ClusterFile stored = JsonFiles.read(file, ClusterFile.class);
+        Path relativeCaFile = Path.of("authority", "ca.pem");
+        Path ownCaFile = file.toAbsolutePath().resolveSibling(relativeCaFile);
+        return stored.caFile != null && stored.caFile.endsWith(relativeCaFile) && Files.exists(ownCaFile)
+                ? new ClusterFile(stored.token, ownCaFile, stored.nodes)
+                : stored;
     }
 
     Map<String, Long> getPids() {

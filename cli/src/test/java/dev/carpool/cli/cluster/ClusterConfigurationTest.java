@@ -87,6 +87,15 @@ class ClusterConfigurationTest {
     }
 
     @Test
+    void movedDirectoryUsesItsOwnCaFile() throws IOException {
+        new ClusterDirectory(directory.resolve("cluster")).write(createSpec(1, 19, "a.example"));
+
+        Path moved = Files.move(directory.resolve("cluster"), directory.resolve("moved"));
+
+        assertThat(new ClusterDirectory(moved).readClusterFile().caFile()).isEqualTo(moved.resolve("authority/ca.pem"));
+    }
+
+    @Test
     void certificateOfAnotherNodeIsRefused() throws IOException {
         ClusterDirectory cluster = new ClusterDirectory(directory.resolve("cluster"));
         cluster.write(createSpec(1, 18, "a.example"));
