@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.FutureTask;
+import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -331,6 +332,26 @@ class AccessControlTest {
         assertThat(cluster.send(1, "vic", "POST", "/v1/views", drop).status()).isEqualTo(403);
         assertThat(cluster.send(1, "operator", "POST", "/v1/views", drop).status())
                 .isEqualTo(200);
+    }
+
+    @Test
+    void onlyASourceHasASiteIdAndItNeedsOne() {
+        setExtraUsers(createAnalyst("till", Map.of()));
+        ObjectNode body =
+                cluster.send(0, "operator", "GET", "/v1/users", "").body().deepCopy();
+        ObjectNode user = (ObjectNode)
+                body.retain("users").get("users").get(body.get("users").size() - 1);
+        IntSupplier putBody = () ->
+                cluster.send(0, "operator", "PUT", "/v1/users", body.toString()).status();
+
+        user.put("role", "SOURCE").remove("site_id");
+        int sourceWithoutSiteStatus = putBody.getAsInt();
+        user.put("site_id", 0);
+        int sourceStatus = putBody.getAsInt();
+        user.put("role", "ANALYST").put("site_id", 2);
+
+        assertThat(List.of(sourceWithoutSiteStatus, sourceStatus, putBody.getAsInt()))
+                .containsExactly(400, 200, 400);
     }
 
     @Test

@@ -1,11 +1,11 @@
 package dev.carpool.cli.cluster;
 
-import java.nio.file.Files;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.config.Role;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 public record UserDefinition(
         String name,
         User.UserRole role,
-        int siteId,
+        @Nullable Integer siteId,
         String tokenSha256,
         String scramVerifier,
         User.@Nullable Verifiers previous,
@@ -64,10 +64,14 @@ public record UserDefinition(
             throw new CarpoolException(
                     ErrorCode.INVALID_PARAMETER_VALUE, "sites=%s of user %s are not site ids".formatted(sites, name));
         }
+        if (role == User.UserRole.SOURCE && siteId == null) {
+            throw new CarpoolException(
+                    ErrorCode.INVALID_PARAMETER_VALUE, "User %s is a source, and needs a site_id".formatted(name));
+        }
         return new User(
                 name,
                 role,
-                siteId,
+                Objects.requireNonNullElse(siteId, 0),
                 tokenSha256,
                 scramVerifier,
                 previous,

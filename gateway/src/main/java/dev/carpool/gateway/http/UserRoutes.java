@@ -64,6 +64,7 @@ public final class UserRoutes {
                             change.users().stream().map(UserDefinition::toUser).toList();
                     checkUsers(users);
                     List<User> previous = service.getUsers().users();
+                    checkSiteIds(previous, users);
                     service.replaceUsers(change.expectedVersion(), users);
                     recordChanges(HistoryRoutes.getActor(request), previous, users);
                     return getStatus();
@@ -140,6 +141,21 @@ public final class UserRoutes {
             Session.checkSettings(user.settings());
         }
         require(users.stream().anyMatch(user -> user.role() == User.UserRole.OPERATOR), "users has no operator");
+    }
+
+    /** An earlier release accepted a site_id for any role, and such a user must not block the change of another. */
+    private static void checkSiteIds(List<User> previous, List<User> users) {
+        for (User user : users) {
+            require(
+                    user.role() == User.UserRole.SOURCE
+                            || user.siteId() == 0
+                            || previous.stream()
+                                    .anyMatch(old -> old.name().equals(user.name())
+                                            && old.role() == user.role()
+                                            && old.siteId() == user.siteId()),
+                    "User %s has a site_id, which only a source can have; sites limits an analyst"
+                            .formatted(user.name()));
+        }
     }
 
     private static void require(boolean condition, String message) {
