@@ -336,7 +336,7 @@ class AccessControlTest {
 
     @Test
     void onlyASourceHasASiteIdAndItNeedsOne() {
-        setExtraUsers(createAnalyst("till", Map.of()));
+        setExtraUsers(createAnalyst("writer", Map.of()));
         ObjectNode body =
                 cluster.send(0, "operator", "GET", "/v1/users", "").body().deepCopy();
         ObjectNode user = (ObjectNode)
