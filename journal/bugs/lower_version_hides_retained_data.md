@@ -12,4 +12,4 @@
 
 **Cost:** After a change of the leader, versions stay ahead of the clocks until those have caught up.
 
-**Test:** `SiteClockTest.hubRemembersAClosedVersionAheadOfItsClockAcrossARestart` and `HubExecutorTest.heartbeatReportsTheLatestClosedVersion`.
+**Test:** A cluster passed with one site from 5 minutes to a year ahead or behind and then corrected, an offline site, and restarts. `SiteClockTest.hubRemembersAClosedVersionAheadOfItsClockAcrossARestart` and `HubExecutorTest.heartbeatReportsTheLatestClosedVersion`.

@@ -12,4 +12,4 @@
 
 **Cost:** If the cause is an older statement, the memory grows further before it is stopped. A statement that starts just after an oversized one in three successive runs is still refused.
 
-**Test:** `StatementLimitsTest.olderStatementOutlastsAnOversizedOne` and `repetitionBesideAnotherStatementIsNotRefused`.
+**Test:** `StatementLimitsTest.olderStatementOutlastsAnOversizedOne` and `repetitionBesideAnotherStatementIsNotRefused`. On a cluster, oversized queries were refused within 12 s, short ones waited at most 1.6 s, and a long one succeeded in either order of starts. That run also showed [oversized_queries_accumulate_memory](oversized_queries_accumulate_memory.md).

@@ -12,4 +12,4 @@
 
 **Cost:** None.
 
-**Test:** `StoreSchemaChangeTest.dropsTheEarlyRowsOfASiteWhoseVersionsFollowAnotherClock`.
+**Test:** A cluster passed with one site from 5 minutes to a year ahead or behind and then corrected, an offline site, and restarts. `StoreSchemaChangeTest.dropsTheEarlyRowsOfASiteWhoseVersionsFollowAnotherClock`.

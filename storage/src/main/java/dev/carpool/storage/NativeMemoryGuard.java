@@ -53,6 +53,7 @@ public final class NativeMemoryGuard {
 
     private final long limitBytes;
     private final LongSupplier nativeBytes;
+    private final Runnable releaseFreedMemory;
     private final Statements statements;
 
     /** The watched statements of all guards that read the same memory. Its monitor also guards their attempts. */
@@ -76,10 +77,16 @@ public final class NativeMemoryGuard {
     }
 
     NativeMemoryGuard(long limitBytes, LongSupplier nativeBytes) {
-        this(limitBytes, nativeBytes, new Statements());
+        this(limitBytes, nativeBytes, () -> {});
     }
 
-    private NativeMemoryGuard(long limitBytes, LongSupplier nativeBytes, Statements statements) {
+    NativeMemoryGuard(long limitBytes, LongSupplier nativeBytes, Runnable releaseFreedMemory) {
+        this(limitBytes, nativeBytes, releaseFreedMemory, new Statements());
+    }
+
+    private NativeMemoryGuard(
+            long limitBytes, LongSupplier nativeBytes, Runnable releaseFreedMemory, Statements statements) {
+        this.releaseFreedMemory = releaseFreedMemory;
         this.limitBytes = limitBytes;
         this.nativeBytes = nativeBytes;
         this.statements = statements;
@@ -87,8 +94,16 @@ public final class NativeMemoryGuard {
 
     /** {@code databaseMib} is the sum of the memory limits of the process's databases. */
     public static NativeMemoryGuard create(long databaseMib) {
+        return create(databaseMib, () -> {});
+    }
+
+    /** {@code releaseFreedMemory} returns what an interrupted statement has freed to the operating system. */
+    public static NativeMemoryGuard create(long databaseMib, Runnable releaseFreedMemory) {
         return new NativeMemoryGuard(
-                (databaseMib << 20) + OVERHEAD_BYTES, NativeMemoryGuard::readNativeBytes, PROCESS_STATEMENTS);
+                (databaseMib << 20) + OVERHEAD_BYTES,
+                NativeMemoryGuard::readNativeBytes,
+                releaseFreedMemory,
+                PROCESS_STATEMENTS);
     }
 
     /**
@@ -134,6 +149,11 @@ public final class NativeMemoryGuard {
         }
         try {
             return CancellationScope.call(() -> pollMemory(attempt), work);
+        } catch (CarpoolException e) {
+            if (attempt.isExceeded) {
+                releaseFreedMemory.run();
+            }
+            throw e;
         } finally {
             synchronized (statements) {
                 if (attempt.isExceeded) {

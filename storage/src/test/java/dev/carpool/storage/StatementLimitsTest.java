@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -46,6 +48,24 @@ class StatementLimitsTest {
         assertFails(() -> guard.call(() -> runQuery(ENDLESS_SQL)), ErrorCode.PROGRAM_LIMIT_EXCEEDED);
 
         assertThat(runCount).hasValue(2);
+    }
+
+    @Test
+    void eachRunStartsWithoutTheMemoryThatTheLastOneFreed() {
+        NativeMemoryGuard guard =
+                new NativeMemoryGuard(4 * GIB, () -> nativeBytes.addAndGet(GIB), () -> nativeBytes.set(0));
+        List<Long> startBytes = new ArrayList<>();
+
+        for (int index = 0; index < 2; index++) {
+            assertFails(
+                    () -> guard.call(() -> {
+                        startBytes.add(nativeBytes.get());
+                        return runQuery(ENDLESS_SQL);
+                    }),
+                    ErrorCode.PROGRAM_LIMIT_EXCEEDED);
+        }
+
+        assertThat(startBytes).hasSize(4).allMatch(byteCount -> byteCount <= GIB);
     }
 
     @Test

@@ -98,7 +98,7 @@ public final class FragmentEvaluator implements AutoCloseable {
         caches = new ComputeCaches(memory, settings.get(ClusterSettings.SHARING) == SharingMode.FULL);
         maxAggregationBytes = memory.getCapacityBytes() / 4 / workers.getWorkerCount();
         maxResultMib = settings.get(ClusterSettings.HUB_MAX_FRAGMENT_MIB);
-        memoryGuard = DatabaseMemory.from(settings).createGuard();
+        memoryGuard = DatabaseMemory.from(settings).createGuard(database);
         aggregator = new ColumnAggregator(database, catalog, caches, maxAggregationBytes);
     }
 

@@ -133,7 +133,7 @@ public final class HubExecutor implements AutoCloseable {
                 resources.parallel,
                 () -> 2 * resources.workers.getIdleCount() > resources.workers.getWorkerCount(),
                 settings.get(ClusterSettings.RESULT_MAX_MIB) << 20,
-                DatabaseMemory.from(settings).createGuard());
+                DatabaseMemory.from(settings).createGuard(resources.serial));
         InputLoader loader = new InputLoader(resources.memory, resources.workers);
         services = new QueryExecution.Services(
                 sources.references,

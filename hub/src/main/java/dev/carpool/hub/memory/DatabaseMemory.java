@@ -2,6 +2,7 @@ package dev.carpool.hub.memory;
 
 import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.Settings;
+import dev.carpool.storage.Database;
 import dev.carpool.storage.NativeMemoryGuard;
 
 /** The memory limits of a hub's two databases. */
@@ -11,7 +12,9 @@ public record DatabaseMemory(long serialMib, long parallelMib) {
         return new DatabaseMemory(memoryMib, memoryMib / 2);
     }
 
-    public NativeMemoryGuard createGuard() {
-        return NativeMemoryGuard.create(serialMib + parallelMib);
+    /** Setting a limit, even the same one, makes DuckDB's allocator release the freed memory of the whole process. */
+    public NativeMemoryGuard createGuard(Database serial) {
+        return NativeMemoryGuard.create(
+                serialMib + parallelMib, () -> serial.execute("SET memory_limit = '%dMiB'".formatted(serialMib)));
     }
 }
