@@ -1,5 +1,11 @@
 package dev.carpool.cli.cluster;
 
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+import java.util.TreeSet;
+import java.util.NavigableSet;
+import java.util.HashMap;
+import java.util.Map;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import java.io.IOException;
@@ -16,6 +22,7 @@ final class ProgressWait {
     private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(5);
     private static final Duration STALL_TIMEOUT = Duration.ofSeconds(30);
     private static final int MAX_LISTED_COUNT = 5;
+    private static final Pattern NUMBER = Pattern.compile("\\d+");
 
     private ProgressWait() {}
 
@@ -58,14 +65,15 @@ final class ProgressWait {
     /** Returns what is still pending once nothing has changed for stallTimeout. */
     static List<Pending> waitWhileProgressing(Check check, Consumer<String> progress, Duration stallTimeout)
             throws IOException, InterruptedException {
-        Set<Pending> seen = new HashSet<>();
+        Map<Pending, NavigableSet<String>> reasonsByTemplate = new HashMap<>();
         long changedAtNanos = System.nanoTime();
         long reportedAtNanos = changedAtNanos;
         for (List<Pending> pending = check.findPending(); !pending.isEmpty(); pending = check.findPending()) {
             long nowNanos = System.nanoTime();
-            // A reason that alternates with another, as in a retry loop, is no progress.
-            if (seen.addAll(pending) || pending.stream().anyMatch(Pending::isWorking)) {
-                changedAtNanos = nowNanos;
+            for (Pending entry : pending) {
+                if (entry.isWorking() || addReason(reasonsByTemplate, entry)) {
+                    changedAtNanos = nowNanos;
+                }
             }
             if (nowNanos - changedAtNanos > stallTimeout.toNanos()) {
                 return pending;
@@ -80,5 +88,17 @@ final class ProgressWait {
             Thread.sleep(POLL_INTERVAL);
         }
         return List.of();
+    }
+
+    /**
+     * Returns whether the reason is progress: new wording, or numbers outside the range seen with that wording. A retry loop
+     * repeats its reasons, with counts that depend on the time of the poll.
+     */
+    private static boolean addReason(Map<Pending, NavigableSet<String>> reasonsByTemplate, Pending pending) {
+        Matcher numbers = NUMBER.matcher(pending.reason());
+        NavigableSet<String> reasons = reasonsByTemplate.computeIfAbsent(
+                new Pending(pending.name(), numbers.replaceAll(""), false), _ -> new TreeSet<>());
+        String paddedReason = numbers.replaceAll(number -> "%20s".formatted(number.group()));
+        return reasons.add(paddedReason) && (paddedReason.equals(reasons.first()) || paddedReason.equals(reasons.last()));
     }
 }
