@@ -1,19 +1,17 @@
 package dev.carpool.cli.cluster;
 
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import java.util.TreeSet;
-import java.util.NavigableSet;
-import java.util.HashMap;
-import java.util.Map;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** Polls a condition, reports what it waits for, and gives up once that has stopped changing. */
@@ -99,6 +97,7 @@ final class ProgressWait {
         NavigableSet<String> reasons = reasonsByTemplate.computeIfAbsent(
                 new Pending(pending.name(), numbers.replaceAll(""), false), _ -> new TreeSet<>());
         String paddedReason = numbers.replaceAll(number -> "%20s".formatted(number.group()));
-        return reasons.add(paddedReason) && (paddedReason.equals(reasons.first()) || paddedReason.equals(reasons.last()));
+        return reasons.add(paddedReason)
+                && (paddedReason.equals(reasons.first()) || paddedReason.equals(reasons.last()));
     }
 }

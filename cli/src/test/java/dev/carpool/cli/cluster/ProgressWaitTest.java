@@ -25,7 +25,9 @@ class ProgressWaitTest {
     private static List<Pending> findStalled(int... rowCounts) throws Exception {
         Iterator<Integer> remaining = IntStream.of(rowCounts).iterator();
         return ProgressWait.waitWhileProgressing(
-                () -> remaining.hasNext() ? List.of(createPending(remaining.next())) : List.of(), _ -> {}, Duration.ZERO);
+                () -> remaining.hasNext() ? List.of(createPending(remaining.next())) : List.of(),
+                _ -> {},
+                Duration.ZERO);
     }
 
     private static Pending createPending(int rowCount) {
