@@ -8,8 +8,8 @@
 
 **Fix:** Only an untyped literal takes its unit from the qualifier. Qualified arrays and `second(p)` fail with 0A000. Columns record the last field of their qualifier.
 
-**What failed on the way:** Nothing.
+**What failed on the way:** The first fix made `COPY` read `3` in an `interval day` column as 0, since it passes values as parameters. It now passes literals to such columns.
 
 **Cost:** A cast to a qualified array is refused even if it would change no element.
 
-**Test:** `BoundaryAgreementTest.intervalQualifierGivesItsUnitOnlyToAnUntypedLiteral` and `refusesIntervalQualifiersThatItCannotApply`; `SessionStateTest.tableFromAQueryKeepsIntervalQualifiers`.
+**Test:** `BoundaryAgreementTest.intervalQualifierGivesItsUnitOnlyToAnUntypedLiteral` and `refusesIntervalQualifiersThatItCannotApply`; `SessionStateTest.tableFromAQueryKeepsIntervalQualifiers` and `intervalColumnGivesItsUnitToUntypedInput`.

@@ -337,6 +337,26 @@ class SessionStateTest {
     }
 
     @Test
+    void intervalColumnGivesItsUnitToUntypedInput() throws SQLException, IOException {
+        execute("CREATE TEMP TABLE list (x interval day); INSERT INTO list VALUES ('1'); INSERT INTO list SELECT '2'");
+        connection.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY list FROM STDIN", new StringReader("3\n"));
+
+        assertThat(queryRows(connection, "SELECT x::text FROM list ORDER BY 1"))
+                .containsExactly("1 day", "2 days", "3 days");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"VALUES (true, 1), (17, 1)", "VALUES (true, true)", "SELECT 17, 1", "SELECT true, '1'::jsonb"})
+    void insertAppliesNoExplicitCast(String source) throws SQLException {
+        execute("CREATE TEMP TABLE list (is_active boolean, quantity integer)");
+        execute("INSERT INTO list VALUES ('t', 1.5); INSERT INTO list SELECT false, '3'");
+
+        assertSqlState("42804", () -> execute("INSERT INTO list " + source));
+        assertThat(queryRows(connection, "TABLE list ORDER BY 2")).containsExactly("t|2", "f|3");
+    }
+
+    @Test
     void characterParameterIgnoresItsPadding() throws SQLException {
         execute("PREPARE p (bpchar) AS SELECT length($1), $1 || '-'");
 

@@ -3,6 +3,7 @@ package dev.carpool.sql;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.query.QueryContext;
 import dev.carpool.core.syntax.Lexer;
@@ -25,8 +26,7 @@ public final class ConstantRows {
 
     /** Returns the values of a select list in PostgreSQL's text format, unless a query must compute one of them. */
     public static Optional<List<@Nullable String>> evaluateRow(String selectList, QueryContext context) {
-        boolean hasSubquery = Lexer.tokenize(selectList).stream().anyMatch(token -> token.isAnyOf("select", "table"));
-        if (hasSubquery || !(bindSelectList(selectList, context) instanceof Relation.Project project)) {
+        if (!(bindSelectList(selectList, context) instanceof Relation.Project project)) {
             return Optional.empty();
         }
         ZoneId zone = DateTimes.parseSessionZone(context.timeZone());
@@ -41,8 +41,19 @@ public final class ConstantRows {
         return Optional.of(row);
     }
 
-    /** Returns null if selectList names a type that only the cluster's catalog can resolve. */
+    /** Returns the types of a select list, or an empty list if they depend on the cluster's catalog. */
+    public static List<SqlType> findTypes(String selectList, QueryContext context) {
+        Relation relation = bindSelectList(selectList, context);
+        return relation == null
+                ? List.of()
+                : relation.getOutput().stream().map(Expression::type).toList();
+    }
+
+    /** Returns null if selectList has a subquery, or names a type that only the cluster's catalog can resolve. */
     private static @Nullable Relation bindSelectList(String selectList, QueryContext context) {
+        if (Lexer.tokenize(selectList).stream().anyMatch(token -> token.isAnyOf("select", "table"))) {
+            return null;
+        }
         try {
             return BINDER.bind("SELECT " + selectList, context).root();
         } catch (CarpoolException e) {

@@ -4,6 +4,7 @@ import static dev.carpool.sql.value.SqlErrors.fail;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.SqlText;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.query.InlineTable;
 import dev.carpool.core.query.QueryContext;
@@ -153,6 +154,10 @@ final class TableCommands {
     private Result insertRows(Insert insert, List<Argument> arguments, String tagPrefix) {
         TemporaryTable table = getTable(insert.tableName());
         QueryContext context = queries.createContext(arguments);
+        for (List<String> row : insert.rows()) {
+            table.checkAssignable(
+                    getTargetIndexes(insert, row.size()), ConstantRows.findTypes(String.join(", ", row), context));
+        }
         List<List<@Nullable String>> constantRows = formatRows(insert).stream()
                 .flatMap(casts -> ConstantRows.evaluateRow(casts, context).stream())
                 .toList();
@@ -166,6 +171,8 @@ final class TableCommands {
                 .map(Field::type)
                 .toList();
         List<Integer> columnIndexes = getTargetIndexes(insert, types.size());
+        table.checkAssignable(
+                columnIndexes, types.stream().map(WireType::toSqlType).toList());
         int rowCount = addRows(
                 insert.tableName(),
                 columnIndexes,
@@ -175,7 +182,8 @@ final class TableCommands {
                                 columnIndexes,
                                 row,
                                 index -> types.get(index).isEnum()
-                                        ? "::text"
+                                                || types.get(index).equals(WireType.TEXT)
+                                        ? ""
                                         : "::" + queries.formatType(types.get(index)))));
         return new Result(null, Collections.emptyIterator(), _ -> tagPrefix + rowCount, source.notices());
     }
@@ -228,7 +236,17 @@ final class TableCommands {
             List<@Nullable String> texts,
             IntFunction<String> getSourceCast) {
         List<String> valueSqls = IntStream.range(0, texts.size())
-                .mapToObj(index -> "$" + (index + 1) + getSourceCast.apply(index))
+                .mapToObj(index -> {
+                    String text = texts.get(index);
+                    // An interval qualifier gives its unit to a literal, but not to a parameter.
+                    boolean hasUnit = table.content()
+                                    .columns()
+                                    .get(columnIndexes.get(index))
+                                    .intervalUnit()
+                            != null;
+                    return (hasUnit && text != null ? SqlText.quoteLiteral(text) : "$" + (index + 1))
+                            + getSourceCast.apply(index);
+                })
                 .toList();
         List<Argument> arguments =
                 texts.stream().map(text -> new Argument(text, null)).toList();

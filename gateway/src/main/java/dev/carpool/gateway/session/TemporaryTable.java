@@ -11,6 +11,8 @@ import dev.carpool.gateway.session.SessionStatement.ColumnDefinition;
 import dev.carpool.gateway.session.SessionStatement.CommitAction;
 import dev.carpool.gateway.types.WireType;
 import dev.carpool.sql.value.TypedText;
+import dev.carpool.sql.value.Types;
+import dev.carpool.sql.value.Types.Category;
 import dev.carpool.sql.value.Values;
 import dev.carpool.storage.value.ArrayText;
 import java.time.ZoneOffset;
@@ -79,6 +81,29 @@ record TemporaryTable(
                 .mapToObj(index ->
                         "CAST((%s) AS %s)".formatted(valueSqls.get(index), getCastTarget(columnIndexes.get(index))))
                 .collect(Collectors.joining(", "));
+    }
+
+    /** Throws where {@link #formatCasts} would apply a cast that an assignment lacks. A string can be an untyped literal, so it is accepted. */
+    void checkAssignable(List<Integer> columnIndexes, List<SqlType> sourceTypes) {
+        for (int index = 0; index < sourceTypes.size(); index++) {
+            SqlType source = sourceTypes.get(index);
+            SqlType target = getType(columnIndexes.get(index));
+            Category category = getElementCategory(target);
+            if ((category == Category.BOOLEAN || category == Category.NUMBER)
+                    && getElementCategory(source) != category
+                    && getElementCategory(source) != Category.STRING) {
+                throw fail(
+                        ErrorCode.DATATYPE_MISMATCH,
+                        "column \"%s\" is of type %s but expression is of type %s",
+                        definitions.get(columnIndexes.get(index)).name(),
+                        target.getPostgresName(),
+                        source.getPostgresName());
+            }
+        }
+    }
+
+    private static Category getElementCategory(SqlType type) {
+        return Types.getCategory(type.isArray() ? type.toElementType() : type);
     }
 
     private String getCastTarget(int columnIndex) {

@@ -31,7 +31,7 @@ public final class Binder {
         this.systemObjects = systemObjects;
     }
 
-    /** Binds a query whose parameters all have values. Invalid SQL throws a CarpoolException with its SQLSTATE. */
+    /** Binds a query whose parameters all have values, without listing their types. Invalid SQL throws a CarpoolException with its SQLSTATE. */
     public BoundQuery bind(String sql, QueryContext context) {
         return bind(sql, context, false);
     }
@@ -62,7 +62,7 @@ public final class Binder {
             return new BoundQuery(
                     plan.relation(),
                     columns,
-                    bindContext.getParameterTypes(),
+                    allowsMissingParameters ? bindContext.getParameterTypes() : List.of(),
                     session.dependsOnTime(),
                     () -> tables.getInputs(plan.relation(), session.getNamedValues()),
                     () -> new DeclaredTypes(plan.relation(), session).getColumns(columns));

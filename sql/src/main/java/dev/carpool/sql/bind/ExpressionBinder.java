@@ -123,6 +123,7 @@ record ExpressionBinder(
         return switch (node) {
             case Node.Constant constant -> bindLiteral(constant);
             case Node.Parameter parameter -> queries.getContext().bindParameter(parameter.number());
+            case Node.Name name when !findRowQualifier(name).isEmpty() -> bindNode(new Node.Star(name.parts()));
             case Node.Name name -> scope.resolve(name.parts());
             case Node.FieldReference reference -> scope.resolve(reference.index());
             case Node.Star star ->

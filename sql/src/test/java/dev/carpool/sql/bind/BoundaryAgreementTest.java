@@ -15,6 +15,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compares implicit conversions, evaluation order and boundary values with PostgreSQL, including SQLSTATEs. */
 final class BoundaryAgreementTest {
@@ -387,6 +388,26 @@ final class BoundaryAgreementTest {
                 "WITH t AS (SELECT count(*) total FROM orders) SELECT *, ({{SELECT * FROM t;SELECT t.* FROM t;TABLE t;SELECT (TABLE t)}}){{;::text; AS n}} FROM shops {{;GROUP BY 1, 5}} ORDER BY 1",
                 "UTC");
         assertAgreement("SELECT (SELECT * FROM (SELECT -shop_id AS name) t) FROM shops ORDER BY name", "UTC");
+    }
+
+    @Test
+    void refusesATableNameAsAValue() {
+        Outcome outcome = engines.runInDuckDb("SELECT s IS NULL FROM shops s", new QueryContext(0, "UTC", List.of()));
+
+        assertThat(outcome.lines()).containsExactly("0A000");
+    }
+
+    @ExpectedToFail(value = "rare_forms_get_undefined_errors", withExceptions = AssertionError.class)
+    @Test
+    void answersOrRefusesRareForms() {
+        for (String sql : TestingEngines.expandAlternatives(
+                "SELECT {{array_to_json(ARRAY[id], true);array_position(ARRAY[id], 1, 1);width_bucket(id, ARRAY[0, 5]);date '01-JAN-26';'today'::text::date;bool_or(NULL);(SELECT to_json(s.*))}} FROM samples s")) {
+            Outcome outcome = engines.runInDuckDb(sql, new QueryContext(0, "UTC", List.of()));
+
+            assertThat(outcome)
+                    .as(sql)
+                    .matches(actual -> !actual.isError() || actual.lines().contains("0A000"));
+        }
     }
 
     @Test
