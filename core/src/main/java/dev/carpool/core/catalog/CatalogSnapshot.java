@@ -3,6 +3,7 @@ package dev.carpool.core.catalog;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.carpool.core.Json;
+import dev.carpool.core.SqlText;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -23,6 +24,7 @@ import java.util.stream.Stream;
  * @param ancestors the identifiers of all earlier versions
  * @param changeTimesMicros when each version was derived, in microseconds since the Unix epoch. Versions that an older
  *     release derived have no entry.
+ * @param dropVersions by {@link #getDropKey}, the version that last dropped a table or column; none for an older release's drop
  */
 public record CatalogSnapshot(
         long version,
@@ -30,7 +32,7 @@ public record CatalogSnapshot(
         @JsonSetter(nulls = Nulls.AS_EMPTY) List<TableSchema> droppedTables,
         @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> tableNames,
         @JsonSetter(nulls = Nulls.AS_EMPTY) List<Id> ancestors,
-        @JsonSetter(nulls = Nulls.AS_EMPTY) Map<Long, Long> changeTimesMicros)
+        @JsonSetter(nulls = Nulls.AS_EMPTY) Map<Long, Long> changeTimesMicros, @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Long> dropVersions)
         implements Catalog {
     /** Identifies a version by its tables and its history, so that two schemas with the same number differ. */
     public record Id(long version, UUID digest) {}
@@ -45,10 +47,19 @@ public record CatalogSnapshot(
                 .toList();
         ancestors = List.copyOf(ancestors);
         changeTimesMicros = Collections.unmodifiableMap(new TreeMap<>(changeTimesMicros));
+dropVersions = Collections.unmodifiableMap(new TreeMap<>(dropVersions));
     }
 
     public CatalogSnapshot(long version, List<TableSchema> tables, List<TableSchema> droppedTables) {
-        this(version, tables, droppedTables, List.of(), List.of(), Map.of());
+        this(version, tables, droppedTables, List.of(), List.of(), Map.of(), Map.of());
+    }
+
+    public static String getDropKey(TableSchema table) {
+        return SqlText.quoteIdentifier(table.declaredName());
+    }
+
+    public static String getDropKey(TableSchema table, ColumnSchema column) {
+        return getDropKey(table) + "." + SqlText.quoteIdentifier(column.declaredName());
     }
 
     /** The digest is stored in {@link #ancestors}, so its input is a stored format. */
@@ -81,7 +92,7 @@ public record CatalogSnapshot(
                 droppedTables,
                 tableNames,
                 ancestors,
-                changeTimesMicros);
+                changeTimesMicros, dropVersions);
     }
 
     /** Returns whether an earlier table with the same declared name was dropped before {@code table} was added. */

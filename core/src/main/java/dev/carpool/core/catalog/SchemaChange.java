@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class SchemaChange {
     private final CatalogSnapshot current;
     private final long version;
+    private final List<String> newDropKeys = new ArrayList<>();
     private final List<String> steps = new ArrayList<>();
     private final List<String> problems = new ArrayList<>();
 
@@ -53,7 +54,7 @@ public final class SchemaChange {
         }
         current.tables().stream()
                 .filter(old -> tables.stream().noneMatch(old::isSameTable))
-                .forEach(old -> steps.add("drop table " + old.declaredName()));
+                .forEach(old -> {steps.add("drop table " + old.declaredName()); newDropKeys.add(CatalogSnapshot.getDropKey(old));});
         if (!problems.isEmpty()) {
             throw new CarpoolException(
                     ErrorCode.FEATURE_NOT_SUPPORTED,
@@ -64,6 +65,8 @@ public final class SchemaChange {
         }
         Map<Long, Long> changeTimesMicros = new HashMap<>(current.changeTimesMicros());
         changeTimesMicros.put(version, ChronoUnit.MICROS.between(Instant.EPOCH, time));
+Map<String, Long> dropVersions = new HashMap<>(current.dropVersions());
+newDropKeys.forEach(key -> dropVersions.put(key, version));
         return new Result(
                 new CatalogSnapshot(
                         version,
@@ -72,7 +75,7 @@ public final class SchemaChange {
                         current.tableNames(),
                         Stream.concat(current.ancestors().stream(), Stream.of(current.computeId()))
                                 .toList(),
-                        changeTimesMicros),
+                        changeTimesMicros, dropVersions),
                 steps.isEmpty() ? List.of("reorder tables or columns") : steps);
     }
 
@@ -114,7 +117,7 @@ public final class SchemaChange {
         declared.columns().forEach(column -> columns.add(deriveColumn(old, column)));
         old.columns().stream()
                 .filter(column -> columns.stream().noneMatch(column::isSameColumn))
-                .forEach(column -> steps.add("drop column %s.%s".formatted(declared.name(), column.declaredName())));
+                .forEach(column -> {steps.add("drop column %s.%s".formatted(declared.name(), column.declaredName())); newDropKeys.add(CatalogSnapshot.getDropKey(old, column));});
 
         Function<String, String> getName =
                 declaredName -> columns.get(declared.columns().indexOf(declared.getColumn(declaredName)))

@@ -21,6 +21,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -88,7 +89,7 @@ final class LateCommits {
                         ADDED,
                         source.getLiveSql(),
                         source.getHistorySql(),
-                        findDropVersion(table.addedVersion()),
+                        findDropVersion(CatalogSnapshot.getDropKey(table), table.addedVersion()),
                         REMOVED));
         restorers.add(batch -> restoreTable(savedSql, old, table, batch));
     }
@@ -131,9 +132,8 @@ final class LateCommits {
         VersionedTable source = new VersionedTable(old);
         VersionedTable target = new VersionedTable(table);
         for (ColumnSchema column : table.columns()) {
-            if (old.findDeclaredColumn(column.declaredName())
-                    .filter(dropped -> !dropped.isSameColumn(column))
-                    .isEmpty()) {
+            ColumnSchema dropped = old.findDeclaredColumn(column.declaredName()).orElse(null);
+            if (dropped == null || dropped.isSameColumn(column)) {
                 continue;
             }
             for (Function<VersionedTable, String> getTableSql : List.<Function<VersionedTable, String>>of(
@@ -144,22 +144,28 @@ final class LateCommits {
                                 selectTexts(old),
                                 ADDED,
                                 getTableSql.apply(source),
-                                findDropVersion(column.addedVersion())));
-                restorers.add(_ -> restoreColumn(savedSql, table, getTableSql.apply(target), column));
+                                findDropVersion(CatalogSnapshot.getDropKey(table, column), column.addedVersion())));
+                restorers.add(_ -> restoreColumn(savedSql, table, getTableSql.apply(target), dropped, column));
             }
         }
     }
 
-    private void restoreColumn(String savedSql, TableSchema table, String tableSql, ColumnSchema column)
+    /** A NULL counts as omitted, and gets the default of {@code column}, only if {@code dropped} had no default. */
+    private void restoreColumn(String savedSql, TableSchema table, String tableSql, ColumnSchema dropped, ColumnSchema column)
             throws SQLException {
         StagingTable staging = new StagingTable(connection, List.of(column, ROW_ID));
         boolean isComplete = true;
         try (Statement statement = connection.createStatement();
-                ResultSet rows = statement.executeQuery("SELECT %s, \"$row_id\" FROM %s WHERE %1$s IS NOT NULL"
-                        .formatted(quoteIdentifier(column.declaredName()), savedSql))) {
+                ResultSet rows = statement.executeQuery("SELECT %s, \"$row_id\" FROM %s WHERE %1$s IS NOT NULL OR %3$b"
+                        .formatted(quoteIdentifier(column.declaredName()), savedSql, dropped.defaultValue() != null))) {
             while (rows.next()) {
+                String text = rows.getString(1);
+                if (text == null && !column.isNullable()) {
+                    isComplete = false;
+                    continue;
+                }
                 try {
-                    staging.append(List.of(ValueParser.parse(rows.getString(1), column.type())), rows.getLong(2));
+                    staging.append(Collections.singletonList(text == null ? null : ValueParser.parse(text, column.type())), rows.getLong(2));
                 } catch (CarpoolException _) {
                     isComplete = false;
                 }
@@ -177,9 +183,9 @@ final class LateCommits {
     }
 
     /** Returns a version between the drop of a name and its addition in {@code addedVersion}, if the catalog has its time. */
-    private long findDropVersion(long addedVersion) {
+    private long findDropVersion(String dropKey, long addedVersion) {
         Map<Long, Long> times = catalog.changeTimesMicros();
-        long catalogVersion = times.containsKey(addedVersion - 1) ? addedVersion - 1 : addedVersion;
+        long catalogVersion = catalog.dropVersions().getOrDefault(dropKey, times.containsKey(addedVersion - 1) ? addedVersion - 1 : addedVersion);
         Long micros = times.get(catalogVersion);
         return micros == null ? Long.MAX_VALUE : findVersionAt.applyAsLong(catalogVersion, micros);
     }
