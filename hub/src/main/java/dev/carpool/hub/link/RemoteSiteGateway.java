@@ -142,7 +142,8 @@ final class RemoteSiteGateway implements SiteGateway {
                 confirmation.completeAtNanos(),
                 confirmation.report().tables().stream()
                         .collect(Collectors.toMap(
-                                TableReport::table, table -> new TableChanges(table.dates(), table.chunks())))));
+                                TableReport::table, table -> new TableChanges(table.dates(), table.chunks()))),
+                confirmation.report().precedesMerge()));
         var _ = result.whenComplete((_, _) -> confirmed.cancel(false));
         return result;
     }

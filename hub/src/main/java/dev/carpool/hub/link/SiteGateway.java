@@ -104,7 +104,16 @@ public interface SiteGateway {
      * @param changes only the tables that changed
      */
     record SiteAdvance(
-            long incarnation, long latestCommitVersion, long completeAtNanos, Map<String, TableChanges> changes) {}
+            long incarnation,
+            long latestCommitVersion,
+            long completeAtNanos,
+            Map<String, TableChanges> changes,
+            boolean precedesMerge) {
+        public SiteAdvance(
+                long incarnation, long latestCommitVersion, long completeAtNanos, Map<String, TableChanges> changes) {
+            this(incarnation, latestCommitVersion, completeAtNanos, changes, false);
+        }
+    }
 
     /**
      * The changes of one table.

@@ -347,6 +347,7 @@ final class SiteStore {
         return (advance.incarnation() == current.incarnation() ? current : SiteState.createEmpty(advance.incarnation()))
                 .addConfirmation(
                         version,
-                        new Freshness(advance.completeAtNanos(), advance.latestCommitVersion(), IntRanges.EMPTY));
+                        new Freshness(
+                                advance.completeAtNanos(), advance.latestCommitVersion(), advance.precedesMerge()));
     }
 }
