@@ -1,6 +1,5 @@
 package dev.carpool.site.postgres;
 
-import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.storage.Database;
 import java.io.IOException;
 import java.sql.Connection;
@@ -60,8 +59,9 @@ final class ControlConnection {
         return connection.isClosed();
     }
 
-    SourceCatalog readCatalog(List<TableSchema> schemas, String publication) throws SQLException, IOException {
-        return retryLockTimeouts(() -> SourceCatalog.read(connection, schemas, publication));
+    /** After one lock timeout, it takes from {@code earlier} what needs a table's lock. */
+    SourceCatalog readCatalog(SourceCatalog earlier, String publication) throws SQLException, IOException {
+        return retryLockTimeouts(() -> SourceCatalog.read(connection, earlier.schemas(), publication), () -> earlier.readWithoutLocks(connection, publication));
     }
 
     /** Returns the values of the first row of each statement. A prepared statement would take the jsonb operator {@code ?} for a parameter. */
@@ -133,7 +133,11 @@ final class ControlConnection {
     }
 
     private <T> T retryLockTimeouts(Query<T> query) throws SQLException, IOException {
-        while (true) {
+        return retryLockTimeouts(query, query);
+    }
+
+    private <T> T retryLockTimeouts(Query<T> firstQuery, Query<T> retryQuery) throws SQLException, IOException {
+        for (Query<T> query = firstQuery; ; query = retryQuery) {
             try {
                 return query.run();
             } catch (SQLException e) {

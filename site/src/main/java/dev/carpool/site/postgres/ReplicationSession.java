@@ -277,7 +277,7 @@ final class ReplicationSession {
         CommitGate gate = new CommitGate(
                 store,
                 heartbeats,
-                createGateSource(control, partitions, needsMerge, stalls),
+                createGateSource(control, verified, partitions, needsMerge, stalls),
                 verified,
                 new SourcePosition.Encoder(verified, labelLsns, position.getLostColumns(verified)));
         TransactionAssembler assembler = new TransactionAssembler(
@@ -347,12 +347,12 @@ final class ReplicationSession {
     }
 
     private CommitGate.Source createGateSource(
-            ControlConnection control, PartitionProbe partitions, boolean needsMerge, StallHandler stalls) {
+            ControlConnection control, SourceCatalog verified, PartitionProbe partitions, boolean needsMerge, StallHandler stalls) {
         long startVersion = store.getLatestCommitVersion();
         return new CommitGate.Source() {
             @Override
             public SourceCatalog readCatalog() throws SQLException, IOException {
-                SourceCatalog catalog = control.readCatalog(schemas, slot.name());
+                SourceCatalog catalog = control.readCatalog(verified, slot.name());
                 // Frequent DDL must not discard one merge after another. The next read reports it.
                 if (!needsMerge || store.getLatestCommitVersion() > startVersion) {
                     checkPartitions(partitions, catalog);

@@ -12,6 +12,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -46,7 +47,10 @@ record SourceCatalog(
         long partitionChangeCount) {
     private static final String SQL = readSql();
 
-    record Declaration(String name, @Nullable String namespace, List<String> columnNames) {}
+    record Declaration(String name, @Nullable String namespace, List<String> columnNames, Map<String, KnownColumn> knownColumns) {}
+
+    /** The parts of a generated column that PostgreSQL shows only under a lock of its table. */
+    record KnownColumn(SourceTable.Generation generation, boolean hasPartitionExpressions) {}
 
     record Reply(
             TransactionSnapshot snapshot,
@@ -59,13 +63,35 @@ record SourceCatalog(
 
     static SourceCatalog read(Connection connection, List<TableSchema> schemas, String publication)
             throws SQLException {
+        return read(connection, schemas, publication, Map.of());
+    }
+
+    /**
+     * Reads the catalog again, but keeps this one's expressions of generated columns. DDL that changes one also changes
+     * the rest of its table's fingerprint.
+     */
+    SourceCatalog readWithoutLocks(Connection connection, String publication) throws SQLException {
+        Map<String, Map<String, KnownColumn>> knownColumnsByTable = new HashMap<>();
+        for (SourceTable table : tables) {
+            table.relation().columns().forEach((name, column) -> {
+                if (column.generation() != null) {
+                    knownColumnsByTable.computeIfAbsent(table.schema().name(), _ -> new HashMap<>())
+                            .put(name, new KnownColumn(column.generation(), column.hasPartitionExpressions()));
+                }
+            });
+        }
+        return read(connection, schemas, publication, knownColumnsByTable);
+    }
+
+    private static SourceCatalog read(Connection connection, List<TableSchema> schemas, String publication, Map<String, Map<String, KnownColumn>> knownColumnsByTable)
+            throws SQLException {
         List<Declaration> declarations = schemas.stream()
                 .map(schema -> new Declaration(
                         schema.declaredName(),
                         schema.namespace(),
                         schema.columns().stream()
                                 .map(ColumnSchema::declaredName)
-                                .toList()))
+                                .toList(), knownColumnsByTable.getOrDefault(schema.name(), Map.of())))
                 .toList();
         try {
             String json = Database.query(

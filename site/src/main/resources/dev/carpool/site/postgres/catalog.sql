@@ -4,9 +4,6 @@ WITH server AS (
     SELECT current_setting('server_version_num')::int >= 180000 AS can_publish_generated
 ), publication AS (
     SELECT xmin, * FROM pg_publication WHERE pubname = ?
-), published AS MATERIALIZED (
-    SELECT schemaname, tablename, attnames::text[] FROM pg_publication_tables JOIN publication USING (pubname)
-    WHERE pubinsert AND pubupdate AND pubdelete AND pubtruncate AND rowfilter IS NULL
 ), search_path AS MATERIALIZED (
     -- Name resolution and current_schemas skip a schema without USAGE, and would find another table or none.
     SELECT position, CASE WHEN entry[1] IN ('$user', '"$user"') THEN current_user::text
@@ -14,13 +11,33 @@ WITH server AS (
                           ELSE lower(entry[1]) END AS namespace
     FROM regexp_matches(current_setting('search_path'), '(("[^"]*")+|[^,\s]+)', 'g') WITH ORDINALITY AS m (entry, position)
 ), found AS (
-    SELECT DISTINCT ON (d.name) d.name, d.column_names, c.oid, c.relkind, c.relpersistence, c.relreplident, c.reltuples, c.relnamespace, n.nspname
-    FROM json_to_recordset(?::json) AS d (name text, namespace text, column_names text[])
+    SELECT DISTINCT ON (d.name) d.name, d.column_names, d.known_columns,
+           c.oid, c.relkind, c.relpersistence, c.relreplident, c.reltuples, c.relnamespace, n.nspname
+    FROM json_to_recordset(?::json) AS d (name text, namespace text, column_names text[], known_columns json)
     JOIN pg_class c ON c.relname = d.name::name AND c.relkind NOT IN ('i', 'I', 'c')
     JOIN pg_namespace n ON n.oid = c.relnamespace
     LEFT JOIN search_path p ON p.namespace = n.nspname::text
     WHERE n.nspname::text = coalesce(d.namespace, p.namespace)
     ORDER BY d.name, p.position
+), published AS MATERIALIZED (
+    -- The view pg_publication_tables has the same rows, but PostgreSQL 18 locks each published table for it.
+    SELECT t.oid AS table_oid, ARRAY(
+               SELECT attname::text FROM pg_attribute WHERE attrelid = t.oid AND attnum > 0 AND NOT attisdropped AND coalesce(
+                   attnum = ANY (r.prattrs), attgenerated = '' OR attgenerated::text = to_jsonb(p) ->> 'pubgencols')) AS attnames
+    FROM found t CROSS JOIN publication p CROSS JOIN LATERAL (
+        WITH RECURSIVE ancestors (oid) AS (
+            SELECT t.oid
+            UNION ALL
+            SELECT inhparent FROM ancestors JOIN pg_inherits ON inhrelid = oid JOIN pg_partitioned_table ON partrelid = inhparent)
+        SELECT bool_and(a.oid = t.oid) AS is_topmost, bool_or(a.oid = t.oid AND has_namespace) AS is_unfiltered
+        FROM ancestors a, LATERAL (SELECT puballtables OR EXISTS (
+            SELECT FROM pg_publication_namespace WHERE pnpubid = p.oid
+            AND pnnspid = (SELECT relnamespace FROM pg_class c WHERE c.oid = a.oid))) n (has_namespace)
+        WHERE has_namespace OR EXISTS (SELECT FROM pg_publication_rel WHERE prpubid = p.oid AND prrelid = a.oid)
+        HAVING count(*) > 0) members
+    LEFT JOIN pg_publication_rel r ON prpubid = p.oid AND prrelid = t.oid AND NOT is_unfiltered
+    WHERE pubinsert AND pubupdate AND pubdelete AND pubtruncate AND prqual IS NULL AND t.relpersistence = 'p'
+      AND CASE WHEN pubviaroot THEN is_topmost AND t.relkind IN ('r', 'p') ELSE t.relkind = 'r' END
 ), tables AS (
     SELECT t.name, t.oid::bigint, t.oid::regclass::text AS sql_name, quote_ident(t.nspname) AS sql_namespace,
            greatest(t.reltuples, 0)::bigint AS row_estimate,
@@ -44,7 +61,7 @@ WITH server AS (
            coalesce(leaves.by_oid, '{}') AS leaves,
            coalesce(leaves.detaching_oids, '{}') AS detaching_oids
     FROM found t
-    LEFT JOIN published b ON schemaname = t.nspname AND tablename = t.name::name
+    LEFT JOIN published b ON table_oid = t.oid
     LEFT JOIN pg_constraint k ON conrelid = t.oid AND contype = 'p' AND NOT condeferrable,
     LATERAL (
         SELECT array_agg(attname::text) FILTER (WHERE attgenerated = '') AS names,
@@ -87,7 +104,10 @@ WITH server AS (
             FROM parts) types
         LEFT JOIN LATERAL (
             SELECT jsonb_build_object(
-                'expression_sql', format('(%s)::%s', pg_get_expr(adbin, adrelid), format_type(a.atttypid, a.atttypmod)),
+                -- pg_get_expr and pg_partition_tree lock the table, so they are not called for a known column.
+                'expression_sql', coalesce(
+                    t.known_columns -> a.attname::text -> 'generation' ->> 'expression_sql',
+                    format('(%s)::%s', pg_get_expr(adbin, adrelid), format_type(a.atttypid, a.atttypmod))),
                 'input_casts', (
                     SELECT coalesce(jsonb_object_agg(i.attname, concat(
                         '::', format_type(i.atttypid, i.atttypmod), ' COLLATE ' || nullif(i.attcollation, 0)::regcollation)), '{}')
@@ -98,10 +118,10 @@ WITH server AS (
                  JOIN pg_proc f ON f.oid = CASE refclassid WHEN 'pg_proc'::regclass THEN refobjid
                      WHEN 'pg_operator'::regclass THEN (SELECT oprcode::oid FROM pg_operator WHERE oid = refobjid) END
                  WHERE classid = 'pg_attrdef'::regclass AND objid = d.oid) AS function_versions,
-                t.relkind = 'p' AND EXISTS (
+                coalesce((t.known_columns -> a.attname::text ->> 'has_partition_expressions')::boolean, t.relkind = 'p' AND EXISTS (
                     SELECT FROM pg_partition_tree(t.oid) JOIN pg_attribute i ON i.attrelid = relid AND i.attname = a.attname
                     JOIN pg_attrdef o ON o.adrelid = relid AND o.adnum = i.attnum
-                    WHERE pg_get_expr(o.adbin, o.adrelid) <> pg_get_expr(d.adbin, d.adrelid)) AS has_partition_expressions
+                    WHERE pg_get_expr(o.adbin, o.adrelid) <> pg_get_expr(d.adbin, d.adrelid))) AS has_partition_expressions
             FROM pg_attrdef d WHERE adrelid = t.oid AND adnum = a.attnum AND a.attgenerated <> '') generation ON true
         -- A delete carries only the key, from which a generated key column cannot be computed.
         WHERE attrelid = t.oid AND attname = ANY (t.column_names) AND attnum > 0
