@@ -3,17 +3,17 @@
 **Found by:** the operator tester.
 
 **Symptom:** A column with a default was dropped and added again. An offline site then committed a NULL, which became the new
-default when it reconnected. With another schema change between the drop and the addition, it also deleted the writes from
-before that change.
+default when it reconnected.
 
-**Cause:** `LateCommits` moved only values that were not NULL, and took the version before the addition for the drop.
+**Cause:** `LateCommits` moved only values that were not NULL.
 
-**Fix:** It moves a NULL if the dropped column had a default, since that NULL was explicit. The catalog records the version of
-each drop.
+**Fix:** It moves a NULL if the dropped column had a default, since that NULL was explicit.
 
 **What failed on the way:** A stored row does not tell which columns its write omitted. So an omitted column keeps the dropped
-column's default, and if that had none, an explicit NULL still gets the new default.
+column's default, and if that had none, an explicit NULL still gets the new default. That stays open: a fix would
+have to store the omitted columns of every row.
 
-**Cost:** The catalog has one more entry for each dropped name. Drops by an earlier release have none.
+**Cost:** None.
 
-**Test:** `LateCommitsTest`. Four of its five cases fail without the fix.
+**Test:** `LateCommitsTest.keepsAnExplicitNull` and `exportsAnExplicitNullThatTheNewColumnRefuses` fail without the fix.
+`keepsAnExplicitNullOfAColumnThatHadNoDefault` is expected to fail.

@@ -32,7 +32,8 @@ public record CatalogSnapshot(
         @JsonSetter(nulls = Nulls.AS_EMPTY) List<TableSchema> droppedTables,
         @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> tableNames,
         @JsonSetter(nulls = Nulls.AS_EMPTY) List<Id> ancestors,
-        @JsonSetter(nulls = Nulls.AS_EMPTY) Map<Long, Long> changeTimesMicros, @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Long> dropVersions)
+        @JsonSetter(nulls = Nulls.AS_EMPTY) Map<Long, Long> changeTimesMicros,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Long> dropVersions)
         implements Catalog {
     /** Identifies a version by its tables and its history, so that two schemas with the same number differ. */
     public record Id(long version, UUID digest) {}
@@ -47,7 +48,7 @@ public record CatalogSnapshot(
                 .toList();
         ancestors = List.copyOf(ancestors);
         changeTimesMicros = Collections.unmodifiableMap(new TreeMap<>(changeTimesMicros));
-dropVersions = Collections.unmodifiableMap(new TreeMap<>(dropVersions));
+        dropVersions = Collections.unmodifiableMap(new TreeMap<>(dropVersions));
     }
 
     public CatalogSnapshot(long version, List<TableSchema> tables, List<TableSchema> droppedTables) {
@@ -92,7 +93,8 @@ dropVersions = Collections.unmodifiableMap(new TreeMap<>(dropVersions));
                 droppedTables,
                 tableNames,
                 ancestors,
-                changeTimesMicros, dropVersions);
+                changeTimesMicros,
+                dropVersions);
     }
 
     /** Returns whether an earlier table with the same declared name was dropped before {@code table} was added. */

@@ -54,7 +54,10 @@ public final class SchemaChange {
         }
         current.tables().stream()
                 .filter(old -> tables.stream().noneMatch(old::isSameTable))
-                .forEach(old -> {steps.add("drop table " + old.declaredName()); newDropKeys.add(CatalogSnapshot.getDropKey(old));});
+                .forEach(old -> {
+                    steps.add("drop table " + old.declaredName());
+                    newDropKeys.add(CatalogSnapshot.getDropKey(old));
+                });
         if (!problems.isEmpty()) {
             throw new CarpoolException(
                     ErrorCode.FEATURE_NOT_SUPPORTED,
@@ -65,8 +68,8 @@ public final class SchemaChange {
         }
         Map<Long, Long> changeTimesMicros = new HashMap<>(current.changeTimesMicros());
         changeTimesMicros.put(version, ChronoUnit.MICROS.between(Instant.EPOCH, time));
-Map<String, Long> dropVersions = new HashMap<>(current.dropVersions());
-newDropKeys.forEach(key -> dropVersions.put(key, version));
+        Map<String, Long> dropVersions = new HashMap<>(current.dropVersions());
+        newDropKeys.forEach(key -> dropVersions.put(key, version));
         return new Result(
                 new CatalogSnapshot(
                         version,
@@ -75,7 +78,8 @@ newDropKeys.forEach(key -> dropVersions.put(key, version));
                         current.tableNames(),
                         Stream.concat(current.ancestors().stream(), Stream.of(current.computeId()))
                                 .toList(),
-                        changeTimesMicros, dropVersions),
+                        changeTimesMicros,
+                        dropVersions),
                 steps.isEmpty() ? List.of("reorder tables or columns") : steps);
     }
 
@@ -117,7 +121,10 @@ newDropKeys.forEach(key -> dropVersions.put(key, version));
         declared.columns().forEach(column -> columns.add(deriveColumn(old, column)));
         old.columns().stream()
                 .filter(column -> columns.stream().noneMatch(column::isSameColumn))
-                .forEach(column -> {steps.add("drop column %s.%s".formatted(declared.name(), column.declaredName())); newDropKeys.add(CatalogSnapshot.getDropKey(old, column));});
+                .forEach(column -> {
+                    steps.add("drop column %s.%s".formatted(declared.name(), column.declaredName()));
+                    newDropKeys.add(CatalogSnapshot.getDropKey(old, column));
+                });
 
         Function<String, String> getName =
                 declaredName -> columns.get(declared.columns().indexOf(declared.getColumn(declaredName)))

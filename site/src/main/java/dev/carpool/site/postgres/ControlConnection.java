@@ -61,7 +61,9 @@ final class ControlConnection {
 
     /** After one lock timeout, it takes from {@code earlier} what needs a table's lock. */
     SourceCatalog readCatalog(SourceCatalog earlier, String publication) throws SQLException, IOException {
-        return retryLockTimeouts(() -> SourceCatalog.read(connection, earlier.schemas(), publication), () -> earlier.readWithoutLocks(connection, publication));
+        return retryLockTimeouts(
+                () -> SourceCatalog.read(connection, earlier.schemas(), publication),
+                () -> earlier.readWithoutLocks(connection, publication));
     }
 
     /** Returns the values of the first row of each statement. A prepared statement would take the jsonb operator {@code ?} for a parameter. */

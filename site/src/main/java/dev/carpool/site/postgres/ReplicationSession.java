@@ -347,7 +347,11 @@ final class ReplicationSession {
     }
 
     private CommitGate.Source createGateSource(
-            ControlConnection control, SourceCatalog verified, PartitionProbe partitions, boolean needsMerge, StallHandler stalls) {
+            ControlConnection control,
+            SourceCatalog verified,
+            PartitionProbe partitions,
+            boolean needsMerge,
+            StallHandler stalls) {
         long startVersion = store.getLatestCommitVersion();
         return new CommitGate.Source() {
             @Override

@@ -47,7 +47,8 @@ record SourceCatalog(
         long partitionChangeCount) {
     private static final String SQL = readSql();
 
-    record Declaration(String name, @Nullable String namespace, List<String> columnNames, Map<String, KnownColumn> knownColumns) {}
+    record Declaration(
+            String name, @Nullable String namespace, List<String> columnNames, Map<String, KnownColumn> knownColumns) {}
 
     /** The parts of a generated column that PostgreSQL shows only under a lock of its table. */
     record KnownColumn(SourceTable.Generation generation, boolean hasPartitionExpressions) {}
@@ -75,7 +76,8 @@ record SourceCatalog(
         for (SourceTable table : tables) {
             table.relation().columns().forEach((name, column) -> {
                 if (column.generation() != null) {
-                    knownColumnsByTable.computeIfAbsent(table.schema().name(), _ -> new HashMap<>())
+                    knownColumnsByTable
+                            .computeIfAbsent(table.schema().name(), _ -> new HashMap<>())
                             .put(name, new KnownColumn(column.generation(), column.hasPartitionExpressions()));
                 }
             });
@@ -83,7 +85,11 @@ record SourceCatalog(
         return read(connection, schemas, publication, knownColumnsByTable);
     }
 
-    private static SourceCatalog read(Connection connection, List<TableSchema> schemas, String publication, Map<String, Map<String, KnownColumn>> knownColumnsByTable)
+    private static SourceCatalog read(
+            Connection connection,
+            List<TableSchema> schemas,
+            String publication,
+            Map<String, Map<String, KnownColumn>> knownColumnsByTable)
             throws SQLException {
         List<Declaration> declarations = schemas.stream()
                 .map(schema -> new Declaration(
@@ -91,7 +97,8 @@ record SourceCatalog(
                         schema.namespace(),
                         schema.columns().stream()
                                 .map(ColumnSchema::declaredName)
-                                .toList(), knownColumnsByTable.getOrDefault(schema.name(), Map.of())))
+                                .toList(),
+                        knownColumnsByTable.getOrDefault(schema.name(), Map.of())))
                 .toList();
         try {
             String json = Database.query(

@@ -19,7 +19,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** A running stream reads the catalog without waiting for the locks of the store's tables. */
 class SourceLocksTest {
     private static final String[] SETTINGS = {"wal_level=logical", "max_slot_wal_keep_size=10GB"};
-    private static final String SCHEMA = "CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE stock (id int PRIMARY KEY, total int %s);";
+    private static final String SCHEMA =
+            "CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE stock (id int PRIMARY KEY, total int %s);";
 
     @TempDir
     private Path directory;
@@ -35,7 +36,8 @@ class SourceLocksTest {
     @Test
     @EnabledIfEnvironmentVariable(named = "POSTGRES_18_BIN", matches = ".+")
     void readsTheCatalogOfPostgres18WithoutLocks() throws SQLException {
-        try (TestingPostgres server = TestingPostgres.startVersion(Path.of(System.getenv("POSTGRES_18_BIN")), SETTINGS)) {
+        try (TestingPostgres server =
+                TestingPostgres.startVersion(Path.of(System.getenv("POSTGRES_18_BIN")), SETTINGS)) {
             checkLockedTables(server);
             checkPublications(server);
         }
@@ -58,7 +60,8 @@ class SourceLocksTest {
 
     /** Compares with pg_publication_tables, which locks each published table in PostgreSQL 18. */
     private static void checkPublications(TestingPostgres server) throws SQLException {
-        List<TableSchema> schemas = SchemaParser.parse("""
+        List<TableSchema> schemas =
+                SchemaParser.parse("""
                 CREATE TABLE plain (id int, amount int); CREATE TABLE other.root (id int);
                 CREATE TABLE middle (id int); CREATE TABLE leaf (id int)""", Set.of(), Settings.EMPTY).tables();
         try (Connection connection = server.connect("postgres")) {
@@ -67,11 +70,22 @@ class SourceLocksTest {
                     CREATE TABLE other.root (id int) PARTITION BY RANGE (id);
                     CREATE TABLE middle PARTITION OF other.root DEFAULT PARTITION BY RANGE (id);
                     CREATE TABLE leaf PARTITION OF middle DEFAULT""");
-            for (String membersSql : List.of("ALL TABLES", "TABLES IN SCHEMA public", "TABLES IN SCHEMA other", "TABLE other.root", "TABLE middle, leaf",
-                    "TABLE other.root, leaf", "TABLE leaf, plain", "TABLE plain (id)", "TABLE plain (id, amount)", "TABLE plain WHERE (id > 0)",
+            for (String membersSql : List.of(
+                    "ALL TABLES",
+                    "TABLES IN SCHEMA public",
+                    "TABLES IN SCHEMA other",
+                    "TABLE other.root",
+                    "TABLE middle, leaf",
+                    "TABLE other.root, leaf",
+                    "TABLE leaf, plain",
+                    "TABLE plain (id)",
+                    "TABLE plain (id, amount)",
+                    "TABLE plain WHERE (id > 0)",
                     "TABLE plain WHERE (id > 0), TABLES IN SCHEMA public")) {
                 for (boolean isViaRoot : List.of(true, false)) {
-                    String sql = "DROP PUBLICATION IF EXISTS p; CREATE PUBLICATION p FOR %s WITH (publish_via_partition_root = %b)".formatted(membersSql, isViaRoot);
+                    String sql =
+                            "DROP PUBLICATION IF EXISTS p; CREATE PUBLICATION p FOR %s WITH (publish_via_partition_root = %b)"
+                                    .formatted(membersSql, isViaRoot);
                     Database.execute(connection, sql);
                     List<String> expectedNames = Database.query(connection, """
                             SELECT tablename FROM pg_publication_tables

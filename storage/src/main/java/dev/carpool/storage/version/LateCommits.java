@@ -151,7 +151,8 @@ final class LateCommits {
     }
 
     /** A NULL counts as omitted, and gets the default of {@code column}, only if {@code dropped} had no default. */
-    private void restoreColumn(String savedSql, TableSchema table, String tableSql, ColumnSchema dropped, ColumnSchema column)
+    private void restoreColumn(
+            String savedSql, TableSchema table, String tableSql, ColumnSchema dropped, ColumnSchema column)
             throws SQLException {
         StagingTable staging = new StagingTable(connection, List.of(column, ROW_ID));
         boolean isComplete = true;
@@ -165,7 +166,9 @@ final class LateCommits {
                     continue;
                 }
                 try {
-                    staging.append(Collections.singletonList(text == null ? null : ValueParser.parse(text, column.type())), rows.getLong(2));
+                    staging.append(
+                            Collections.singletonList(text == null ? null : ValueParser.parse(text, column.type())),
+                            rows.getLong(2));
                 } catch (CarpoolException _) {
                     isComplete = false;
                 }
@@ -185,7 +188,8 @@ final class LateCommits {
     /** Returns a version between the drop of a name and its addition in {@code addedVersion}, if the catalog has its time. */
     private long findDropVersion(String dropKey, long addedVersion) {
         Map<Long, Long> times = catalog.changeTimesMicros();
-        long catalogVersion = catalog.dropVersions().getOrDefault(dropKey, times.containsKey(addedVersion - 1) ? addedVersion - 1 : addedVersion);
+        long catalogVersion = catalog.dropVersions()
+                .getOrDefault(dropKey, times.containsKey(addedVersion - 1) ? addedVersion - 1 : addedVersion);
         Long micros = times.get(catalogVersion);
         return micros == null ? Long.MAX_VALUE : findVersionAt.applyAsLong(catalogVersion, micros);
     }

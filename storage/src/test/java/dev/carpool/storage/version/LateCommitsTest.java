@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LateCommitsTest {
     private static final String TABLE = "CREATE TABLE t (site_id int, id int PRIMARY KEY%s);";
@@ -25,13 +26,32 @@ class LateCommitsTest {
 
     @Test
     void keepsAnExplicitNull() {
-        assertThat(readRowsAfterLateCommit(null, TABLE.formatted(", code int DEFAULT 5"), TABLE.formatted(""), TABLE.formatted(", code int DEFAULT 9")))
+        assertThat(readRowsAfterLateCommit(
+                        null,
+                        TABLE.formatted(", code int DEFAULT 5"),
+                        TABLE.formatted(""),
+                        TABLE.formatted(", code int DEFAULT 9")))
+                .containsExactly("7|1");
+    }
+
+    @Test
+    @ExpectedToFail(value = "late_commits_change_values", withExceptions = AssertionError.class)
+    void keepsAnExplicitNullOfAColumnThatHadNoDefault() {
+        assertThat(readRowsAfterLateCommit(
+                        null,
+                        TABLE.formatted(", code int"),
+                        TABLE.formatted(""),
+                        TABLE.formatted(", code int DEFAULT 9")))
                 .containsExactly("7|1");
     }
 
     @Test
     void exportsAnExplicitNullThatTheNewColumnRefuses() {
-        assertThat(readRowsAfterLateCommit(null, TABLE.formatted(", code int DEFAULT 5"), TABLE.formatted(""), TABLE.formatted(", code int NOT NULL DEFAULT 9")))
+        assertThat(readRowsAfterLateCommit(
+                        null,
+                        TABLE.formatted(", code int DEFAULT 5"),
+                        TABLE.formatted(""),
+                        TABLE.formatted(", code int NOT NULL DEFAULT 9")))
                 .containsExactly("7|1|9");
         assertThat(directory.resolve("unconverted")).isNotEmptyDirectory();
     }
@@ -40,7 +60,8 @@ class LateCommitsTest {
     void keepsAValueFromBetweenTheDropAndAnUnrelatedChange() {
         String ddl = TABLE.formatted(", code int");
 
-        assertThat(readRowsAfterLateCommit("3", ddl, TABLE.formatted(""), TABLE.formatted("") + OTHER_TABLE.formatted(""), ddl))
+        assertThat(readRowsAfterLateCommit(
+                        "3", ddl, TABLE.formatted(""), TABLE.formatted("") + OTHER_TABLE.formatted(""), ddl))
                 .containsExactly("7|1|3");
     }
 
@@ -64,18 +85,26 @@ class LateCommitsTest {
     private List<String> readRowsAfterLateCommit(String code, String initialDdl, String... missedDdls) {
         CatalogSnapshot catalog = parseCatalog(initialDdl);
         try (Database database = Database.openInMemory();
-                VersionedStore store = VersionedStore.open(database, StoreOptions.of(directory, directory.resolve("marker"), 7, catalog, Settings.EMPTY).withHubs(false), TableLoader.EMPTY)) {
-            long version = store.commit(new Transaction(null, 0, List.of(new Change("t", Change.Operation.UPSERT, Arrays.asList("7", "1", code)))));
+                VersionedStore store = VersionedStore.open(
+                        database,
+                        StoreOptions.of(directory, directory.resolve("marker"), 7, catalog, Settings.EMPTY)
+                                .withHubs(false),
+                        TableLoader.EMPTY)) {
+            long version = store.commit(new Transaction(
+                    null, 0, List.of(new Change("t", Change.Operation.UPSERT, Arrays.asList("7", "1", code)))));
             Instant changeTime = Instant.now().minus(Duration.ofMinutes(30));
             for (String ddl : missedDdls) {
-                catalog = SchemaChange.derive(catalog, parseCatalog(ddl).tables(), changeTime).catalog();
+                catalog = SchemaChange.derive(catalog, parseCatalog(ddl).tables(), changeTime)
+                        .catalog();
                 changeTime = changeTime.plus(Duration.ofHours(1));
             }
             store.changeCatalog(catalog);
             store.closeVersion(version);
             try (StoreReader reader = store.openReader(version)) {
                 String tableName = catalog.findDeclaredTable("t").orElseThrow().name();
-                return database.query("SELECT concat_ws('|', *COLUMNS(*)) FROM " + reader.getSnapshotSql(tableName, version), row -> row.getString(1));
+                return database.query(
+                        "SELECT concat_ws('|', *COLUMNS(*)) FROM " + reader.getSnapshotSql(tableName, version),
+                        row -> row.getString(1));
             }
         }
     }
