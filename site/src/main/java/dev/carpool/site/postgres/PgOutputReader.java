@@ -61,7 +61,8 @@ final class PgOutputReader {
                 input.skip(Byte.BYTES + Long.BYTES);
                 yield new PgOutput.Message(readName(), readText(MAX_MESSAGE_CONTENT_BYTES));
             }
-            case 'O', 'Y' -> {
+            // PostgreSQL 18 sends Stream Abort after a large rollback, although it has streamed none of its changes.
+            case 'O', 'Y', 'A' -> {
                 input.skip(byteCount - Byte.BYTES);
                 yield new PgOutput.Other();
             }
