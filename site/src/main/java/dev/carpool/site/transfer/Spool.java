@@ -35,6 +35,7 @@ import org.slf4j.LoggerFactory;
 final class Spool {
     private static final Logger LOG = LoggerFactory.getLogger(Spool.class);
     private static final long MAX_MEMORY_BYTES = 4 << 20;
+    private static final Duration MAX_READ_INTERVAL = Duration.ofMinutes(1);
 
     private final Path directory;
     private final Limits limits;
@@ -150,12 +151,18 @@ final class Spool {
     }
 
     synchronized void removeExpiredPayloads() {
-        long oldestRetainedMs = clock.millis() - limits.expiry().toMillis();
         while (!entriesByAccessTime.isEmpty()
-                && (diskBytes > limits.maxDiskBytes()
-                        || entriesByAccessTime.firstEntry().getValue().accessedAtMs() < oldestRetainedMs)) {
+                && isEvictable(entriesByAccessTime.firstEntry().getValue())) {
             removeEntry(entriesByAccessTime.firstEntry().getKey());
         }
+    }
+
+    /** Running downloads may exceed a maxDiskBytes below maxPayloadBytes, since a large one could otherwise never finish. */
+    private boolean isEvictable(Entry entry) {
+        long idleMs = clock.millis() - entry.accessedAtMs();
+        return idleMs > limits.expiry().toMillis()
+                || (diskBytes > limits.maxDiskBytes()
+                        && (diskBytes > limits.maxPayloadBytes() || idleMs > MAX_READ_INTERVAL.toMillis()));
     }
 
     private synchronized Payload accessPayload(long attemptId) {

@@ -44,6 +44,26 @@ class SpoolTest {
     }
 
     @Test
+    void keepsPayloadsAboveASmallBudgetOnlyWhileTheyAreRead() {
+        spool = new Spool(directory, new Spool.Limits(0, 60L * SEGMENT_BYTES, Duration.ofMinutes(10)), () -> now);
+        writePayload("first", 25 * SEGMENT_BYTES);
+        Payload second = writePayload("second", 25 * SEGMENT_BYTES);
+        writePayload("third", 25 * SEGMENT_BYTES);
+        assertThat(spool.findPayload("first")).isEmpty();
+
+        for (int index = 0; index < 25; index++) {
+            now = now.plusSeconds(30);
+            spool.removeExpiredPayloads();
+            assertThat(spool.readSegment(second.attemptId(), index)).hasSize(SEGMENT_BYTES);
+        }
+        assertThat(spool.findPayload("third")).isEmpty();
+
+        now = now.plusSeconds(61);
+        spool.removeExpiredPayloads();
+        assertThat(directory).isEmptyDirectory();
+    }
+
+    @Test
     void deletesExpiredPayloads() {
         writePayload("key", SEGMENT_BYTES + 1);
         now = now.plus(Duration.ofMinutes(11));
