@@ -7,6 +7,7 @@ import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.storage.Database;
+import dev.carpool.storage.EvaluationErrors;
 import dev.carpool.storage.replica.HistorySchema;
 import dev.carpool.storage.replica.HistoryTable;
 import dev.carpool.transport.codec.Compression;
@@ -52,6 +53,12 @@ final class ReferenceCopy {
                     .thenComparing(projection -> projection.columns().getLast()));
     private volatile long baseVersion;
     private volatile long toVersion;
+
+    /** Complete exports start no earlier than this, since the history before it has been too large. */
+    private volatile long minExportVersion;
+
+    /** {@code baseVersion} is that of a complete copy, or 0 for changes. */
+    record Export(long baseVersion, List<TableReport> tables) {}
 
     /** Creates empty tables, which the first {@link #applyReport} fills. */
     ReferenceCopy(
@@ -166,8 +173,31 @@ final class ReferenceCopy {
      */
     ChangeReport exportReport(
             long fromVersion, long laterVersion, long latestCommitVersion, long omittedAgeMs, boolean precedesMerge) {
+        Export export = exportWithinLimit(fromVersion, laterVersion, MAX_EXPORT_BYTES);
+        return new ChangeReport(
+                latestCommitVersion, omittedAgeMs, export.baseVersion(), layout, export.tables(), precedesMerge);
+    }
+
+    /** Falls back on a copy without history if the rows exceed {@code maxBytes} or DuckDB's memory. */
+    Export exportWithinLimit(long fromVersion, long laterVersion, long maxBytes) {
         long oldestVersion = baseVersion;
-        long copyVersion = fromVersion < oldestVersion ? oldestVersion : 0;
+        long copyVersion =
+                fromVersion < oldestVersion ? Math.max(oldestVersion, Math.min(minExportVersion, laterVersion)) : 0;
+        try {
+            return exportTables(fromVersion, copyVersion, laterVersion, maxBytes);
+        } catch (CarpoolException e) {
+            long lastChangeVersion =
+                    getBaseChangeVersions(laterVersion).stream().reduce(oldestVersion, Math::max);
+            if (copyVersion >= lastChangeVersion || !EvaluationErrors.dependsOnInput(e)) {
+                throw e;
+            }
+            Export snapshot = exportTables(fromVersion, lastChangeVersion, laterVersion, maxBytes);
+            minExportVersion = lastChangeVersion;
+            return snapshot;
+        }
+    }
+
+    private Export exportTables(long fromVersion, long copyVersion, long laterVersion, long maxBytes) {
         List<TableReport> reports = new ArrayList<>();
         AtomicLong byteCount = new AtomicLong();
         if (copyVersion != 0 || getNextChangeVersion(fromVersion) <= laterVersion) {
@@ -181,11 +211,11 @@ final class ReferenceCopy {
                 List<byte[]> chunks = new ArrayList<>();
                 HistoryTable.exportNetChanges(
                         database, signedSql, catalog.getTable(name).columns(), Compression.FAST, chunk -> {
-                            if (byteCount.addAndGet(chunk.length) > MAX_EXPORT_BYTES) {
+                            if (byteCount.addAndGet(chunk.length) > maxBytes) {
                                 throw new CarpoolException(
                                         ErrorCode.PROGRAM_LIMIT_EXCEEDED,
                                         "The compressed reference tables exceed %d MiB. Give the hubs a larger heap"
-                                                .formatted(MAX_EXPORT_BYTES >> 20));
+                                                .formatted(maxBytes >> 20));
                             }
                             chunks.add(chunk);
                         });
@@ -194,7 +224,7 @@ final class ReferenceCopy {
                 }
             });
         }
-        return new ChangeReport(latestCommitVersion, omittedAgeMs, copyVersion, layout, reports, precedesMerge);
+        return new Export(copyVersion, reports);
     }
 
     /**

@@ -29,6 +29,7 @@ import java.time.Clock;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
@@ -202,6 +203,20 @@ class ReferenceStoreTest {
         waitUntil(() -> !files.readParts(TestingLinkCluster.CATALOG).isEmpty());
         assertThat(files.readParts(TestingLinkCluster.CATALOG).getLast().toVersion())
                 .isLessThan(TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis() + 1));
+    }
+
+    @Test
+    void theSourceOmitsAHistoryThatExceedsItsLimit(@TempDir Path directory) throws IOException {
+        cluster.close();
+        cluster = new TestingLinkCluster(directory, new Settings(Map.of("transfer.max_mib", "1")));
+        long version = 0;
+        for (int seed = 0; seed < 16; seed++) {
+            version = commitProducts(seed);
+        }
+
+        assertThat(readRows(0, "products", version + 1)).hasSize(PRODUCT_COUNT);
+        assertThat(readRows(0, "products", version)).hasSize(PRODUCT_COUNT);
+        assertThatThrownBy(() -> open(0, 1)).hasMessageContaining("base_version=" + version);
     }
 
     @Test

@@ -17,6 +17,7 @@ import dev.carpool.site.scan.SiteScanner;
 import dev.carpool.site.transfer.ScanQueue.SpoolKey;
 import dev.carpool.site.transfer.Spool.Payload;
 import dev.carpool.storage.Database;
+import dev.carpool.storage.EvaluationErrors;
 import dev.carpool.storage.NativeMemoryGuard;
 import dev.carpool.storage.replica.HistoryTable;
 import dev.carpool.storage.version.ClosedVersion;
@@ -45,6 +46,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -67,7 +69,11 @@ final class PayloadProducer {
     private final ScanQueue diffQueue;
     private final ScanQueue scanQueue;
     private final ColumnProducer columns;
-    private final ReferenceCopyEncoder referenceEncoder;
+
+    /** Each encoder repeats its own refusal, so copies with and without history have one each. */
+    private final ReferenceCopyEncoder historyEncoder;
+
+    private final ReferenceCopyEncoder snapshotEncoder;
 
     /** The consumer of a payload. */
     interface Requester {
@@ -123,7 +129,8 @@ final class PayloadProducer {
         this.warmUp = new ScanWarmUp(database, catalog, maintenance.getPreaggregates(), scanner);
         this.preaggregates = maintenance.getPreaggregates();
         this.columns = new ColumnProducer(catalog, database, store, pools, spool);
-        this.referenceEncoder = new ReferenceCopyEncoder(database, catalog);
+        this.historyEncoder = new ReferenceCopyEncoder(database, catalog);
+        this.snapshotEncoder = new ReferenceCopyEncoder(database, catalog);
         this.diffQueue = new ScanQueue(context, pools.getDiffExecutor(), 1);
         this.scanQueue = new ScanQueue(context, pools.getScanExecutor(), pools.getScanThreadCount());
     }
@@ -152,8 +159,9 @@ final class PayloadProducer {
     Result produceReferenceCopy(SiteRequest.CopyReferenceTables copy, Requester requester) {
         ClosedVersion closed = closer.closeVersion(copy.toVersion());
         long omittedAgeMs = getOmittedAgeMs(closed);
-        return callOn(pools.getTableExecutor(), () -> {
-            long baseVersion = Math.min(Math.max(1, store.getOldestVersion()), copy.toVersion());
+        long lastChangeVersion = Math.min(closed.latestCommitVersion(), copy.toVersion());
+        LongFunction<Result> spoolCopy = baseVersion -> {
+            ReferenceCopyEncoder encoder = baseVersion < lastChangeVersion ? historyEncoder : snapshotEncoder;
             try (StoreReader reader = openReader(baseVersion, requester)) {
                 Catalog stored = store.getCatalog();
                 ReferenceLayout layout = ReferenceLayout.of(stored, store.getColumnStates());
@@ -167,8 +175,20 @@ final class PayloadProducer {
                                     List.of(),
                                     closed.precedesMerge())
                             .encode(catalog, copy.toVersion()));
-                    referenceEncoder.writeTables(stored, reader, baseVersion, copy, output);
+                    encoder.writeTables(stored, reader, baseVersion, copy, output);
                 }));
+            }
+        };
+        return callOn(pools.getTableExecutor(), () -> {
+            long oldestVersion = Math.min(Math.max(1, store.getOldestVersion()), copy.toVersion());
+            try {
+                return spoolCopy.apply(oldestVersion);
+            } catch (CarpoolException e) {
+                if (oldestVersion >= lastChangeVersion || !EvaluationErrors.dependsOnInput(e)) {
+                    throw e;
+                }
+                // The tables may fit without their history.
+                return spoolCopy.apply(lastChangeVersion);
             }
         });
     }

@@ -1,0 +1,15 @@
+# The history of a small reference table failed every join
+
+**Found by:** the core tester.
+
+**Symptom:** A price list of 7 MB was rewritten nine times. Once a hub restarted or the schema changed, every query on any reference table failed with 54000.
+
+**Cause:** Each copy had the old and the new row of every update in the retained history, and that counted against the size limit.
+
+**Fix:** If a copy, or a hub's changes for another, exceed a limit or DuckDB's memory, the sender exports the tables as of their last change. A hub stores its own copy in the same way.
+
+**What failed on the way:** Nothing.
+
+**Cost:** The receiver cannot read earlier versions, so open transactions and older data of offline sites cannot be joined there. The first attempt is wasted. A history just below the limit is still copied, stored and restored whole.
+
+**Test:** `ReferenceCopyTest` and `ReferenceStoreTest.theSourceOmitsAHistoryThatExceedsItsLimit`.
