@@ -152,6 +152,11 @@ class AccessControlTest {
             assertThatThrownBy(() -> queryRows(guest, "SELECT count(*) FROM items"))
                     .hasMessageContaining("does not exist");
 
+            assertThatThrownBy(() -> guest.createStatement().execute("DROP VIEW items"))
+                    .hasMessageContaining("does not exist");
+            assertThatThrownBy(() -> clerk.createStatement().execute("DROP VIEW items"))
+                    .hasMessageContaining("is not a view");
+
             String columns = "SELECT relname, attname FROM pg_attribute JOIN pg_class c ON c.oid = attrelid";
             assertThat(queryRows(ann, columns)).contains("items|price", "items_pkey|id", "cheap|name");
             assertThat(queryRows(clerk, columns)).containsExactlyInAnyOrder("items|name", "names|label");

@@ -106,7 +106,13 @@ public final class Namespaces {
                         create.view().name());
             }
             for (String name : change instanceof ViewChange.Drop drop ? drop.names() : List.<String>of()) {
-                if (catalog.findDeclaredTable(name).isPresent()
+                if (catalog.findDeclaredTable(name)
+                                .filter(table -> !requester
+                                        .user()
+                                        .privileges()
+                                        .filterColumns(table)
+                                        .isEmpty())
+                                .isPresent()
                         && !state.viewsByName().containsKey(name)) {
                     throw SqlErrors.fail(ErrorCode.WRONG_OBJECT_TYPE, "\"%s\" is not a view", name);
                 }
