@@ -11,7 +11,6 @@ import dev.carpool.storage.value.ValueParser;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -25,6 +24,12 @@ import org.jspecify.annotations.Nullable;
 final class ConstantDefaults {
     private static final SqlType NUMERIC = SqlType.numeric(0, SqlType.VARIABLE_SCALE);
     private static final Pattern RELATIVE_TIME = Pattern.compile("(?i)\\s*(now|today|tomorrow|yesterday)\\b.*");
+    private static final Pattern VALUE_FUNCTION =
+            Pattern.compile("current_\\w+|localtime(stamp)?|(session_|system_)?user");
+
+    /** The keywords that may precede a parenthesis without naming a function. */
+    private static final Pattern OPERATOR_KEYWORD = Pattern.compile(
+            "all|and|any|between|case|cast|else|escape|from|i?like|in|not|operator|or|row|some|symmetric|then|to|when|zone");
 
     private final DdlCursor tokens;
     private final ColumnTypes types;
@@ -42,7 +47,7 @@ final class ConstantDefaults {
     }
 
     /**
-     * Returns the value of the expression at the cursor, which does not move; empty if it is not a constant.
+     * Returns the value of the expression at the cursor, which does not move; empty if it calls a function.
      *
      * @throws CarpoolException for a constant that cannot be evaluated, or that the column cannot hold
      */
@@ -54,7 +59,10 @@ final class ConstantDefaults {
                     ErrorCode.FEATURE_NOT_SUPPORTED, "Carpool does not evaluate a range of interval fields");
         }
         if (!parser.isConstant || !ColumnDefinition.isConstraintStartOrEnd(parser.tokens.peek())) {
-            return Optional.empty();
+            if (callsFunction(cursor.copyListItem(), types)) {
+                return Optional.empty();
+            }
+            throw new CarpoolException(ErrorCode.FEATURE_NOT_SUPPORTED, "Carpool does not evaluate one of its operators");
         }
         if (parser.error != null) {
             throw new CarpoolException(ErrorCode.FEATURE_NOT_SUPPORTED, parser.error);
@@ -62,27 +70,31 @@ final class ConstantDefaults {
         return Optional.of(new ColumnSchema.DefaultValue(value.text));
     }
 
+    /** Returns whether a call or a relative time, such as 'now', precedes the next constraint with parentheses. */
+    private static boolean callsFunction(DdlCursor tokens, ColumnTypes types) {
+        while (!tokens.isAtEnd() && !tokens.isAtAny("constraint", "check", "primary", "references", "unique")) {
+            Token token = tokens.next();
+            if (token.isAnyOf("::", "as")) {
+                types.readType(tokens);
+            } else if (token.isIdentifier()
+                    ? isFunctionName(token, tokens.peek())
+                    : RELATIVE_TIME.matcher(token.text()).matches()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean isFunctionName(Token identifier, Token next) {
+        return next.is("(")
+                ? !OPERATOR_KEYWORD.matcher(identifier.text()).matches()
+                : VALUE_FUNCTION.matcher(identifier.text()).matches();
+    }
+
     private Value readExpression() {
         Value value = readSum();
         while (isConstant && tokens.peek().type() == Token.Type.OPERATOR) {
             value = applyOperator(tokens.next().text(), value, readSum());
-        }
-        return value;
-    }
-
-    /** Outside brackets, these keywords would be a constraint or a syntax error. */
-    private Value readEnclosedExpression() {
-        Value value = readExpression();
-        String keyword = tokens.peek().text();
-        if (isConstant
-                && (tokens.accept("at", "time", "zone")
-                        || (tokens.isAtAny("and", "or", "is") && tokens.accept(keyword)))) {
-            readEnclosedExpression();
-            return refuseOperator(keyword);
-        }
-        if (isConstant && tokens.accept("collate")) {
-            tokens.readQualifiedName();
-            return refuseOperator(keyword);
         }
         return value;
     }
@@ -111,11 +123,6 @@ final class ConstantDefaults {
                     ? new Value(sign + value.text, value.type)
                     : applyOperator(sign, new Value("0", NUMERIC), value);
         }
-        if (tokens.isAtAny("not") || tokens.peek().type() == Token.Type.OPERATOR) {
-            String operator = tokens.next().text();
-            readSigned();
-            return refuseOperator(operator);
-        }
         Value value = readPrimary();
         while (isConstant && tokens.accept("::")) {
             value = castValue(value, types.readType(tokens), true);
@@ -135,31 +142,22 @@ final class ConstantDefaults {
             return Value.NULL;
         }
         if (tokens.accept("(")) {
-            Value value = readEnclosedExpression();
+            Value value = readExpression();
             isConstant &= tokens.accept(")");
             return value;
         }
         if (tokens.accept("cast", "(")) {
-            Value value = readEnclosedExpression();
+            Value value = readExpression();
             isConstant &= tokens.accept("as");
             value = isConstant ? castValue(value, types.readType(tokens), true) : value;
             isConstant &= tokens.accept(")");
             return value;
         }
-        if (tokens.accept("case")) {
-            while (isConstant && !tokens.accept("end")) {
-                var _ = tokens.accept("when") || tokens.accept("then") || tokens.accept("else");
-                readEnclosedExpression();
-            }
-            return refuseOperator("case");
-        }
-        if (tokens.accept("array", "[") || tokens.accept("[")) {
-            boolean isNested = tokens.isAtAny("array", "[");
-            List<Value> elements = tokens.isAtAny("]") ? List.of() : tokens.parseList(this::readEnclosedExpression);
+        if (tokens.accept("array", "[")) {
+            // No site holds an array with several dimensions.
+            isConstant &= !tokens.isAtAny("array");
+            List<Value> elements = tokens.isAtAny("]") ? List.of() : tokens.parseList(this::readExpression);
             isConstant &= tokens.accept("]");
-            if (isNested) {
-                return refuse("it is an array with several dimensions");
-            }
             return new Value(ArrayText.format(elements.stream().map(Value::text).toList(), Object::toString), null);
         }
         return readTypedLiteral();
@@ -193,7 +191,7 @@ final class ConstantDefaults {
         if (!isDecimal(left.type)
                 || !isDecimal(right.type)
                 || !Set.of("+", "-", "*").contains(operator)) {
-            return refuseOperator(operator);
+            return refuse("Carpool does not evaluate its operator " + operator);
         }
         BigDecimal first = new BigDecimal(left.text.strip());
         BigDecimal second = new BigDecimal(right.text.strip());
@@ -276,10 +274,6 @@ final class ConstantDefaults {
                 ? Float.toString(number.floatValue())
                 : Double.toString(isFromReal ? number.floatValue() : number.doubleValue());
         return rounded.contains("Infinity") || new BigDecimal(rounded).compareTo(number) == 0 ? text : rounded;
-    }
-
-    private Value refuseOperator(String operator) {
-        return refuse("Carpool does not evaluate its operator " + operator.toUpperCase(Locale.ROOT));
     }
 
     private Value refuse(String reason) {

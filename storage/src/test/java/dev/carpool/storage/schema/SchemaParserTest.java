@@ -213,6 +213,14 @@ class SchemaParserTest {
             boolean DEFAULT (NOT false)                                       | true
             boolean DEFAULT (true OR NULL)                                    | true
             boolean DEFAULT (1 IS NOT NULL)                                   | true
+            boolean DEFAULT (1 IN (1, 2)) CHECK (length('a') > 0)             | true
+            boolean DEFAULT (1::numeric(3) BETWEEN (0) AND (2))               | true
+            boolean DEFAULT ('a' LIKE ANY ('{a}'))                            | true
+            boolean DEFAULT (1 IS DISTINCT FROM (2))                          | true
+            int DEFAULT (ARRAY[1])[1]                                         | true
+            date DEFAULT ('now'::text)::date                                  | false
+            text DEFAULT SESSION_USER                                         | false
+            boolean DEFAULT (1 IN (2, pg_backend_pid()))                      | false
             int DEFAULT ~1                                                    | true
             text DEFAULT CASE WHEN true THEN 'a' END                          | true
             text DEFAULT ('a' COLLATE "C")                                    | true
