@@ -9,6 +9,7 @@ import dev.carpool.core.syntax.TypeName;
 import dev.carpool.storage.value.ArrayText;
 import dev.carpool.storage.value.ValueParser;
 import java.math.BigDecimal;
+import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.List;
 import java.util.Objects;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ConstantDefaults {
     private static final SqlType NUMERIC = SqlType.numeric(0, SqlType.VARIABLE_SCALE);
+    private static final SqlType BPCHAR = SqlType.character(ValueParser.MAX_TEXT_LENGTH);
     private static final Pattern RELATIVE_TIME = Pattern.compile("(?i)\\s*(now|today|tomorrow|yesterday)\\b.*");
     private static final Pattern VALUE_FUNCTION =
             Pattern.compile("current_\\w+|localtime(stamp)?|(session_|system_)?user");
@@ -62,7 +64,8 @@ final class ConstantDefaults {
             if (callsFunction(cursor.copyListItem(), types)) {
                 return Optional.empty();
             }
-            throw new CarpoolException(ErrorCode.FEATURE_NOT_SUPPORTED, "Carpool does not evaluate one of its operators");
+            throw new CarpoolException(
+                    ErrorCode.FEATURE_NOT_SUPPORTED, "Carpool does not evaluate one of its operators");
         }
         if (parser.error != null) {
             throw new CarpoolException(ErrorCode.FEATURE_NOT_SUPPORTED, parser.error);
@@ -119,7 +122,9 @@ final class ConstantDefaults {
         if (tokens.isAtAny("+", "-")) {
             String sign = tokens.next().text();
             Value value = readSigned();
-            return isNumber(value.type) && value.text != null && value.text.matches("[\\d.].*")
+            boolean isDecimalZero =
+                    isDecimal(value.type) && value.text != null && value.text.matches("(?i)[0.]+(e.*)?");
+            return isNumber(value.type) && value.text != null && value.text.matches("[\\d.].*") && !isDecimalZero
                     ? new Value(sign + value.text, value.type)
                     : applyOperator(sign, new Value("0", NUMERIC), value);
         }
@@ -158,7 +163,13 @@ final class ConstantDefaults {
             isConstant &= !tokens.isAtAny("array");
             List<Value> elements = tokens.isAtAny("]") ? List.of() : tokens.parseList(this::readExpression);
             isConstant &= tokens.accept("]");
-            return new Value(ArrayText.format(elements.stream().map(Value::text).toList(), Object::toString), null);
+            return new Value(
+                    ArrayText.format(
+                            elements.stream()
+                                    .map(ConstantDefaults::getElementText)
+                                    .toList(),
+                            Object::toString),
+                    null);
         }
         return readTypedLiteral();
     }
@@ -183,10 +194,16 @@ final class ConstantDefaults {
 
     private Value applyOperator(String operator, Value left, Value right) {
         if (left.text == null || right.text == null) {
+            // NULL leaves an array unchanged.
+            isConstant &= !String.valueOf(left.text).startsWith("{")
+                    && !String.valueOf(right.text).startsWith("{");
             return Value.NULL;
         }
         if (operator.equals("||") && isText(left.type) && isText(right.type) && !left.text.startsWith("{")) {
-            return new Value(left.text + right.text, SqlType.TEXT);
+            return new Value(
+                    convertText(left.text, left.type, SqlType.TEXT, false)
+                            + convertText(right.text, right.type, SqlType.TEXT, false),
+                    SqlType.TEXT);
         }
         if (!isDecimal(left.type)
                 || !isDecimal(right.type)
@@ -201,7 +218,7 @@ final class ConstantDefaults {
         return new Value(result.toPlainString(), NUMERIC);
     }
 
-    /** Keeps the written text of a value that its type holds exactly. Of the types that Carpool lacks, bpchar and name change nothing. */
+    /** Keeps the written text of a value that its type holds exactly. Of the types that Carpool lacks, it accepts bpchar and name. */
     private Value castValue(Value value, ColumnDefinition target, boolean isExplicit) {
         SqlType type = target.type;
         String text = value.text;
@@ -210,6 +227,9 @@ final class ConstantDefaults {
         }
         if (type == null) {
             String item = String.valueOf(target.unsupportedItem);
+            if (item.matches("(?i)type (pg_catalog\\.)?(bpchar|n)") && isText(value.type)) {
+                return new Value(text, BPCHAR);
+            }
             return item.matches("(?i)type (pg_catalog\\.)?(bpchar|name|n|char|character)(\\[])?")
                     ? value
                     : refuse("it uses the " + item);
@@ -232,6 +252,17 @@ final class ConstantDefaults {
         }
     }
 
+    /** An array has no type here, so an element loses the padding or exponent that its type would not print. */
+    private static @Nullable String getElementText(Value element) {
+        if (element.text == null || element.type == null) {
+            return element.text;
+        }
+        boolean hasExponent = isDecimal(element.type) && element.text.matches("(?i).*e.*");
+        return element.type.isBlankPadded() || hasExponent
+                ? ValueParser.parse(element.text, element.type)
+                : element.text;
+    }
+
     private static String convertArray(String text, SqlType elementType, boolean isExplicit) {
         List<@Nullable Object> converted =
                 ArrayText.parse(text, element -> convertText(element, null, elementType, isExplicit));
@@ -251,16 +282,28 @@ final class ConstantDefaults {
                         ErrorCode.FEATURE_NOT_SUPPORTED,
                         "Carpool does not cast %s to text".formatted(from.getPostgresName()));
             }
-            String printed = from == null ? text : ValueParser.parse(text, from);
+            String printed =
+                    from == null || (from.equals(BPCHAR) && to.isBlankPadded()) ? text : ValueParser.parse(text, from);
             boolean isTruncated =
                     isExplicit && to.precision() > 0 && printed.codePointCount(0, printed.length()) > to.precision();
             return isTruncated ? printed.substring(0, printed.offsetByCodePoints(0, to.precision())) : printed;
+        }
+        if (SqlType.JSONB.equals(from) && to.equals(SqlType.JSON)) {
+            return ValueParser.parse(text, SqlType.JSONB);
         }
         if (!isNumber(to) || !text.strip().matches("[+-]?[\\d.].*")) {
             return text;
         }
         BigDecimal number = new BigDecimal(ValueParser.parse(text, NUMERIC));
         boolean isFromFloat = isNumber(from) && !isDecimal(from);
+        boolean isFromReal = from != null && from.kind() == SqlType.Kind.REAL;
+        if (isFromFloat && to.kind() == SqlType.Kind.NUMERIC) {
+            // PostgreSQL keeps only the digits that every float of the type has.
+            BigDecimal digits = new BigDecimal(
+                    isFromReal ? number.floatValue() : number.doubleValue(),
+                    new MathContext(isFromReal ? 6 : 15, RoundingMode.HALF_EVEN));
+            return convertText(digits.stripTrailingZeros().toPlainString(), NUMERIC, to, isExplicit);
+        }
         if (to.isExactNumber()) {
             BigDecimal rounded = number.setScale(
                     to.scale(), isFromFloat && to.isInteger() ? RoundingMode.HALF_EVEN : RoundingMode.HALF_UP);
@@ -269,7 +312,6 @@ final class ConstantDefaults {
         if (to.kind() == SqlType.Kind.NUMERIC) {
             return from != null && from.isExactNumber() ? ValueParser.parse(text, from) : text;
         }
-        boolean isFromReal = from != null && from.kind() == SqlType.Kind.REAL;
         String rounded = to.kind() == SqlType.Kind.REAL
                 ? Float.toString(number.floatValue())
                 : Double.toString(isFromReal ? number.floatValue() : number.doubleValue());

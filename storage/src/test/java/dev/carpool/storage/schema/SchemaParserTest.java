@@ -221,6 +221,7 @@ class SchemaParserTest {
             date DEFAULT ('now'::text)::date                                  | false
             text DEFAULT SESSION_USER                                         | false
             boolean DEFAULT (1 IN (2, pg_backend_pid()))                      | false
+            `text[] DEFAULT ARRAY['a'] || NULL`                               | true
             int DEFAULT ~1                                                    | true
             text DEFAULT CASE WHEN true THEN 'a' END                          | true
             text DEFAULT ('a' COLLATE "C")                                    | true
@@ -302,6 +303,14 @@ class SchemaParserTest {
                 "text DEFAULT 1.50::int",
                 "int DEFAULT 2 + 24 * -60",
                 "int DEFAULT 1e3",
+                "numeric DEFAULT 1.23456789::real",
+                "numeric DEFAULT 1.10::float8",
+                "real DEFAULT -0.0",
+                "text DEFAULT 'a '::bpchar",
+                "text DEFAULT 'a '::char(3) || 'b'",
+                "text[] DEFAULT ARRAY[2e1]",
+                "text[] DEFAULT ARRAY['a '::bpchar]",
+                "json DEFAULT '[1,2]'::jsonb",
                 "int DEFAULT 2.5::float8",
                 "char(2) DEFAULT 'a'::bpchar",
                 "timestamp DEFAULT timestamp without time zone '2026-01-01 10:00'",
