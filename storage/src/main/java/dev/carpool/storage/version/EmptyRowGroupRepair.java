@@ -29,8 +29,9 @@ final class EmptyRowGroupRepair {
         boolean hasPurgedHistory = state.oldestVersion() > incarnation.firstNumber();
         List<String> suspectTableNames = tables.stream()
                 .filter(table -> state.hasCommits(table.getSchema().name()))
-                .filter(table -> hasPurgedHistory
-                        || database.queryLong("SELECT count(*) FROM " + table.getHistorySql()) >= ROW_GROUP_ROW_COUNT)
+                .filter(table -> countRows(database, table.getHistorySql())
+                                + (hasPurgedHistory ? countRows(database, table.getLiveSql()) : 0)
+                        >= ROW_GROUP_ROW_COUNT)
                 .map(table -> table.getSchema().name())
                 .toList();
         if (suspectTableNames.isEmpty()) {
@@ -41,5 +42,9 @@ final class EmptyRowGroupRepair {
                 incarnation.number(),
                 suspectTableNames);
         return state.withChangedIncarnation(incarnation.withNumber(incarnation.number() + 1));
+    }
+
+    private static long countRows(Database database, String tableSql) {
+        return database.queryLong("SELECT count(*) FROM " + tableSql);
     }
 }

@@ -13,6 +13,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class EmptyRowGroupRepairTest {
     private TestingStore site;
@@ -57,8 +59,11 @@ class EmptyRowGroupRepairTest {
         assertThat(site.store.findUnavailableReason()).isEmpty();
     }
 
-    @Test
-    void upgradeRaisesTheIncarnationIfHistoryWasPurged() {
+    @ParameterizedTest
+    @CsvSource({"122879, 0", "122880, 1"})
+    void upgradeAfterAPurgeRaisesTheIncarnationOnlyForALargeTable(int rowCount, int expectedIncrement) {
+        site.database.execute(
+                "INSERT INTO live.sales BY NAME SELECT 1 AS \"$version\" FROM range(%d)".formatted(rowCount));
         deleteStoredSale();
         site.advanceClock(Duration.ofDays(1));
         site.store.closeVersion(site.getWallVersion());
@@ -66,7 +71,7 @@ class EmptyRowGroupRepairTest {
 
         upgradeStore();
 
-        assertThat(site.store.getIncarnation()).isEqualTo(incarnation + 1);
+        assertThat(site.store.getIncarnation()).isEqualTo(incarnation + expectedIncrement);
     }
 
     @Test
