@@ -6,10 +6,10 @@
 
 **Cause:** A time in an unknown format matched as the zone, and `t10:30` is a valid POSIX zone. Every interval number without a unit, except the last, counted days.
 
-**Fix:** A zone that PostgreSQL reads as a labelled field fails with 0A000. So does `pm-8`, which PostgreSQL reads as a zone. A bare number counts days only before hours.
+**Fix:** Both forms have PostgreSQL's value, and so does `pm-8`, which it reads as a zone. Another labelled field, such as `h10`, fails with 0A000 in a timestamp. A bare number counts days only before hours.
 
-**What failed on the way:** Nothing.
+**What failed on the way:** The first fix refused all these forms. A tester found that some, such as dates, had been right before.
 
-**Cost:** These formats are refused instead of read.
+**Cost:** None.
 
-**Test:** `BoundaryAgreementTest.readsNoPartOfATimeAsAZone` and `bareNumberCountsDaysOnlyBeforeHours`.
+**Test:** `BoundaryAgreementTest.readsNoPartOfATimeAsAZone`, `readsLabelledTimesAndMeridiemZones` and `bareNumberCountsDaysOnlyBeforeHours`.

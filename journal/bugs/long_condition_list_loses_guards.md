@@ -8,8 +8,8 @@
 
 **Fix:** The later operands that can fail share one `CASE`, of linear size.
 
-**What failed on the way:** Nothing.
+**What failed on the way:** The first fix limited only the number of operands. A tester found that 800 large ones then exceeded the size limit.
 
-**Cost:** Such a list is evaluated up to twice. A list of over 1,000 operands keeps the earlier behaviour, since doubling it could exceed the size limit of an expression.
+**Cost:** Such a list is evaluated up to twice. A list of over 1,000 expression nodes keeps the earlier behaviour, since doubling it could exceed the size limit of an expression.
 
 **Test:** `BoundaryAgreementTest.longConditionListKeepsItsGuards`.

@@ -21,8 +21,8 @@ public final class ExpressionFactory {
     /** Each guard repeats the operands before it, so the SQL grows quadratically up to this count. */
     private static final int MAX_GUARDED_OPERANDS = 32;
 
-    /** The later operands share one guard, which doubles the SQL. A longer list has none, to stay within the size limit. */
-    private static final int MAX_SHARED_GUARD_OPERANDS = 1000;
+    /** The later operands share one guard, which doubles the SQL. A list with more nodes has none, to stay within the size limit. */
+    private static final int MAX_SHARED_GUARD_NODE_COUNT = 1000;
 
     /** DuckDB optimizes an OR in over quadratic time, and cannot be interrupted. It skips one inside {@code least()}. */
     private static final int MAX_OPTIMIZED_DISJUNCTS = 64;
@@ -72,9 +72,11 @@ public final class ExpressionFactory {
         List<String> operandSql = new ArrayList<>();
         List<String> sharedOperandSql = new ArrayList<>();
         int lastSharedIndex = 0;
+        boolean allowsSharedGuard =
+                terms.size() > MAX_GUARDED_OPERANDS && countNodes(terms, 0) <= MAX_SHARED_GUARD_NODE_COUNT;
         for (int index = 0; index < terms.size(); index++) {
             String placeholder = "{" + index + "}";
-            boolean allowsGuard = index < MAX_GUARDED_OPERANDS || terms.size() <= MAX_SHARED_GUARD_OPERANDS;
+            boolean allowsGuard = index < MAX_GUARDED_OPERANDS || allowsSharedGuard;
             if (index == 0 || !allowsGuard || !Expressions.canFail(terms.get(index))) {
                 operandSql.add(placeholder);
             } else if (index < MAX_GUARDED_OPERANDS) {
@@ -94,6 +96,15 @@ public final class ExpressionFactory {
                 terms,
                 SqlType.BOOLEAN,
                 false);
+    }
+
+    /** Adds the nodes of expressions to initialCount, and stops once that exceeds the limit of a shared guard. */
+    private static int countNodes(List<Expression> expressions, int initialCount) {
+        int nodeCount = initialCount;
+        for (int index = 0; index < expressions.size() && nodeCount <= MAX_SHARED_GUARD_NODE_COUNT; index++) {
+            nodeCount = countNodes(expressions.get(index).getChildren(), nodeCount + 1);
+        }
+        return nodeCount;
     }
 
     /** Returns a template that evaluates guardedSql only if none of the first operandCount operands is absorbing. */

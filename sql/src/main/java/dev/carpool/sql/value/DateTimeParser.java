@@ -26,7 +26,11 @@ public final class DateTimeParser {
     private static final Pattern DATE_PREFIX = Pattern.compile("^\\s*+\\d{4}-\\d{2}-\\d{2}\\s++");
 
     private static final Pattern LABELLED_FIELD = Pattern.compile("[dhjmsty]\\d");
-    private static final Pattern MERIDIEM_ZONE = Pattern.compile("[\\d\\s][ap]m-\\d");
+    private static final Pattern LABELLED_TIME =
+            Pattern.compile("(?i)(?<=\\d)\\s*+t(\\d\\d|\\d(?=:)):?(\\d\\d)(?!\\d)");
+
+    /** PostgreSQL reads "pm-8" as a POSIX zone, so the time has no meridiem. */
+    private static final Pattern MERIDIEM_ZONE = Pattern.compile("(?i)(?<=[\\d\\s])[ap]m(-\\d\\d?(?::\\d\\d)?)\\s*+$");
 
     private static final Pattern DISTANT_DATE =
             Pattern.compile("(?<year>\\d{4,7})(?<day>-\\d\\d-\\d\\d)(?<era> \\(BC\\))?(?<time>.*)");
@@ -42,12 +46,13 @@ public final class DateTimeParser {
         if (input.endsWith("infinity") || input.endsWith(" bc")) {
             throw unsupported("the date \"" + text + "\"");
         }
-        DateTimeLiteral literal = parseLiteral(text, type, DateTimeLiteral::parseDateTime);
+        DateTimeLiteral literal =
+                parseLiteral(text, type, value -> DateTimeLiteral.parseDateTime(normalizeTime(value)));
         String zoneName = literal.zone();
-        // PostgreSQL reads "t0130" as a time and "pm-8" as a POSIX zone.
-        if (zoneName != null
-                && (LABELLED_FIELD.matcher(zoneName).lookingAt()
-                        || MERIDIEM_ZONE.matcher(input).find())) {
+        // PostgreSQL reads "h10" as a field of the time, although it is a valid POSIX zone.
+        if (type.kind() != Kind.DATE
+                && zoneName != null
+                && LABELLED_FIELD.matcher(zoneName).lookingAt()) {
             throw unsupported("the format of \"" + text + "\"");
         }
         ZoneId zone = zoneName == null
@@ -58,6 +63,13 @@ public final class DateTimeParser {
         LocalDateTime local =
                 literal.date().atStartOfDay().plus(type.kind() == Kind.DATE ? 0 : literal.micros(), ChronoUnit.MICROS);
         return type.kind() == Kind.TIMESTAMPTZ ? DateTimes.toUtc(local, zone) : local;
+    }
+
+    /** Rewrites the forms in which {@link DateTimeLiteral} would divide the time and the zone differently from PostgreSQL. */
+    private static String normalizeTime(String text) {
+        return LABELLED_TIME
+                .matcher(MERIDIEM_ZONE.matcher(text).replaceFirst("utc$1"))
+                .replaceFirst("t$1:$2");
     }
 
     /** Parses DuckDB's text, whose fields have fixed positions in the years 1 to 9999. */
@@ -96,8 +108,9 @@ public final class DateTimeParser {
         long micros = parseLiteral(
                         text,
                         Types.TIME,
-                        input -> DateTimeLiteral.parseTime(
-                                DATE_PREFIX.matcher(input).replaceFirst("")))
+                        input -> DateTimeLiteral.parseTime(DATE_PREFIX
+                                .matcher(MERIDIEM_ZONE.matcher(input).replaceFirst(""))
+                                .replaceFirst("")))
                 .micros();
         if (micros == Interval.MICROS_PER_DAY) {
             throw unsupported("the time 24:00:00");

@@ -87,6 +87,10 @@ public record DateTimePattern(List<Element> elements) {
                         new Element("", Objects.requireNonNullElse(element.group("other"), "\""), false, "", false));
             }
         }
+        if (elements.isEmpty() && !format.isEmpty()) {
+            // A lone prefix gives empty text, unlike an empty format.
+            elements.add(new Element("", "", false, "", true));
+        }
         return new DateTimePattern(List.copyOf(elements));
     }
 

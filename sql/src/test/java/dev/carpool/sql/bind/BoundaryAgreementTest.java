@@ -326,7 +326,7 @@ final class BoundaryAgreementTest {
     @Test
     void formatDropsAPrefixWithoutAField() {
         assertAgreement(
-                "SELECT to_char(ts, '{{YYYYTMM;DDTMI;YYYY FM;tm-MM;TM\"x\"DD;FM\"DD\"}}'), to_date('1999  02, 5', 'YYYYTMM, DD') FROM samples ORDER BY id",
+                "SELECT to_char(ts, '{{FM;tm;YYYYTMM;DDTMI;YYYY FM;tm-MM;TM\"x\"DD;FM\"DD\"}}'), to_date('1999  02, 5', 'YYYYTMM, DD') FROM samples ORDER BY id",
                 "UTC");
     }
 
@@ -338,8 +338,7 @@ final class BoundaryAgreementTest {
     }
 
     @ParameterizedTest
-    @ValueSource(
-            strings = {"2026-03-08 T10:30", "20260308T0130", "2026-03-08T10", "2026-03-08 h10", "2026-03-08 1:30 PM-8"})
+    @ValueSource(strings = {"2026-03-08T10", "2026-03-08 h10"})
     void readsNoPartOfATimeAsAZone(String text) {
         for (String type : List.of("timestamp", "timestamptz")) {
             Outcome outcome = engines.runInDuckDb(
@@ -408,6 +407,30 @@ final class BoundaryAgreementTest {
                     .as(sql)
                     .matches(actual -> !actual.isError() || actual.lines().contains("0A000"));
         }
+    }
+
+    @Test
+    void readsLabelledTimesAndMeridiemZones() {
+        assertAgreement(
+                "SELECT {{date;timestamp;timestamptz}} '{{2026-03-08 T10:30;2026-03-08 T00:00:05;20260308T0130;20260308 T0000}}'",
+                "Asia/Tokyo");
+        assertAgreement(
+                "SELECT {{date;time;timestamp;timestamptz}} '2026-03-08 {{10:30:00 PM-08:00;10:30 AM-05;12:30am-8;1:30 PM -8}}'",
+                "Asia/Tokyo");
+    }
+
+    @Test
+    void largeDisjunctionStaysWithinTheSizeLimit() {
+        String sql = IntStream.range(0, 800)
+                .mapToObj(number ->
+                        "(id = %d AND i4 * 2 > 3 AND i4 * id > 4 AND i4 + id < 5000 AND id - i4 > 3 AND id / (i4 + 1) > 1)"
+                                .formatted(number))
+                .collect(Collectors.joining(" OR ", "SELECT id FROM samples WHERE ", ""));
+
+        assertThat(new Binder(engines.getCatalog())
+                        .bind(sql, new QueryContext(0, "UTC", List.of()))
+                        .columns())
+                .hasSize(1);
     }
 
     @Test
