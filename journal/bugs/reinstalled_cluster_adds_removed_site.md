@@ -6,10 +6,10 @@
 
 **Cause:** A newer list never removed a site.
 
-**Fix:** That of [restore_counts_site_removed_since_backup](restore_counts_site_removed_since_backup.md).
+**Fix:** The signed list names the removed sites. A newer list removes a site that an older one has added, so the order of the lists no longer matters.
 
-**What failed on the way:** Nothing.
+**What failed on the way:** Removing [any site](restore_counts_site_removed_since_backup.md) that the list names.
 
-**Cost:** None. Queries wait for the removed site until a store with the newer list connects.
+**Cost:** The signed list has a new field. If the coordinators restart between the two lists, the site stays until `cluster apply`.
 
-**Test:** `LostSitesTest.countedSiteLeavesOnlyIfTheListNamesItAsRemoved`.
+**Test:** `LostSitesTest.newerListRemovesASiteThatAnOlderListAdded`.

@@ -1,15 +1,15 @@
-# A restore counted a site that was removed since the backup
+# A restore counts a site that was removed since the backup
 
 **Found by:** the operator's tools tester.
 
-**Symptom:** After coordinators and hubs were restored, answers had the removed site's rows while it ran, and failed with 08006 once it had stopped.
+**Symptom:** After coordinators and hubs are restored, answers have the removed site's rows while it runs, and fail with 08006 once it has stopped. `cluster apply` ends both.
 
-**Cause:** The leader only added sites from the [signed list](restore_omits_offline_site.md).
+**Cause:** The leader removes no site of its log on the evidence of a [signed list](restore_omits_offline_site.md).
 
-**Fix:** The list names the removed sites, and the leader removes them again. Absence from the list is not enough, since coordinators that are set up anew may have a site that no list has seen.
+**Fix:** None. The bug is open.
 
-**What failed on the way:** Nothing.
+**What failed on the way:** Removing the sites that the newest reported list names as removed. That gave silently partial answers in [two](outdated_list_removes_returned_site.md) [cases](reinstalled_cluster_omits_configured_site.md), and was undone. While any site is offline, no list is known to be the latest.
 
-**Cost:** The signed list has a new field. A list from an earlier release names no removed site.
+**Cost:** None.
 
-**Test:** `LostSitesTest.countedSiteLeavesOnlyIfTheListNamesItAsRemoved` and `SignedStateRestoreIT.removedSiteStaysRemovedAndAnAddedUserCanBeRemoved`.
+**Test:** `LostSitesTest.siteThatWasRemovedSinceTheBackupStaysRemoved` is expected to fail.

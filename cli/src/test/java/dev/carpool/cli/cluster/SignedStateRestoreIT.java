@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.carpool.cli.cluster.ClusterSpec.Account;
-import dev.carpool.core.IntRanges;
+import dev.carpool.core.config.User;
 import dev.carpool.core.config.UserList;
+import dev.carpool.gateway.http.UserDefinition;
+import dev.carpool.gateway.http.UserRoutes;
 import dev.carpool.transport.security.LiveUsers;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,7 +15,6 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.List;
 import java.util.Map;
-import org.assertj.core.api.AutoCloseableSoftAssertions;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -163,40 +164,38 @@ class SignedStateRestoreIT extends RestoreTestBase {
     }
 
     @Test
-    void removedSiteStaysRemovedAndAnAddedUserCanBeRemoved() throws Exception {
+    void restoredUsersReplaceThoseOfTheSitesOnlyOnceASiteHasReportedAnAddedUser() throws Exception {
         ClusterUsers users = new ClusterUsers(testing.clusterDirectory);
-        testing.membership.addSite(2, testing.writeSite(2, 2), null);
         List<String> names = List.of("hub-1", COORDINATOR);
         for (String name : names) {
             backUpNode(name);
         }
-        testing.membership.removeNode("site-2");
         users.setUser(new Account("eve", "operator", 0, Map.of(), null, null));
         while (!users.awaitNodes().isEmpty()) {
             Thread.sleep(100);
         }
-        awaitSiteList();
+        testing.cluster.stop();
         for (String name : names) {
-            testing.cluster.stopNode(getNode(name));
             restoreNode(name);
         }
         testing.cluster.startNodes(List.of(getNode("hub-1"), getNode(COORDINATOR)));
-        try (Connection connection = testing.connect()) {
-            TestingCluster.queryLong(connection, "SELECT sum(amount) FROM sales WHERE site_id = 1");
-        }
-        long siteVersion = readSiteUsers().version();
 
-        users.removeUser("eve");
+        try (ClusterClient client = new ClusterClient(testing.cluster.readClusterFile())) {
+            UserRoutes.UserListStatus restored = client.getUsers();
+            List<User> restoredUsers =
+                    restored.users().stream().map(UserDefinition::toUser).toList();
+            // A new version would void the revocations that the offline sites may hold.
+            assertThat(client.replaceUsers(restored.version(), restoredUsers).version())
+                    .isEqualTo(restored.version());
 
-        try (ClusterClient client = new ClusterClient(testing.cluster.readClusterFile());
-                AutoCloseableSoftAssertions softly = new AutoCloseableSoftAssertions()) {
-            softly.assertThat(client.getMembership().membership().getSites()).isEqualTo(IntRanges.range(0, 2));
-            softly.assertThat(client.getUsers().version()).isGreaterThan(siteVersion);
+            testing.cluster.startNodes(List.of(getNode("site-0"), getNode("site-1")));
+            while (!client.replaceUsers(restored.version(), restoredUsers)
+                    .pendingNodes()
+                    .isEmpty()) {
+                Thread.sleep(100);
+            }
         }
-        while (readSiteUsers().users().stream().anyMatch(user -> user.name().equals("eve"))) {
-            Thread.sleep(100);
-        }
-        assertThat(testing.querySum()).isEqualTo(1);
+        assertThat(readSiteUsers().users()).extracting(User::name).containsExactly("carpool");
     }
 
     private UserList readSiteUsers() throws IOException {

@@ -52,7 +52,6 @@ public final class UserService implements AutoCloseable {
     private final CoordinatorPeers peers;
     private final HubCaller hubs;
     private final NodeConfig config;
-    private final long startMicros = getNowMicros();
     private CompletableFuture<?> pendingAdoption = CompletableFuture.completedFuture(true);
 
     public UserService(NodeConfig config, LiveTopology topology, QueryLog log, CoordinatorPeers peers, HubCaller hubs) {
@@ -82,9 +81,13 @@ public final class UserService implements AutoCloseable {
      */
     public void replaceUsers(@Nullable Long expectedVersion, List<User> requested) {
         UserState state = commit(new Command.Barrier());
-        // Any restart may be a restore, after which equal users need a version above that of the sites.
-        boolean needsNewVersion =
-                state.version() < startMicros && (expectedVersion == null || expectedVersion == state.version());
+        // After a restore, equal users revoke what only the sites grant. Otherwise they keep their version,
+        // since a new one voids the revocations that sites have not reported yet.
+        boolean needsNewVersion = replies.values().stream()
+                        .anyMatch(reply ->
+                                reply.grantingSiteVersion() > users.get().version())
+                && findRestrictedUsers(users.get()).isEmpty()
+                && (expectedVersion == null || expectedVersion == state.version());
         while (needsNewVersion || !state.toUserList().users().equals(requested)) {
             needsNewVersion = false;
             long version = Math.max(state.version(), users.get().version());
@@ -94,7 +97,7 @@ public final class UserService implements AutoCloseable {
                         "The users have changed meanwhile: expected_version=%d, version=%d"
                                 .formatted(expectedVersion, version));
             }
-            long minVersion = Math.max(getNowMicros(), version + 1);
+            long minVersion = Math.max(ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()), version + 1);
             state = commit(createChange(state, minVersion, requested));
         }
     }
@@ -130,10 +133,6 @@ public final class UserService implements AutoCloseable {
     @Override
     public void close() {
         timer.close();
-    }
-
-    private static long getNowMicros() {
-        return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
     }
 
     private UserState commit(Command command) {

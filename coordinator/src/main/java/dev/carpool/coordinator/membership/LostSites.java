@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 /**
  * Finds the sites that were added after the backup of the log and the hubs. The evidence is a signed version above the
  * log's: a running site's own topology, or any site's list of all sites. That of a removed site precedes its removal.
- * A counted site leaves only if the list names it as removed, since a new log may have sites that no list has seen.
+ * A list removes only a site that older evidence has added. Any list may be outdated, and answers would then omit a member.
  */
 final class LostSites {
     private final Map<Integer, HubWitness.UnlistedSite> unlistedSites = new HashMap<>();
@@ -26,6 +26,8 @@ final class LostSites {
     /** Only the newest list counts, since a site of an older one may have been removed again. */
     private LiveTopology.Versioned uncountedSites =
             new LiveTopology.Versioned(0, new Topology(List.of(), List.of(), List.of(), 0));
+
+    private IntRanges addedSites = IntRanges.EMPTY;
 
     synchronized void addHubReply(HubWitness.Reply reply) {
         reply.unlistedSites().forEach(site -> unlistedSites.put(site.link().siteId(), site));
@@ -45,7 +47,8 @@ final class LostSites {
      * evidence is then void, also after a restart, while later evidence that has not been reported yet still counts.
      */
     synchronized Optional<Command.ChangeMembership> findChange(Membership current) {
-        IntRanges keptSites = current.getSites().subtract(uncountedSites.removedSites());
+        IntRanges removedSites = addedSites.intersect(uncountedSites.removedSites());
+        IntRanges keptSites = current.getSites().subtract(removedSites);
         List<HubWitness.UnlistedSite> lostSites = Stream.concat(
                         // A later list decides instead: the site may have been removed again, and still run.
                         unlistedSites.values().stream()
@@ -65,7 +68,7 @@ final class LostSites {
         List<String> hubNames = topology.hubs().stream().map(NodeAddress::name).toList();
         Map<Integer, SiteLink> linksById = new TreeMap<>();
         topology.sites().forEach(link -> linksById.put(link.siteId(), link));
-        linksById.keySet().removeIf(uncountedSites.removedSites()::contains);
+        linksById.keySet().removeIf(removedSites::contains);
         Map<String, Long> minNotBefore = new HashMap<>(topology.minNotBeforeByName());
         for (HubWitness.UnlistedSite site : lostSites) {
             SiteLink link = site.link();
@@ -76,12 +79,14 @@ final class LostSites {
                             .toList()));
             site.minNotBeforeByName().forEach((name, seconds) -> minNotBefore.merge(name, seconds, Math::max));
         }
+        IntRanges lostSiteIds =
+                IntRanges.from(lostSites.stream().mapToInt(site -> site.link().siteId()));
+        addedSites = addedSites.union(lostSiteIds.subtract(topology.getSiteIds()));
         return Optional.of(new Command.ChangeMembership(
                 current.version(),
                 uncountedSites.version(),
                 topology.withMinNotBefore(minNotBefore).withSites(List.copyOf(linksById.values())),
                 current.leavingCoordinators(),
-                keptSites.union(IntRanges.from(
-                        lostSites.stream().mapToInt(site -> site.link().siteId())))));
+                keptSites.union(lostSiteIds)));
     }
 }

@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.stream.Collectors;
 
 /** Follows the users that the coordinators publish, and sends each version once to every connected site. */
@@ -31,6 +32,7 @@ public final class UserRelay implements ConnectionListener {
     private final LiveUsers liveUsers;
     private final TlsFiles tls;
     private final Map<Integer, UserList> revokingViewsBySite = new ConcurrentHashMap<>();
+    private final LongAccumulator grantingSiteVersion = new LongAccumulator(Math::max, 0);
 
     /** {@code reply} tells whether the site has exactly those users. It fails if the call must be repeated. */
     private record Publication(long version, CompletableFuture<Boolean> reply) {}
@@ -47,7 +49,8 @@ public final class UserRelay implements ConnectionListener {
                 handlers.addListener(relay).restrictTo(topology::isCoordinator),
                 users,
                 relay::relayUsers,
-                relay::getRevokingViews);
+                relay::getRevokingViews,
+                relay.grantingSiteVersion::get);
     }
 
     /** It does not wait for a coordinator's call, so that a removal reaches the site while no coordinator runs. */
@@ -90,6 +93,10 @@ public final class UserRelay implements ConnectionListener {
                                 Optional<UserList> revokingView = newerView.filter(view ->
                                         !users.applyRevocations(siteId, view).equals(users));
                                 revokingViewsBySite.compute(siteId, (_, _) -> revokingView.orElse(null));
+                                newerView
+                                        .filter(view -> !view.applyRevocations(siteId, users)
+                                                .equals(view))
+                                        .ifPresent(view -> grantingSiteVersion.accumulate(view.version()));
                                 return reply.version() == users.version()
                                         || newerView
                                                 .map(UserList::users)

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -32,12 +33,14 @@ public record PublishUsers(long version, @Nullable UserList update) {
      * @param confirmedSites the sites that have confirmed that version to it
      * @param newerUsers set if the node has users that are newer than the caller's, as after the caller's restore
      * @param revokingViewsBySite signed views of a hub's sites, which are newer than the hub's users and revoke some access
+     * @param grantingSiteVersion the newest version of a signed view that granted more access than the hub's users, or 0
      */
     public record Reply(
             long version,
             IntRanges confirmedSites,
             @Nullable UserList newerUsers,
-            Map<Integer, UserList> revokingViewsBySite) {}
+            Map<Integer, UserList> revokingViewsBySite,
+            long grantingSiteVersion) {}
 
     /** Calls one node. */
     @FunctionalInterface
@@ -55,7 +58,7 @@ public record PublishUsers(long version, @Nullable UserList update) {
 
     /** Makes a node follow the published users. {@code relay} passes them on, and returns the sites that have them. */
     public static void register(RpcHandlers handlers, LiveUsers users, Function<UserList, IntRanges> relay) {
-        register(handlers, users, relay, Map::of);
+        register(handlers, users, relay, Map::of, () -> 0);
     }
 
     /** The form for a hub, which also reports {@link Reply#revokingViewsBySite}. */
@@ -63,7 +66,8 @@ public record PublishUsers(long version, @Nullable UserList update) {
             RpcHandlers handlers,
             LiveUsers users,
             Function<UserList, IntRanges> relay,
-            Supplier<Map<Integer, UserList>> revokingViews) {
+            Supplier<Map<Integer, UserList>> revokingViews,
+            LongSupplier grantingSiteVersion) {
         handlers.register(METHOD, (request, _) -> {
             Optional.ofNullable(request.update()).ifPresent(users::update);
             UserList current = users.get();
@@ -71,7 +75,8 @@ public record PublishUsers(long version, @Nullable UserList update) {
                     Math.min(current.version(), users.getStoredVersion()),
                     relay.apply(current),
                     current.version() > request.version() ? current : null,
-                    revokingViews.get());
+                    revokingViews.get(),
+                    grantingSiteVersion.getAsLong());
         });
     }
 }
