@@ -46,6 +46,12 @@ class LateCommitsTest {
     }
 
     @Test
+    void givesTheNewDefaultAfterDefaultNull() {
+        assertThat(readRowsAfterLateCommit(null, TABLE.formatted(", code int DEFAULT NULL"), TABLE.formatted(""), TABLE.formatted(", code int DEFAULT 9")))
+                .containsExactly("7|1|9");
+    }
+
+    @Test
     void exportsAnExplicitNullThatTheNewColumnRefuses() {
         assertThat(readRowsAfterLateCommit(
                         null,
