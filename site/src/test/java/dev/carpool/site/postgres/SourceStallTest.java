@@ -62,6 +62,18 @@ class SourceStallTest extends TestingSourceBase {
     }
 
     @Test
+    void reportsACopyThatTheServerRefusesAsFailed() throws SQLException {
+        createSite("CREATE TABLE t (id int PRIMARY KEY)");
+        site.urlOptions = "slot=slot_of_other_database";
+        try (Connection otherDatabase = server.connect()) {
+            Database.execute(otherDatabase, "SELECT pg_create_logical_replication_slot('slot_of_other_database', 'pgoutput', true)");
+            site.start();
+
+            site.awaitUnavailableReason("The last copy failed");
+        }
+        site.awaitVersion();
+    }
+
     void ignoresAnyValueOfAnUndeclaredColumn() throws SQLException {
         createSite(WIN1252, SOURCE, SCHEMA);
         long incarnation = site.startAndAwait();
