@@ -4,6 +4,8 @@ import static dev.carpool.hub.store.TestingHub.SITES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.Json;
 import dev.carpool.core.aggregate.AggregateDefinition;
@@ -25,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A table gets a new name when its key or its date column is widened. */
 class RenamedTableTest {
@@ -125,6 +128,22 @@ class RenamedTableTest {
         restartFromFormat(formatVersion);
 
         assertThat(hub.store.getRetained()).hasSize(isKept ? 2 : 1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "upgraded_hub_serves_doubled_sums_of_offline_site", withExceptions = AssertionError.class)
+    void upgradeServesNoWrongCellsOfAnOfflineSite() throws IOException {
+        // Other rows stand for the cells that a site of an earlier release has sent.
+        hub = new TestingHub(new TestingSources(1, SITES, 200), TestingHub.AGGREGATES, directory);
+        hub.verifyRead(TOTAL, 1);
+        restartFromFormat(3);
+        hub.gateway.connectedSites = IntRanges.EMPTY;
+
+        try {
+            hub.verifyRead(TOTAL, 1);
+        } catch (CarpoolException e) {
+            assertThat(e.getCode()).isEqualTo(ErrorCode.CONNECTION_FAILURE);
+        }
     }
 
     private void restartFromFormat(int formatVersion) throws IOException {

@@ -302,7 +302,9 @@ public final class PostgresSource implements SiteSource {
             state.copyError = error.getMessage();
             Duration delay = MIN_RETRY_DELAY.plus(sessionDuration.multipliedBy(FAILED_COPY_DELAY_FACTOR));
             return Collections.min(List.of(delay, MAX_RETRY_DELAY));
-        } else if (error instanceof SQLException && Objects.requireNonNull(session).isCopying() && store.findUnavailableReason().isPresent()) {
+        } else if (error instanceof SQLException
+                && Objects.requireNonNull(session).isCopying()
+                && store.findUnavailableReason().isPresent()) {
             state.copyError = error.getMessage();
         }
         return MIN_RETRY_DELAY;

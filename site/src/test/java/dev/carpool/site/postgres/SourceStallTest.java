@@ -66,7 +66,9 @@ class SourceStallTest extends TestingSourceBase {
         createSite("CREATE TABLE t (id int PRIMARY KEY)");
         site.urlOptions = "slot=slot_of_other_database";
         try (Connection otherDatabase = server.connect()) {
-            Database.execute(otherDatabase, "SELECT pg_create_logical_replication_slot('slot_of_other_database', 'pgoutput', true)");
+            Database.execute(
+                    otherDatabase,
+                    "SELECT pg_create_logical_replication_slot('slot_of_other_database', 'pgoutput', true)");
             site.start();
 
             site.awaitUnavailableReason("The last copy failed");

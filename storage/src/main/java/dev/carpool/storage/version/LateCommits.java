@@ -158,7 +158,11 @@ final class LateCommits {
         boolean isComplete = true;
         try (Statement statement = connection.createStatement();
                 ResultSet rows = statement.executeQuery("SELECT %s, \"$row_id\" FROM %s WHERE %1$s IS NOT NULL OR %3$b"
-                        .formatted(quoteIdentifier(column.declaredName()), savedSql, dropped.defaultValue() != null && dropped.defaultValue().text() != null))) {
+                        .formatted(
+                                quoteIdentifier(column.declaredName()),
+                                savedSql,
+                                dropped.defaultValue() != null
+                                        && dropped.defaultValue().text() != null))) {
             while (rows.next()) {
                 String text = rows.getString(1);
                 if (text == null && !column.isNullable()) {

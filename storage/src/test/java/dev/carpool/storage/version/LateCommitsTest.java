@@ -47,7 +47,11 @@ class LateCommitsTest {
 
     @Test
     void givesTheNewDefaultAfterDefaultNull() {
-        assertThat(readRowsAfterLateCommit(null, TABLE.formatted(", code int DEFAULT NULL"), TABLE.formatted(""), TABLE.formatted(", code int DEFAULT 9")))
+        assertThat(readRowsAfterLateCommit(
+                        null,
+                        TABLE.formatted(", code int DEFAULT NULL"),
+                        TABLE.formatted(""),
+                        TABLE.formatted(", code int DEFAULT 9")))
                 .containsExactly("7|1|9");
     }
 
