@@ -8,8 +8,8 @@
 
 **Fix:** A published topology names its joining sites, and the recovered log leaves them out until they connect.
 
-**What failed on the way:** Nothing.
+**What failed on the way:** At first, the files of an upgraded cluster got the joining sites only with its next change. Nodes now take them at the same version.
 
-**Cost:** The topology files have a new field. One from an earlier release gets it with the next change of the nodes or the schema.
+**Cost:** The topology files have a new field.
 
-**Test:** `RestoreIT.recoveredLogDoesNotCountASiteThatHasNeverJoined`.
+**Test:** `RestoreIT.recoveredLogDoesNotCountASiteThatHasNeverJoined` and `LiveTopologyTest.storedVersionOfAnEarlierReleaseGetsItsJoiningSites`.

@@ -13,21 +13,22 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends a coordinator's current topology to a hub or another coordinator.
  *
- * @param update null unless the node's last reply named an older version
+ * @param update null unless it supersedes the topology of the node's last reply
  */
 public record PublishTopology(LiveTopology.@Nullable Versioned update) {
     public static final RpcMethod<PublishTopology, Reply> METHOD =
             new RpcMethod<>(MethodId.PUBLISH_TOPOLOGY, PublishTopology.class, Reply.class, Priority.DELTA);
 
-    /** The node's topology version, and the sites that are connected to it. */
-    public record Reply(long version, IntRanges connectedSites) {}
+    /** The node's topology version with its joining sites, and the sites that are connected to it. */
+    public record Reply(long version, IntRanges joiningSites, IntRanges connectedSites) {}
 
     /** Makes a node follow the topologies that its coordinators publish. */
     public static void register(RpcHandlers handlers, LiveTopology topology, Supplier<IntRanges> connectedSites) {
         handlers.restrictTo(topology::isCoordinator).register(METHOD, (request, _) -> {
             Optional.ofNullable(request.update()).ifPresent(topology::update);
             topology.retryWrite();
-            return new Reply(topology.getVersioned().version(), connectedSites.get());
+            LiveTopology.Versioned current = topology.getVersioned();
+            return new Reply(current.version(), current.joiningSites(), connectedSites.get());
         });
     }
 }

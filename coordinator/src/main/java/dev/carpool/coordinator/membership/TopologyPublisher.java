@@ -36,8 +36,8 @@ final class TopologyPublisher {
         for (String name : names) {
             if (pendingNames.add(name)) {
                 PublishTopology.Reply last = replies.get(name);
-                PublishTopology request =
-                        new PublishTopology(last != null && last.version() < current.version() ? current : null);
+                PublishTopology request = new PublishTopology(
+                        last != null && current.supersedes(last.version(), last.joiningSites()) ? current : null);
                 CompletableFuture<PublishTopology.Reply> call = peerNames.contains(name)
                         ? peers.call(name, PublishTopology.METHOD, request, TIMEOUT)
                         : hubs.call(name, PublishTopology.METHOD, request, TIMEOUT);

@@ -44,6 +44,12 @@ public final class LiveTopology {
         public Versioned(long version, Topology topology) {
             this(version, topology, IntRanges.EMPTY, IntRanges.EMPTY);
         }
+
+        /** Returns whether this is newer than a stored topology, or has the joining sites that an earlier release omitted. */
+        public boolean supersedes(long storedVersion, IntRanges storedJoiningSites) {
+            return version > storedVersion
+                    || (version == storedVersion && storedJoiningSites.isEmpty() && !joiningSites.isEmpty());
+        }
     }
 
     record Content(
@@ -100,7 +106,7 @@ public final class LiveTopology {
 
     /** Switches to a topology if it is newer than the current one. */
     public synchronized void update(Versioned received) {
-        if (received.version() <= current.version()) {
+        if (!received.supersedes(current.version(), current.joiningSites())) {
             return;
         }
         boolean hasChanged = !received.topology().equals(get());

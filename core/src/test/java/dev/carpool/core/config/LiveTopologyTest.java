@@ -2,6 +2,7 @@ package dev.carpool.core.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import java.nio.file.Path;
 import java.util.List;
@@ -33,6 +34,17 @@ class LiveTopologyTest {
         topology.update(new LiveTopology.Versioned(2, createTopology(SECOND)));
 
         assertThat(topology.getDialedAddress(SECOND)).isEqualTo(SECOND);
+    }
+
+    @Test
+    void storedVersionOfAnEarlierReleaseGetsItsJoiningSites() {
+        LiveTopology.Versioned earlier = new LiveTopology.Versioned(1, createTopology(FIRST));
+        openTopology().update(earlier);
+
+        openTopology().update(new LiveTopology.Versioned(1, earlier.topology(), IntRanges.of(3), IntRanges.EMPTY));
+        openTopology().update(earlier);
+
+        assertThat(openTopology().getVersioned().joiningSites()).isEqualTo(IntRanges.of(3));
     }
 
     private static Topology createTopology(NodeAddress hub) {
