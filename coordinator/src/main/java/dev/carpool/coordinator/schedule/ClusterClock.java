@@ -59,7 +59,13 @@ final class ClusterClock {
      */
     long getVersionMicros() {
         long ownMicros = getEpochMicros();
-        long maxMicros = Math.max(ownMicros, getLatestHubMicros()) + maxSkewMicros;
+        // One hub may share the wrong clock of a site.
+        long witnessedMicros = reportsByHub.values().stream()
+                .map(report -> report.epochMicros() + getAgeMicros(report))
+                .sorted(Comparator.reverseOrder())
+                .skip(MIN_WITNESS_COUNT - 1)
+                .reduce(ownMicros, Math::max);
+        long maxMicros = witnessedMicros + maxSkewMicros;
         return reportsByHub.values().stream()
                 .mapToLong(report -> report.siteEpochMicros() + getAgeMicros(report))
                 .filter(micros -> micros <= maxMicros)

@@ -80,6 +80,31 @@ class NodeFaultTest {
     }
 
     @Test
+    void versionsIgnoreAClockFarAheadThatASiteSharesWithOneHub() {
+        simulation.hubs.hubs.get("hub-1").clockOffset = DAY;
+        simulation.hubs.siteClockOffsets.put(2, DAY);
+        simulation.hubs.sitesWithReportedClock = IntRanges.of(2);
+        simulation.runFor(SECOND);
+
+        Submission submission = simulation.submit("SELECT 1", Sites.NONE);
+        simulation.runFor(SECOND);
+
+        assertThat(getVersionOffsetMicros(submission)).isLessThan(MINUTE_MICROS);
+    }
+
+    @Test
+    @ExpectedToFail(value = "hub_and_site_clock_jump_stops_cluster", withExceptions = AssertionError.class)
+    void versionsReturnAfterACommitFarAheadThatOneHubAgreedWith() {
+        simulation.hubs.hubs.get("hub-1").clockOffset = DAY;
+        simulation.runFor(SECOND);
+        reportFutureCommits(IntRanges.of(2), DAY);
+        simulation.hubs.hubs.get("hub-1").clockOffset = Duration.ZERO;
+        simulation.runFor(SECOND);
+
+        assertThat(getVersionOffsetMicros(runQuery())).isLessThan(MINUTE_MICROS);
+    }
+
+    @Test
     void versionsDoNotFollowALeaderAndHubsFarBehind() {
         reportFutureCommits(IntRanges.of(2), Duration.ZERO);
         long earlierVersion = runQuery().outcome.resultNow().snapshotVersion();

@@ -1,0 +1,15 @@
+# The shared clock of a hub and a site stopped the cluster
+
+**Found by:** the tester of the fix of [leader_clock_jump_outlasts_correction](leader_clock_jump_outlasts_correction.md).
+
+**Symptom:** A machine with a hub and a site was a day ahead for 20 s. Queries on other sites failed with 08006 until the leader changed.
+
+**Cause:** Versions followed a site's clock if any one hub agreed. That site closed them, so the leader kept them.
+
+**Fix:** The leader or two hubs must agree with a site's clock. The bug stays open if the site commits meanwhile, or shares the leader's clock.
+
+**What failed on the way:** Requiring two hubs for commits too was considered, and not built. If the leader and one of two hubs were behind, snapshots would omit the commits of healthy sites.
+
+**Cost:** None.
+
+**Test:** `NodeFaultTest.versionsIgnoreAClockFarAheadThatASiteSharesWithOneHub`. `versionsReturnAfterACommitFarAheadThatOneHubAgreedWith` is expected to fail.
