@@ -35,6 +35,9 @@ public final class NativeMemoryGuard {
     /** Memory that stays above the limit for another reason must not stop every statement. */
     private static final long MIN_GROWTH_BYTES = 256 << 20;
 
+    /** This far above the limit, which exceeds one statement's usual overshoot, no older statement is exempt. */
+    private static final long MAX_EXCESS_BYTES = 2L << 30;
+
     /** An endless repetition delays the others by at most this. */
     private static final long MAX_TURN_WAIT_SECONDS = 10;
 
@@ -181,13 +184,16 @@ public final class NativeMemoryGuard {
             statements.running.forEach(attempt -> attempt.minBytes = Math.min(attempt.minBytes, byteCount));
             boolean isStopping = statements.running.stream()
                     .anyMatch(attempt -> attempt.isExceeded && nowNanos - attempt.exceededAtNanos < MAX_STOP_NANOS);
-            if (byteCount > limitBytes && !isStopping) {
+            boolean exceedsHardLimit = byteCount - limitBytes > MAX_EXCESS_BYTES;
+            if (exceedsHardLimit || (byteCount > limitBytes && !isStopping)) {
                 List<Attempt> suspects = statements.running.stream()
                         .filter(attempt -> byteCount - attempt.minBytes > MIN_GROWTH_BYTES)
                         .toList();
                 for (Attempt attempt : suspects) {
                     if (!attempt.isExceeded
-                            && (attempt.equals(suspects.getLast()) || attempt.exemptionCount >= MAX_EXEMPTION_COUNT)) {
+                            && (exceedsHardLimit
+                                    || attempt.equals(suspects.getLast())
+                                    || attempt.exemptionCount >= MAX_EXEMPTION_COUNT)) {
                         attempt.hasOverlapped = statements.running.size() > 1;
                         attempt.exceededAtNanos = nowNanos;
                         attempt.isExceeded = true;

@@ -101,6 +101,7 @@ class StatementLimitsTest {
 
     @Test
     void olderStatementOutlastsAnOversizedOne() {
+        nativeBytes.set(2 * GIB);
         CompletableFuture<Boolean> firstPoll = new CompletableFuture<>();
         NativeMemoryGuard guard = new NativeMemoryGuard(2 * GIB, () -> {
             long byteCount = nativeBytes.get();
@@ -116,7 +117,7 @@ class StatementLimitsTest {
         assertFails(
                 () -> guard.call(() -> {
                     // The allocator keeps what an interrupted run has freed.
-                    nativeBytes.addAndGet(3 * GIB);
+                    nativeBytes.addAndGet(GIB / 2);
                     return CancellationScope.callDatabase(
                             database, connection -> Database.query(connection, ENDLESS_SQL, _ -> true));
                 }),
@@ -125,6 +126,26 @@ class StatementLimitsTest {
 
         assertFails(() -> CarpoolException.joinOrThrow(older), ErrorCode.QUERY_CANCELED);
         assertThat(runCount).hasValue(1);
+    }
+
+    @Test
+    void olderStatementIsInterruptedFarAboveTheLimitWhileANewerOneStops() {
+        AtomicBoolean isGrowing = new AtomicBoolean();
+        NativeMemoryGuard guard =
+                new NativeMemoryGuard(2 * GIB, () -> nativeBytes.addAndGet(isGrowing.get() ? GIB : 0));
+        CompletableFuture<Boolean> newerEnd = new CompletableFuture<>();
+
+        guard.call(() -> {
+            if (runCount.get() > 0) {
+                return "repeated";
+            }
+            Thread.startVirtualThread(() -> guard.call(() -> !isGrowing.getAndSet(true) && newerEnd.join()));
+            return runQuery(ENDLESS_SQL);
+        });
+        long peakBytes = nativeBytes.get();
+        newerEnd.complete(true);
+
+        assertThat(peakBytes).isLessThanOrEqualTo(6 * GIB);
     }
 
     @Test
