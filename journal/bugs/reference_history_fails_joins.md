@@ -6,9 +6,9 @@
 
 **Cause:** Each copy had the old and the new row of every update in the retained history, and that counted against the size limit.
 
-**Fix:** If a copy, or a hub's changes for another, exceed a limit or DuckDB's memory, the sender exports the tables as of their last change. A hub stores its own copy in the same way.
+**Fix:** If a copy, or a hub's changes for another, exceed a limit or DuckDB's memory, the sender exports the tables as of their last change.
 
-**What failed on the way:** Nothing.
+**What failed on the way:** Storing such a copy too caused [hub_restart_drops_history_for_offline_site](hub_restart_drops_history_for_offline_site.md).
 
 **Cost:** The receiver cannot read earlier versions, so open transactions and older data of offline sites cannot be joined there. The first attempt is wasted. A history just below the limit is still copied, stored and restored whole.
 

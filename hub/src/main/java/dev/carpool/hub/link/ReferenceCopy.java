@@ -178,6 +178,14 @@ final class ReferenceCopy {
                 latestCommitVersion, omittedAgeMs, export.baseVersion(), layout, export.tables(), precedesMerge);
     }
 
+    /** Like {@link #exportReport} without a confirmation, but throws if the history is too large. */
+    ChangeReport exportHistory(long fromVersion, long laterVersion) {
+        long oldestVersion = baseVersion;
+        Export export = exportTables(
+                fromVersion, fromVersion < oldestVersion ? oldestVersion : 0, laterVersion, MAX_EXPORT_BYTES);
+        return new ChangeReport(0, 0, export.baseVersion(), layout, export.tables());
+    }
+
     /** Falls back on a copy without history if the rows exceed {@code maxBytes} or DuckDB's memory. */
     Export exportWithinLimit(long fromVersion, long laterVersion, long maxBytes) {
         long oldestVersion = baseVersion;

@@ -89,7 +89,8 @@ final class ReferenceFiles {
         }
         ChangeReport report;
         try {
-            report = copy.exportReport(isContinued ? copyVersion : 0, toVersion, 0, 0, false);
+            // A copy without history must not replace files that have the version of an offline site.
+            report = copy.exportHistory(isContinued ? copyVersion : 0, toVersion);
         } catch (CarpoolException e) {
             oversizedCopy = e.getCode() == ErrorCode.PROGRAM_LIMIT_EXCEEDED ? copy : null;
             throw e;

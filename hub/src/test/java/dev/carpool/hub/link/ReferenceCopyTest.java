@@ -13,8 +13,11 @@ import dev.carpool.storage.replica.HistoryTable;
 import dev.carpool.transport.codec.Compression;
 import dev.carpool.transport.protocol.ChangeReport;
 import dev.carpool.transport.protocol.ReferenceLayout;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ReferenceCopyTest {
     private static final CatalogSnapshot CATALOG = TestingLinkCluster.CATALOG.getSnapshot();
@@ -26,7 +29,7 @@ class ReferenceCopyTest {
             FROM range(1, 11) a(v), range(1000) b(id), range(2) c(removed) WHERE v + removed <= 10)""";
 
     @Test
-    void exportOmitsAHistoryThatExceedsTheLimit() {
+    void exportOmitsAHistoryThatExceedsTheLimitButTheFileKeepsIt(@TempDir Path directory) throws IOException {
         try (Database database = Database.openInMemory()) {
             HistorySchema schema = new HistorySchema(database);
             ReferenceCopy source = new ReferenceCopy(database, schema, CATALOG, LAYOUT, 1, 1);
@@ -58,6 +61,11 @@ class ReferenceCopyTest {
             assertThat(source.exportWithinLimit(9, 12, 100_000).baseVersion()).isZero();
             assertThatThrownBy(() -> source.exportWithinLimit(0, 12, 1000))
                     .hasFieldOrPropertyWithValue("code", ErrorCode.PROGRAM_LIMIT_EXCEEDED);
+
+            ReferenceFiles files = new ReferenceFiles(directory);
+            files.storeCopy(source);
+            assertThat(files.readParts(CATALOG).getFirst().report().baseVersion())
+                    .isEqualTo(1);
         }
     }
 }
