@@ -12,4 +12,4 @@
 
 **Cost:** A site whose clock runs fast, rather than jumps, keeps the writes from before the drop by as much as it has gained since its start. The bug remains if the site restarted during its outage, and its first hub has not set its wall clock since the suspension. That site gets the same messages as one whose clock is ahead; see [late_commits_follow_site_clock](late_commits_follow_site_clock.md).
 
-**Test:** `StoreSchemaChangeTest.keepsTheLateRowsOfADropThatASuspendedHubDates`.
+**Test:** `StoreSchemaChangeTest.keepsTheLateRowsOfADropThatASuspendedHubDates`. `keepsTheLateRowsIfTheFirstHandshakeIsWithASuspendedHub` is expected to fail.

@@ -198,6 +198,43 @@ class SignedStateRestoreIT extends RestoreTestBase {
         assertThat(readSiteUsers().users()).extracting(User::name).containsExactly("carpool");
     }
 
+    @Test
+    @ExpectedToFail(value = "granting_site_voids_offline_revocation", withExceptions = AssertionError.class)
+    void restoredUsersDoNotReviveASourceThatOnlyAnOfflineSiteKnowsAsRemoved() throws Exception {
+        ClusterUsers users = new ClusterUsers(testing.clusterDirectory);
+        users.setUser(new Account("till", "source", 1, Map.of(), null, null));
+        List<String> names = List.of("hub-1", COORDINATOR);
+        for (String name : names) {
+            backUpNode(name);
+        }
+        users.removeUser("till");
+        users.setUser(new Account("ana", "analyst", 0, Map.of(), null, null));
+        while (!users.awaitNodes().isEmpty()) {
+            Thread.sleep(100);
+        }
+        testing.cluster.stop();
+        for (String name : names) {
+            restoreNode(name);
+        }
+        testing.cluster.startNodes(List.of(getNode("hub-1"), getNode(COORDINATOR), getNode("site-0")));
+
+        try (ClusterClient client = new ClusterClient(testing.cluster.readClusterFile())) {
+            UserRoutes.UserListStatus restored = client.getUsers();
+            List<User> restoredUsers =
+                    restored.users().stream().map(UserDefinition::toUser).toList();
+            while (client.replaceUsers(restored.version(), restoredUsers)
+                    .pendingNodes()
+                    .contains("site-0")) {
+                Thread.sleep(100);
+            }
+            testing.cluster.startNodes(List.of(getNode("site-1")));
+            while (!client.getUsers().pendingNodes().isEmpty()) {
+                Thread.sleep(100);
+            }
+        }
+        assertThat(readSiteUsers().users()).extracting(User::name).doesNotContain("till");
+    }
+
     private UserList readSiteUsers() throws IOException {
         return new LiveUsers(NodeFile.read(testing.clusterDirectory.getNodeFile("site-1"))).get();
     }

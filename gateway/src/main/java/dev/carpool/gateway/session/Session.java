@@ -94,7 +94,8 @@ public final class Session {
         this.service = service;
         this.catalog = catalog;
         this.client = client;
-        Map<String, String> initialSettings = new HashMap<>(client.user().settings());
+        Map<String, String> initialSettings =
+                removeIgnoredDefaults(client.user().settings());
         initialSettings.putAll(client.startupSettings());
         settings = new SessionSettings(client.user().name(), initialSettings);
         relations = new SessionRelations(client.user(), service.getNamespaces(), client.audit());
@@ -103,14 +104,21 @@ public final class Session {
         tableCommands = new TableCommands(relations, clusterQueries, client.copyInput());
     }
 
-    /** Throws the error of SET unless a session accepts all of the values. */
+    /** Throws the error of SET unless a session accepts all of the values as a user's defaults. */
     public static void checkSettings(Map<String, String> values) {
-        values.forEach(SessionSettings::normalizeValue);
+        removeIgnoredDefaults(values).forEach(SessionSettings::normalizeValue);
     }
 
     /** Returns the settings of a new session of the user, by display name. */
     public static Map<String, String> getDefaultSettings(User user) {
-        return new SessionSettings(user.name(), user.settings()).getValues(false);
+        return new SessionSettings(user.name(), removeIgnoredDefaults(user.settings())).getValues(false);
+    }
+
+    /** Returns a mutable copy without an invalid {@code bytea_output}, which an earlier release stored and ignored. */
+    private static Map<String, String> removeIgnoredDefaults(Map<String, String> userDefaults) {
+        Map<String, String> values = new HashMap<>(userDefaults);
+        values.computeIfPresent("bytea_output", (_, value) -> value.equalsIgnoreCase("escape") ? value : null);
+        return values;
     }
 
     public NamedObjects<PreparedQuery> getStatements() {

@@ -316,6 +316,17 @@ class StoreSchemaChangeTest {
     void keepsTheLateRowsOfADropThatASuspendedHubDates() throws InterruptedException {
         createStore("id int PRIMARY KEY");
         store.observeClusterTime(getEpochMicros(Duration.ZERO));
+        assertKeepsALateRowAfterAHubSuspension();
+    }
+
+    @Test
+    @ExpectedToFail(value = "suspended_hub_deletes_late_writes", withExceptions = AssertionError.class)
+    void keepsTheLateRowsIfTheFirstHandshakeIsWithASuspendedHub() throws InterruptedException {
+        createStore("id int PRIMARY KEY");
+        assertKeepsALateRowAfterAHubSuspension();
+    }
+
+    private void assertKeepsALateRowAfterAHubSuspension() throws InterruptedException {
         long dropMicros = getEpochMicros(Duration.ofMinutes(-1));
         long version = upsertRow("2");
         Thread.sleep(260);

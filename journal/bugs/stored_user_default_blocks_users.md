@@ -1,0 +1,15 @@
+# A stored default of bytea_output stopped an upgraded cluster
+
+**Found by:** the tester of the last fixes.
+
+**Symptom:** Commit 9749675 had stored a user with `bytea_output = base64`. After the upgrade, `cluster up` failed, that user could not log in, and no other user could be removed.
+
+**Cause:** The fix of [bytea_output_is_ignored](bytea_output_is_ignored.md) refused values other than `hex` and `escape`, also in stored users.
+
+**Fix:** Such a default is ignored, as it was. `SET` and connection options still refuse it.
+
+**What failed on the way:** Nothing.
+
+**Cost:** A new user's invalid default is ignored too, since a topology file does not tell new users from stored ones.
+
+**Test:** `UserDefaultsTest.acceptsAnyStoredByteaOutput` fails without the fix.
