@@ -6,10 +6,10 @@
 
 **Cause:** Versions followed a site's clock if any one hub agreed. That site closed them, so the leader kept them.
 
-**Fix:** The leader or two hubs must agree with a site's clock. The bug stays open if the site commits meanwhile, or shares the leader's clock.
+**Fix:** The leader must agree with a site's clock. The bug stays open if the site commits meanwhile, or shares the leader's clock.
 
 **What failed on the way:** Requiring two hubs for commits too was considered, and not built. If the leader and one of two hubs were behind, snapshots would omit the commits of healthy sites.
 
-**Cost:** None.
+**Cost:** [slow_leader_understates_staleness](slow_leader_understates_staleness.md).
 
 **Test:** `NodeFaultTest.versionsIgnoreAClockFarAheadThatASiteSharesWithOneHub`. `versionsReturnAfterACommitFarAheadThatOneHubAgreedWith` is expected to fail.

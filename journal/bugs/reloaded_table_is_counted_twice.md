@@ -18,7 +18,7 @@ Staging tables and appenders never run an empty one.
 
 At its first start after the upgrade, a site checkpoints its database. It then raises its incarnation's number, so that hubs
 and pre-aggregates discard their data of it, if a table with commits has 122,880 rows of history. Once the site has purged
-any history, the table's live rows count too. A table that has shrunk below that, and whose history has expired, is not noticed.
+any history, every table with commits counts, but a reference table only if its live and history rows reach that number.
 
 **What failed on the way:**
 
@@ -30,7 +30,7 @@ any history, the table's live rows count too. A table that has shrunk below that
   and passes after it, also across an upgrade from both commits.
 
 **Cost:** Each inserted query also runs until its first row, which was not measured. An incarnation covers a whole site, and
-purged history leaves no evidence. So a site with a large changed table that has had updates or deletes for longer than `site.history_retention_s` sends
+purged history leaves no evidence. So a site that has had commits for longer than `site.history_retention_s` sends
 its retained data again once, without reading its source.
 
 **Test:** `TableReloadTest` and `EmptyRowGroupRepairTest` fail without their fixes. A fuzzer, which is not in the repository,

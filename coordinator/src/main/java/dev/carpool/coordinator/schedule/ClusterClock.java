@@ -59,13 +59,8 @@ final class ClusterClock {
      */
     long getVersionMicros() {
         long ownMicros = getEpochMicros();
-        // One hub may share the wrong clock of a site.
-        long witnessedMicros = reportsByHub.values().stream()
-                .map(report -> report.epochMicros() + getAgeMicros(report))
-                .sorted(Comparator.reverseOrder())
-                .skip(MIN_WITNESS_COUNT - 1)
-                .reduce(ownMicros, Math::max);
-        long maxMicros = witnessedMicros + maxSkewMicros;
+        // The hubs may share the wrong clock of a site, so they do not raise this bound.
+        long maxMicros = ownMicros + maxSkewMicros;
         return reportsByHub.values().stream()
                 .mapToLong(report -> report.siteEpochMicros() + getAgeMicros(report))
                 .filter(micros -> micros <= maxMicros)

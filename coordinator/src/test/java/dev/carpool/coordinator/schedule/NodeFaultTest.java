@@ -93,6 +93,19 @@ class NodeFaultTest {
     }
 
     @Test
+    void versionsIgnoreAClockFarAheadThatASiteSharesWithAllHubs() {
+        simulation.hubs.hubs.values().forEach(hub -> hub.clockOffset = DAY);
+        simulation.hubs.siteClockOffsets.put(2, DAY);
+        simulation.hubs.sitesWithReportedClock = IntRanges.of(2);
+        simulation.runFor(SECOND);
+
+        Submission submission = simulation.submit("SELECT 1", Sites.NONE);
+        simulation.runFor(SECOND);
+
+        assertThat(getVersionOffsetMicros(submission)).isLessThan(MINUTE_MICROS);
+    }
+
+    @Test
     @ExpectedToFail(value = "hub_and_site_clock_jump_stops_cluster", withExceptions = AssertionError.class)
     void versionsReturnAfterACommitFarAheadThatOneHubAgreedWith() {
         simulation.hubs.hubs.get("hub-1").clockOffset = DAY;

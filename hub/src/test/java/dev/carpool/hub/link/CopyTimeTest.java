@@ -85,8 +85,24 @@ class CopyTimeTest {
         assertThat(cluster.getGateway(0).getCopiedAtNanos(SITE, Long.MAX_VALUE)).isNull();
     }
 
+    @Test
+    void latestCopyOfSeveralSitesCounts() throws IOException {
+        reloadSite(0);
+        long startNanos = System.nanoTime();
+        reloadSite();
+        replaceHubs();
+        waitUntil(() -> cluster.getGateway(0).getCopiedAtNanos(IntRanges.of(0), Long.MAX_VALUE) != null);
+
+        assertThat(cluster.getGateway(0).getCopiedAtNanos(SITE.union(IntRanges.of(0)), Long.MAX_VALUE))
+                .isBetween(startNanos, System.nanoTime());
+    }
+
     private long reloadSite() {
-        VersionedStore store = cluster.getSite(1).store();
+        return reloadSite(1);
+    }
+
+    private long reloadSite(int siteId) {
+        VersionedStore store = cluster.getSite(siteId).store();
         store.fence("The test replaces the rows.");
         store.recover(TableLoader.EMPTY);
         return store.getLatestCommitVersion();

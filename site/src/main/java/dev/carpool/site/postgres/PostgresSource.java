@@ -302,12 +302,18 @@ public final class PostgresSource implements SiteSource {
             state.copyError = error.getMessage();
             Duration delay = MIN_RETRY_DELAY.plus(sessionDuration.multipliedBy(FAILED_COPY_DELAY_FACTOR));
             return Collections.min(List.of(delay, MAX_RETRY_DELAY));
-        } else if (error instanceof SQLException
+        } else if (error instanceof SQLException sqlError
+                && !isConnectionLoss(sqlError)
                 && Objects.requireNonNull(session).isCopying()
                 && store.findUnavailableReason().isPresent()) {
             state.copyError = error.getMessage();
         }
         return MIN_RETRY_DELAY;
+    }
+
+    /** SQLSTATE class 08 is a connection error, and 57P the server's termination of a connection. */
+    private static boolean isConnectionLoss(SQLException error) {
+        return String.valueOf(error.getSQLState()).matches("(08|57P).*");
     }
 
     /** Returns whether the server cannot decode a change, at which every later stream would end too. */

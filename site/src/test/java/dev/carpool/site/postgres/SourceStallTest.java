@@ -62,6 +62,25 @@ class SourceStallTest extends TestingSourceBase {
     }
 
     @Test
+    void retryAfterALostConnectionCountsAsACopy() throws SQLException {
+        createSite("CREATE TABLE t (id int PRIMARY KEY)");
+        String waitingSql = "FROM pg_stat_activity WHERE datname = current_database()"
+                + " AND backend_type = 'walsender' AND wait_event = 'transactionid'";
+        try (Connection writer = server.connect()) {
+            // The creation of a slot waits for this transaction.
+            Database.execute(writer, "BEGIN; SELECT pg_current_xact_id()");
+            site.start();
+            site.waitUntilSourceHasRow("SELECT 1 " + waitingSql);
+            site.execute("CREATE TABLE first_sender AS SELECT pid " + waitingSql);
+            site.execute("SELECT pg_terminate_backend(pid) FROM first_sender");
+            site.waitUntilSourceHasRow("SELECT 1 " + waitingSql + " AND pid NOT IN (TABLE first_sender)");
+
+            assertThat(site.source.findUnavailableReason().orElseThrow()).matches(PostgresSource::isCopying);
+        }
+        site.awaitVersion();
+    }
+
+    @Test
     void reportsACopyThatTheServerRefusesAsFailed() throws SQLException {
         createSite("CREATE TABLE t (id int PRIMARY KEY)");
         site.urlOptions = "slot=slot_of_other_database";

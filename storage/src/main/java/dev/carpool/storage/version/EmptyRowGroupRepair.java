@@ -29,9 +29,7 @@ final class EmptyRowGroupRepair {
         boolean hasPurgedHistory = state.oldestVersion() > incarnation.firstNumber();
         List<String> suspectTableNames = tables.stream()
                 .filter(table -> state.hasCommits(table.getSchema().name()))
-                .filter(table -> countRows(database, table.getHistorySql())
-                                + (hasPurgedHistory ? countRows(database, table.getLiveSql()) : 0)
-                        >= ROW_GROUP_ROW_COUNT)
+                .filter(table -> isSuspect(database, table, hasPurgedHistory))
                 .map(table -> table.getSchema().name())
                 .toList();
         if (suspectTableNames.isEmpty()) {
@@ -42,6 +40,18 @@ final class EmptyRowGroupRepair {
                 incarnation.number(),
                 suspectTableNames);
         return state.withChangedIncarnation(incarnation.withNumber(incarnation.number() + 1));
+    }
+
+    /**
+     * After a purge, a small table may once have been large. Only a reference table is then judged by its present size,
+     * since a new incarnation of its site also invalidates the joined data of every offline site.
+     */
+    private static boolean isSuspect(Database database, VersionedTable table, boolean hasPurgedHistory) {
+        if (hasPurgedHistory && !table.getSchema().isReference()) {
+            return true;
+        }
+        long liveRowCount = hasPurgedHistory ? countRows(database, table.getLiveSql()) : 0;
+        return countRows(database, table.getHistorySql()) + liveRowCount >= ROW_GROUP_ROW_COUNT;
     }
 
     private static long countRows(Database database, String tableSql) {

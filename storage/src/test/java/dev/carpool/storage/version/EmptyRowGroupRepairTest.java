@@ -4,11 +4,15 @@ import static dev.carpool.storage.version.TestingStore.deleteSale;
 import static dev.carpool.storage.version.TestingStore.upsertSale;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.carpool.core.config.Settings;
 import dev.carpool.storage.Database;
+import dev.carpool.storage.schema.SchemaParser;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -59,15 +63,34 @@ class EmptyRowGroupRepairTest {
         assertThat(site.store.findUnavailableReason()).isEmpty();
     }
 
+    @Test
+    void upgradeAfterAPurgeRaisesTheIncarnationForASmallSiteTable() {
+        deleteStoredSale();
+        purgeHistory();
+
+        upgradeStore();
+
+        assertThat(site.store.getIncarnation()).isEqualTo(incarnation + 1);
+    }
+
     @ParameterizedTest
     @CsvSource({"122879, 0", "122880, 1"})
-    void upgradeAfterAPurgeRaisesTheIncarnationOnlyForALargeTable(int rowCount, int expectedIncrement) {
-        site.database.execute(
-                "INSERT INTO live.sales BY NAME SELECT 1 AS \"$version\" FROM range(%d)".formatted(rowCount));
-        deleteStoredSale();
-        site.advanceClock(Duration.ofDays(1));
-        site.store.closeVersion(site.getWallVersion());
-        site.store.purgeHistory();
+    void upgradeAfterAPurgeRaisesTheIncarnationOnlyForALargeReferenceTable(
+            int rowCount, int expectedIncrement, @TempDir Path directory) {
+        site.close();
+        site = new TestingStore(
+                directory,
+                TableLoader.EMPTY,
+                0,
+                SchemaParser.parse("CREATE TABLE products (id int PRIMARY KEY)", Set.of("products"), Settings.EMPTY));
+        incarnation = site.store.getIncarnation();
+        site.commit(new Change("products", Change.Operation.UPSERT, List.of("0")));
+        site.store.flush();
+        site.database.execute("INSERT INTO live.products BY NAME SELECT id, 1 AS \"$version\" FROM range(1, %d) r(id)"
+                .formatted(rowCount));
+        site.commit(new Change("products", Change.Operation.UPSERT, List.of("0")));
+        site.store.flush();
+        purgeHistory();
 
         upgradeStore();
 
@@ -81,6 +104,12 @@ class EmptyRowGroupRepairTest {
         upgradeStore();
 
         assertThat(site.store.getIncarnation()).isEqualTo(incarnation);
+    }
+
+    private void purgeHistory() {
+        site.advanceClock(Duration.ofDays(1));
+        site.store.closeVersion(site.getWallVersion());
+        site.store.purgeHistory();
     }
 
     private void deleteStoredSale() {

@@ -16,7 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 
-/** A store of site 7 in a directory, with a manual clock. */
+/** A store in a directory, by default of site 7, with a manual clock. */
 final class TestingStore implements AutoCloseable {
     static final Catalog CATALOG = SchemaParser.parse("""
             CREATE TABLE sales (site_id int, receipt_id bigint, line int, day date NOT NULL, amount numeric(8,2),
@@ -35,7 +35,16 @@ final class TestingStore implements AutoCloseable {
     boolean hasHubs;
     WriteTracker writes = new WriteTracker();
 
+    private final int siteId;
+    private final Catalog catalog;
+
     TestingStore(Path directory, TableLoader loader) {
+        this(directory, loader, 7, CATALOG);
+    }
+
+    TestingStore(Path directory, TableLoader loader, int siteId, Catalog catalog) {
+        this.siteId = siteId;
+        this.catalog = catalog;
         this.dataDirectory = directory.resolve("data");
         this.markerFile = directory.resolve("marker");
         this.loader = loader;
@@ -49,7 +58,7 @@ final class TestingStore implements AutoCloseable {
         try {
             store = VersionedStore.open(
                     database,
-                    StoreOptions.of(dataDirectory, markerFile, 7, CATALOG, settings)
+                    StoreOptions.of(dataDirectory, markerFile, siteId, catalog, settings)
                             .withClock(now::get)
                             .withHubs(hasHubs)
                             .withWriteTracker(writes),
