@@ -163,3 +163,30 @@ waits of up to 252 s and stale answers, and the second had 17 terms.
   first transfers of waiting queries from the log. In the earlier run's ledger, the one large transfer after the return was 82 kB, or about 21%.
 - **A slow hub.** The first run missed, with +45% and +27%, while each burst was faster than the one before. A second control now precedes the
   faults. It also warms the JVMs, so the later pass cannot be credited to the closing of replaced windows alone.
+
+## Figures up to commit 9749675 that later runs replaced
+
+All 12 nodes share 10 cores, so a burst is limited by CPU time, of which JIT compilation takes about a third when cold.
+
+| Fault | Cold: longest wait | Cold: site bytes | Warm: longest wait | Warm: site bytes |
+| --- | --- | --- | --- | --- |
+| None | 41.5 s | 1,093 kB | 16.6 s | 48 kB |
+| Killed | **+8.4 s** | +4.9% | +2.4 s | **+9 kB** |
+| Paused | **+5.1 s** | +2.0% | +0.5 s | **+17 kB** |
+| Cut off | +4.2 s | **+10.3%** | +0.7 s | **+19 kB** |
+| Wiped | **+9.3 s** | -7.8% | -0.5 s | **+32 kB** |
+
+No query failed. Bold figures miss the limit of 5 s or 10%. With the first background copies, the bytes differ by -10% to +49% cold, and by -92% to -59% warm.
+
+| Case | Figures | Verdict |
+| --- | --- | --- |
+| Leader killed, paused, partitioned in any direction, or cut off from the hubs | First answer after 1.1 to 2.1 s; longest gap 1.3 to 2.3 s | Holds |
+| A coordinator or a store with an empty or old disk; every node killed; the hubs wiped in turn | No query failed, and no answer changed. | Hold |
+| A store offline, also with its hub killed | Every covered probe stale and naming it; 987 or more of the burst's 1,000 answered | Holds |
+| Site 0 offline, for minutes or a scaled 4 hours | Every join stale and naming it; 6.0 kB to catch up on 1,374 changed rows | Holds |
+| A store offline for a scaled 4 hours | Every covered probe stale and naming it; no column sent again. It then sent 132 kB, or 53% of what it had sent before. That includes the first transfers of the queries that waited for it. | **Misses** 25% |
+| All hubs or all nodes restarted | At most 0.2% of a cold start's bytes more than without a restart | Holds |
+| The same with a store or site 0 offline | Every covered probe stale and naming the site | Holds |
+| A store restarts, with retained columns | Down for 14 s; snapshots at most 13 s old | Holds |
+| Clocks skewed, and jumping | Versions up to 420 s off; no fresh answer omitted a commit older than 28 s | Holds |
+| A hub, a coordinator or a site added and removed | No query failed. | Holds |

@@ -228,3 +228,21 @@ checker reports the two cases separately, and found none at a site that was read
 Overload and 429, cancellation and timeouts, the PostgreSQL protocol and source, results of several pages, large
 transfers, slow or lossy links, full disks, a store with an old disk, membership changes, five coordinators, and the
 ledger against an outside count of bytes. Each timing comes from one or two runs.
+
+## The runs at commit a9b8e0cf
+
+At commit a9b8e0cf, no run had a wrong answer, a lost query or transaction, or an understated age. **One rule was violated:**
+a psql statement failed with 08006, because all hubs were killed just after its query had succeeded, and a page's read is
+retried [for only 5 s](../docs/postgres-protocol.md#statements). Each run had 6 shared cores of a 32-core AMD EPYC machine at a load
+average of 42 to 94, so its waits mean little.
+
+| Options of `run` | Faults | Transactions | HTTP queries | psql queries | Violations |
+| --- | --- | --- | --- | --- | --- |
+| `--seed 21 --seconds 480 --psql` | 18, of all 16 kinds | 5,925 | 4,328 | 475 | 0 |
+| `--seed 22 --seconds 480 --psql --faults retention --scale 2` | 17, of all 13 kinds | 6,689 | 4,386 | 477 | **1** |
+| `--seed 23 --seconds 90 --upgrade-from` 0ee5987 | 1 | 1,041 | 816 | | 0 |
+| The same with `--seed 24 --crash` | 1 | 1,065 | 823 | | 0 |
+| `--seed 25 --seconds 100 --psql --set sharing=window --set admission.max_active_queries=60` | 5 | 1,214 | 932, and 968 refusals | 99 | 0 |
+| `--seed 26 --seconds 120 --psql --query-mix additive --set retention.materialization=never` | 5 | 1,310 | 1,084 | 119 | 0 |
+
+The last four had `CARPOOL_JAVA_OPTIONS=-XX:TieredStopAtLevel=1`. `plant-defects` caught all 21 defects in the first record.
