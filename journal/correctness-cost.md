@@ -31,3 +31,19 @@ bin/carpool replay --cluster cluster/cluster.json --data data --workload mixed -
 - Only the bold rows lie outside the range of 9749675. That range is wide because of its first run, when the host was busiest.
   In the other two pairs bf842322 is worse in every measure, so a cost of about 15% is likely real.
 - The handshakes have grown by the signed configuration, the list of sites and the clocks. No row was broken down by fix.
+
+## Commit latency
+
+One client sent 3,000 transactions of 10 upserts, each with an idempotency key, one after another to an embedded site of a new
+cluster without queries. The machine and the order of runs were as above.
+
+| Runs 1, 2, 3 | 9749675 | bf842322 | Ratio of medians |
+| --- | --- | --- | --- |
+| p50, ms | 3.11, 3.09, 2.03 | 3.52, 3.21, 2.21 | 1.04 |
+| p99, ms | 8.5, 8.7, 7.6 | 10.7, 11.3, 7.9 | 1.26 |
+
+## 64 sites and a hub crash
+
+Commit bf842322 also replayed 90 s of the mixed workload on 60 stores, 4 warehouses, 3 hubs and 3 coordinators. One hub was killed
+during the cold burst. All 2,300 queries were answered during 701 commits, and the oracle agreed with all 580 sampled answers. The
+machine was shared, at a load average above 100, so the median wait of 68 s means little.

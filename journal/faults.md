@@ -190,3 +190,10 @@ No query failed. Bold figures miss the limit of 5 s or 10%. With the first backg
 | A store restarts, with retained columns | Down for 14 s; snapshots at most 13 s old | Holds |
 | Clocks skewed, and jumping | Versions up to 420 s off; no fresh answer omitted a commit older than 28 s | Holds |
 | A hub, a coordinator or a site added and removed | No query failed. | Holds |
+| A hub throttled, or behind 1 Mbit/s | Median wait 2.35 and 2.58 s, against 2.75 s before and 2.79 s after; peak memory +4 MiB. The remaining hubs could use its cores. | Hold |
+| A slow fsync at a site, a hub or the leader | Longest wait 7.3 s | Holds |
+| A link at 1 Mbit/s with 2% loss | No extra wait; snapshots at most 6.7 s old | Holds |
+| A full disk on each role (`disk_faults.py`) | Explicit errors; recovery within 3.0 s; all 365 answers exact | Holds |
+| Two clients stop reading (`query_limits.py`) | The other 299 queries took 1.78 s, against 1.93 s. | Holds |
+| One of 300 queries fails; a consumer is cancelled or times out | The others succeeded. | Holds |
+| SQL, a transaction or a result past its limit | Refused within 0.9 s, or 4.4 s for a generated result. A window function over 20 million rows exceeds no limit, but [takes over a minute](../journal/bugs/large_window_function_times_out.md). | **Misses** its timeout of 60 s |

@@ -10,6 +10,6 @@
 
 **What failed on the way:** The limit cannot go at site 0 too, since nearly every upgrade would then stop the joins on offline stores. The changelog has the manual repair for a reference table that has shrunk.
 
-**Cost:** Every site with commits and expired history sends its retained data again once.
+**Cost:** Every site with commits and expired history sends its retained data again once. See also [upgraded_site_is_not_retained_again](upgraded_site_is_not_retained_again.md) and [outdated_backup_across_upgrade](outdated_backup_across_upgrade.md).
 
 **Test:** `EmptyRowGroupRepairTest.upgradeAfterAPurgeRaisesTheIncarnationForASmallSiteTable` fails without the fix.
