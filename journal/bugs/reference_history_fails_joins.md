@@ -12,4 +12,4 @@
 
 **Cost:** The receiver cannot read earlier versions, so open transactions and older data of offline sites cannot be joined there. The first attempt is wasted. A history just below the limit is still copied, stored and restored whole.
 
-**Test:** `ReferenceCopyTest` and `ReferenceStoreTest.theSourceOmitsAHistoryThatExceedsItsLimit`.
+**Test:** `ReferenceCopyTest` and `ReferenceStoreTest.theSourceOmitsAHistoryThatExceedsItsLimit`. The former fails without the hub's fallback, and also if the export for a peer bypasses it.

@@ -12,4 +12,4 @@
 
 **Cost:** None.
 
-**Test:** That of staleness_omits_unread_sites; this trigger has none of its own.
+**Test:** `NodeFaultTest.stalenessCoversAnUnreadSiteIfTheLeaderIsFarBehind` is expected to fail: the answer reports 5 s instead of 15 s. Its control, with a leader 3 minutes behind, passes.

@@ -12,4 +12,4 @@
 
 **Cost:** None.
 
-**Test:** None.
+**Test:** `OfflineReadTest.newIncarnationIsRetainedWithoutAQuery` is expected to fail. Its control, which repeats the query, passes.

@@ -222,6 +222,35 @@ class NodeFaultTest {
                 .isGreaterThanOrEqualTo(TimeUnit.NANOSECONDS.toMillis(omittedNanos));
     }
 
+    @Test
+    void stalenessCoversAnUnreadSiteIfTheLeaderIsBehindWithinTheSkewLimit() {
+        verifyStalenessOfUnreadSite(Duration.ofMinutes(-3));
+    }
+
+    @Test
+    @ExpectedToFail(value = "slow_leader_understates_staleness", withExceptions = AssertionError.class)
+    void stalenessCoversAnUnreadSiteIfTheLeaderIsFarBehind() {
+        verifyStalenessOfUnreadSite(Duration.ofMinutes(-30));
+    }
+
+    private void verifyStalenessOfUnreadSite(Duration leaderClockOffset) {
+        int unreadSiteId = TestingHubs.SITE_COUNT;
+        simulation.hubs.sitesWithReportedClock = IntRanges.range(0, TestingHubs.SITE_COUNT + 1);
+        runQuery();
+        simulation.loop.setClockOffset(leaderClockOffset);
+        simulation.hubs.setSiteOffline(unreadSiteId, true);
+        simulation.runFor(Duration.ofSeconds(15));
+
+        Submission submission = simulation.submit("SELECT 1", Sites.NONE);
+        simulation.runFor(SECOND);
+
+        QueryOutcome outcome = submission.outcome.resultNow();
+        long omittedNanos = submission.completedAtNanos
+                - simulation.hubs.getFirstOmittedCommitNanos(unreadSiteId, outcome.snapshotVersion());
+        // The tolerance of 100 ms is for a clock report's time in transit.
+        assertThat(outcome.stalenessMs()).isGreaterThanOrEqualTo(TimeUnit.NANOSECONDS.toMillis(omittedNanos) - 100);
+    }
+
     private void reportFutureCommits(IntRanges sites, Duration offset) {
         long version = simulation.loop.getTrueEpochMicros() + TimeUnit.MICROSECONDS.convert(offset);
         simulation.hubs.futureCommitVersions =

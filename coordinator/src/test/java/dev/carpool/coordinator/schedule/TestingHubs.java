@@ -186,6 +186,8 @@ final class TestingHubs implements HubCaller {
         boolean isCpuSaturated;
         boolean isDiskStalled;
         Duration clockOffset = Duration.ZERO;
+        /** The hub cannot compute a part below this version, as for a join with tables that it copied without history. */
+        long referenceBaseVersion;
     }
 
     TestingHubs(TestingEventLoop loop, Random random, Topology topology) {
@@ -513,6 +515,9 @@ final class TestingHubs implements HubCaller {
                         || window.releasedCovers.contains(fragment.coverIndex())) {
                     // A running attempt that sees this reports an error that the simulation does not accept.
                     throw new CarpoolException(ErrorCode.INTERNAL_ERROR, "Fragment or cover was released");
+                }
+                if (version < hubs.get(part.hub()).referenceBaseVersion) {
+                    throw new CarpoolException(ErrorCode.SNAPSHOT_TOO_OLD, "Reference tables lack version=" + version);
                 }
                 if (!cover.slice().definition().determinedKeys().isEmpty()) {
                     violationCount++;

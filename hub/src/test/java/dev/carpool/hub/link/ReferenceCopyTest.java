@@ -58,6 +58,9 @@ class ReferenceCopyTest {
                         .hasSameElementsAs(TestingLinkCluster.queryRows(
                                 database, source.getTable("suppliers").getSnapshotSql(11)));
             }
+            assertThat(source.exportReport(0, 12, 10, 0, false).baseVersion())
+                    .as("a later copy for a peer skips the history that was too large")
+                    .isEqualTo(10);
             assertThat(source.exportWithinLimit(9, 12, 100_000).baseVersion()).isZero();
             assertThatThrownBy(() -> source.exportWithinLimit(0, 12, 1000))
                     .hasFieldOrPropertyWithValue("code", ErrorCode.PROGRAM_LIMIT_EXCEEDED);

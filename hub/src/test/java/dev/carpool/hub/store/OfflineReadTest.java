@@ -253,6 +253,37 @@ class OfflineReadTest {
         }
     }
 
+    @Test
+    void newIncarnationIsRetainedAfterAQuery() {
+        verifyNewIncarnationIsRetained(true);
+    }
+
+    @ExpectedToFail(value = "upgraded_site_is_not_retained_again", withExceptions = AssertionError.class)
+    @Test
+    void newIncarnationIsRetainedWithoutAQuery() {
+        verifyNewIncarnationIsRetained(false);
+    }
+
+    /** The site raises its incarnation and keeps its rows, as at an upgrade. It then stays connected for 10 minutes. */
+    private void verifyNewIncarnationIsRetained(boolean isQueryRepeated) {
+        try (TestingHub hub = new TestingHub(sources, TestingHub.ADAPTIVE, directory)) {
+            hub.verifyRead(TOTAL_SLICE, 1);
+            hub.gateway.knownIncarnations.put(1, sources.incarnations.merge(1, 1L, Long::sum));
+            long version = sources.insert(1, 3);
+            if (isQueryRepeated) {
+                hub.verifyRead(TOTAL_SLICE, version);
+            }
+            for (int minute = 0; minute < 10; minute++) {
+                hub.nanos.addAndGet(Duration.ofMinutes(1).toNanos());
+                hub.store.advanceSites(SITE, version).join();
+                hub.runMaintenance();
+            }
+
+            assertThat(findOfflineVersion(hub, TOTAL_SLICE)).isEqualTo(version);
+            hub.verifyRead(TOTAL_SLICE, version);
+        }
+    }
+
     private long readBothAggregates(TestingHub hub) {
         hub.verifyRead(MAX_SLICE, sources.getVersion());
         hub.verifyRead(MAX_TOTAL_SLICE, sources.getVersion());
