@@ -195,7 +195,7 @@ class SignedStateRestoreIT extends RestoreTestBase {
                 Thread.sleep(100);
             }
         }
-        assertThat(readSiteUsers().users()).extracting(User::name).containsExactly("carpool");
+        assertThat(readSiteUsers("site-1").users()).extracting(User::name).containsExactly("carpool");
     }
 
     @Test
@@ -222,9 +222,9 @@ class SignedStateRestoreIT extends RestoreTestBase {
             UserRoutes.UserListStatus restored = client.getUsers();
             List<User> restoredUsers =
                     restored.users().stream().map(UserDefinition::toUser).toList();
-            while (client.replaceUsers(restored.version(), restoredUsers)
-                    .pendingNodes()
-                    .contains("site-0")) {
+            // site-1 must start only after the new version has reached the hub, or it would report the removal in time.
+            while (readSiteUsers("site-0").users().stream().map(User::name).anyMatch("ana"::equals)) {
+                client.replaceUsers(restored.version(), restoredUsers);
                 Thread.sleep(100);
             }
             testing.cluster.startNodes(List.of(getNode("site-1")));
@@ -232,11 +232,11 @@ class SignedStateRestoreIT extends RestoreTestBase {
                 Thread.sleep(100);
             }
         }
-        assertThat(readSiteUsers().users()).extracting(User::name).doesNotContain("till");
+        assertThat(readSiteUsers("site-1").users()).extracting(User::name).doesNotContain("till");
     }
 
-    private UserList readSiteUsers() throws IOException {
-        return new LiveUsers(NodeFile.read(testing.clusterDirectory.getNodeFile("site-1"))).get();
+    private UserList readSiteUsers(String siteName) throws IOException {
+        return new LiveUsers(NodeFile.read(testing.clusterDirectory.getNodeFile(siteName))).get();
     }
 
     private void awaitSiteList() throws Exception {
