@@ -267,6 +267,29 @@ class AccessControlTest {
     }
 
     @Test
+    void auditLogNamesTheViewsThatCascadeDrops() throws SQLException {
+        setExtraUsers(createAnalyst("kim", Map.of(), new Privileges(null, Map.of())));
+        try (Connection kim = connect("kim", "");
+                Connection bob = connect("bob", "")) {
+            kim.createStatement().execute("CREATE VIEW base_a AS SELECT 1 AS n; CREATE VIEW base_b AS SELECT 1 AS n");
+            bob.createStatement()
+                    .execute("CREATE VIEW direct_a AS TABLE base_a; CREATE VIEW indirect_a AS TABLE direct_a;"
+                            + " CREATE VIEW direct_b AS TABLE base_b");
+            kim.createStatement().execute("BEGIN; DROP VIEW base_b CASCADE; ROLLBACK");
+            // direct_a exists before and after this transaction, but bob's view of that name is dropped.
+            kim.createStatement().execute("BEGIN; DROP VIEW base_a CASCADE; CREATE VIEW direct_a AS SELECT 2; COMMIT");
+        }
+        assertThat(cluster.send(0, "kim", "POST", "/v1/views", "{\"sql\": \"DROP VIEW base_b, direct_a CASCADE\"}")
+                        .status())
+                .isEqualTo(200);
+        setExtraUsers();
+
+        assertThat(findRecords("operator", "/v1/audit?user=kim&action=view_dropped", "detail"))
+                .containsExactlyInAnyOrder(
+                        "base_a CASCADE", "direct_a", "indirect_a", "base_b, direct_a CASCADE", "direct_b");
+    }
+
+    @Test
     void viewCannotBreakTheCatalogQueriesOfOtherUsers() throws SQLException {
         try (Connection ann = connect("ann", "");
                 Connection bob = connect("bob", "")) {

@@ -19,6 +19,7 @@ import dev.carpool.core.syntax.Lexer;
 import dev.carpool.core.syntax.Token;
 import dev.carpool.sql.QueryDescription;
 import dev.carpool.sql.value.SqlErrors;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -27,6 +28,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /** Decides which relations exist for a requester, and commits its changes of views. */
@@ -121,8 +123,12 @@ public final class Namespaces {
         applyChanges(state, requester);
     }
 
-    /** Commits all of the requester's view changes, or none. Only after TRANSACTION_RESOLUTION_UNKNOWN may they still commit. */
-    public void commitViewChanges(Requester requester) {
+    /**
+     * Commits all of the requester's view changes, or none. Only after TRANSACTION_RESOLUTION_UNKNOWN may they still commit.
+     *
+     * @return the names of the dependent views that CASCADE has dropped, including those that are hidden from the requester
+     */
+    public List<String> commitViewChanges(Requester requester) {
         // Without a majority this fails before anything has been appended.
         catalogService.synchronizeWithLeader();
         ViewState state = log.getTable().getViews();
@@ -134,7 +140,8 @@ public final class Namespaces {
                         requester.user().name());
             }
             Map<String, View> before = state.viewsByName();
-            Map<String, View> after = applyChanges(state, requester);
+            List<String> dependentNames = new ArrayList<>();
+            Map<String, View> after = applyChanges(state, requester, dependentNames::add);
             List<String> droppedNames = before.keySet().stream()
                     .filter(name -> !after.containsKey(name))
                     .toList();
@@ -145,7 +152,7 @@ public final class Namespaces {
             // The command has no effect if another change preceded it. It is then computed again from that change.
             if (Collections.disjoint(state.viewsByName().keySet(), droppedNames)
                     && state.viewsByName().values().containsAll(storedViews)) {
-                return;
+                return dependentNames;
             }
         }
     }
@@ -165,6 +172,11 @@ public final class Namespaces {
     }
 
     private Map<String, View> applyChanges(ViewState state, Requester requester) {
+        return applyChanges(state, requester, _ -> {});
+    }
+
+    /** {@code onDependentDropped} receives the name of each view that a statement drops without naming it. */
+    private Map<String, View> applyChanges(ViewState state, Requester requester, Consumer<String> onDependentDropped) {
         if (requester.viewChanges().isEmpty()) {
             return state.viewsByName();
         }
@@ -177,6 +189,9 @@ public final class Namespaces {
             ViewChange visibleChange = change instanceof ViewChange.Drop drop
                     ? drop.excludeHiddenViews(name -> !isOwnedOrVisible(name, views, requester.user()))
                     : change;
+            if (visibleChange instanceof ViewChange.Drop drop && drop.isCascade()) {
+                drop.findUnnamedDependents(views).forEach(onDependentDropped);
+            }
             visibleChange.applyTo(views, requester.user());
         }
         return views;

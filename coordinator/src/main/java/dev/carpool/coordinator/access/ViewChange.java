@@ -127,6 +127,11 @@ public sealed interface ViewChange {
             return new Drop(names.stream().filter(isHidden.negate()).toList(), allowsMissing, isCascade);
         }
 
+        /** Returns the views that CASCADE drops in addition to {@code names}. */
+        List<String> findUnnamedDependents(Map<String, View> views) {
+            return findDependents(views, names).stream().filter(name -> !names.contains(name)).sorted().toList();
+        }
+
         private void checkMissingView(String name) {
             if (!allowsMissing) {
                 throw fail(ErrorCode.UNDEFINED_TABLE, "view \"%s\" does not exist", name);

@@ -93,8 +93,8 @@ public final class TableRoutes {
                     service, Requester.of(request.getUser()), "UTC", service.getNowMicros(), statement);
             Requester requester = new Requester(request.getUser(), List.of(change), Map.of());
             service.getNamespaces().checkViewChanges(requester);
-            service.getNamespaces().commitViewChanges(requester);
-            audit.recordViewChange(change);
+            List<String> dependentNames = service.getNamespaces().commitViewChanges(requester);
+            audit.recordViewChanges(requester.viewChanges(), dependentNames);
             return HttpResponse.json(200, Map.of("command", ViewCommands.getTag(statement)));
         } catch (CarpoolException e) {
             audit.recordError(e);

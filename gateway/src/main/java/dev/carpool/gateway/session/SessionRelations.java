@@ -112,8 +112,8 @@ final class SessionRelations {
     /** If it throws, the caller must roll back. */
     void commit() {
         if (!current.viewChanges().isEmpty()) {
-            namespaces.commitViewChanges(getRequester());
-            current.viewChanges().forEach(audit::recordViewChange);
+            List<String> dependentNames = namespaces.commitViewChanges(getRequester());
+            audit.recordViewChanges(current.viewChanges(), dependentNames);
         }
         changeTables(tables -> {
             tables.values().removeIf(table -> table.commitAction() == CommitAction.DROP);

@@ -4,6 +4,7 @@ import dev.carpool.coordinator.access.ViewChange;
 import dev.carpool.coordinator.audit.AuditLog;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import java.util.List;
 import java.util.Set;
 
 /** Records the statements of one client that the query history does not have. */
@@ -18,7 +19,13 @@ public record StatementAudit(AuditLog log, AuditLog.Actor actor) {
         }
     }
 
-    public void recordViewChange(ViewChange change) {
+    /** Records each committed change, and each dependent view that CASCADE has dropped. */
+    public void recordViewChanges(List<ViewChange> changes, List<String> dependentNames) {
+        changes.forEach(this::recordViewChange);
+        dependentNames.forEach(name -> log.recordEvent(actor, "view_dropped", name));
+    }
+
+    private void recordViewChange(ViewChange change) {
         switch (change) {
             case ViewChange.Create create ->
                 log.recordEvent(
