@@ -8,7 +8,11 @@
 
 **Fix:** None; it stays open. That fix was kept, because without it a user whom the file omits keeps writing at connected sites. Here the file must still list the user.
 
-**What failed on the way:** Nothing was built. A version just above the reporting site's is also above the offline site's. A fix that is left to try is for each site to keep the digests of the tokens that it has seen revoked.
+**What failed on the way:** In one attempt, each site stored the digests of the source tokens that it had seen revoked, and omitted those users from later versions. The test below passed. But a source that an operator removed and then added again with its token, through `PUT /v1/users`, stayed locked out of its site, while every node confirmed the change. The attempt was discarded.
+
+A site receives the same thing in both cases: a later version with the old token. Telling them apart needs the version at which each token was granted, in the query log and in the protocol between nodes.
+
+Two other designs were not built. A version just above the reporting site's is also above the offline site's. Withholding the new version until every site has reported lets an omitted user write for as long as any site is offline.
 
 **Cost:** None.
 

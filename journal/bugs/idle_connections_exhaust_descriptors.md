@@ -8,10 +8,10 @@
 
 **Fix:** `ConnectionLimit` bounds them by the limit on open files and by the heap. A new connection closes the one that has been idle longest. One with an authorized request in progress stays open.
 
-The PostgreSQL port and the ports between nodes have no such eviction. With a limit of 1,024 open files, 1,300 idle connections there block the node until their handshakes time out. Eviction was not tried there: during a mass reconnection it would close legitimate handshakes.
+The PostgreSQL port and the ports between nodes have no such eviction, so the bug stays open there. With a limit of 1,024 open files, 1,300 idle connections there block the node until their handshakes time out. Eviction was not tried there: during a mass reconnection it would close legitimate handshakes, and first those of the slowest links. Nor would the same bound on each port suffice, since two ports would then exceed the limit. All ports need one shared bound.
 
 **What failed on the way:** Nothing.
 
 **Cost:** A node holds at most three quarters of its limit on open files in HTTP connections, and 32 for each MiB of heap.
 
-**Test:** `HttpServerTest.closesTheLongestIdleConnectionAtTheLimit`.
+**Test:** `HttpServerTest.closesTheLongestIdleConnectionAtTheLimit`. `DescriptorLimitTest.connectionsWithoutHandshakeLeaveDescriptorsForFiles` is expected to fail. It runs the server of a port between nodes with a limit of 256 open files.
