@@ -129,7 +129,10 @@ public sealed interface ViewChange {
 
         /** Returns the views that CASCADE drops in addition to {@code names}. */
         List<String> findUnnamedDependents(Map<String, View> views) {
-            return findDependents(views, names).stream().filter(name -> !names.contains(name)).sorted().toList();
+            return findDependents(views, names).stream()
+                    .filter(name -> !names.contains(name))
+                    .sorted()
+                    .toList();
         }
 
         private void checkMissingView(String name) {
