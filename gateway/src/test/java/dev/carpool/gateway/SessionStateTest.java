@@ -1,5 +1,6 @@
 package dev.carpool.gateway;
 
+import java.sql.Types;
 import static dev.carpool.gateway.TestingCoordinators.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -343,6 +344,18 @@ class SessionStateTest {
 
         assertThat(queryRows(connection, "SELECT x::text FROM list ORDER BY 1"))
                 .containsExactly("1 day", "2 days", "3 days");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"VALUES (?, '200')", "SELECT ?, '200'", "(SELECT (?), '200') LIMIT 1", "(a, b, x, y) SELECT *, ?, '200' FROM (VALUES (1, 2)) t"})
+    void intervalColumnGivesNoUnitToAParameter(String source) throws SQLException {
+        execute("CREATE TEMP TABLE list (x interval minute, y interval minute, a integer, b integer)");
+        try (PreparedStatement insert = connection.prepareStatement("INSERT INTO list " + source)) {
+            insert.setObject(1, "200", Types.OTHER);
+            insert.execute();
+        }
+
+        assertThat(queryRows(connection, "SELECT x::text, y::text FROM list")).containsExactly("00:03:00|03:20:00");
     }
 
     @ParameterizedTest

@@ -1,5 +1,8 @@
 package dev.carpool.sql;
 
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.query.CompiledQuery;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.carpool.core.aggregate.Source;
@@ -124,6 +127,16 @@ class ReductionTest {
 
         assertThat(source.datedInput().summedColumns())
                 .isEqualTo(Stream.ofNullable(expectedColumn).toList());
+    }
+
+    @ExpectedToFail(value = "large_window_function_times_out", withExceptions = AssertionError.class)
+    @Test
+    void reducesTheTransferForAFilterOnRank() {
+        CompiledQuery query = databases.compile("SELECT * FROM (SELECT *, rank() OVER (ORDER BY amount) AS r FROM sales) t WHERE r = 1");
+        AggregateDefinition definition = query.fragments().getFirst().definition();
+        boolean transfersAllRows = query.reductions().isEmpty() && definition.source() instanceof Source.Table && definition.predicate().isEmpty();
+
+        assertThat(transfersAllRows).as(TestingDatabases.describe(query)).isFalse();
     }
 
     @Test

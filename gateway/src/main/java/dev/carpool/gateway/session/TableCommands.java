@@ -1,5 +1,6 @@
 package dev.carpool.gateway.session;
 
+import dev.carpool.sql.parser.SqlParser;
 import static dev.carpool.sql.value.SqlErrors.fail;
 
 import dev.carpool.core.CarpoolException;
@@ -166,13 +167,27 @@ final class TableCommands {
                     getTargetIndexes(insert, constantRows.getFirst().size());
             return Result.ofCommand(tagPrefix + addRows(insert.tableName(), columnIndexes, constantRows.stream()));
         }
-        Result source = queries.executeQuery(findSource(insert).orElseThrow().sql(), arguments);
+        String sourceSql = findSource(insert).orElseThrow().sql();
+        Result source = queries.executeQuery(sourceSql, arguments);
         List<WireType> types = Objects.requireNonNull(source.fields()).stream()
                 .map(Field::type)
                 .toList();
         List<Integer> columnIndexes = getTargetIndexes(insert, types.size());
         table.checkAssignable(
                 columnIndexes, types.stream().map(WireType::toSqlType).toList());
+        List<String> sourceCasts = IntStream.range(0, types.size())
+                .mapToObj(index -> {
+                    WireType type = types.get(index);
+                    if (!type.equals(WireType.TEXT)) {
+                        return type.isEnum() ? "" : "::" + queries.formatType(type);
+                    }
+                    // PostgreSQL reads a parameter as an interval before it applies the column's qualifier.
+                    boolean isIntervalParameter = !arguments.isEmpty()
+                            && hasIntervalUnit(table, columnIndexes.get(index))
+                            && SqlParser.parse(sourceSql).isParameterColumn(index, types.size());
+                    return isIntervalParameter ? "::interval" : "";
+                })
+                .toList();
         int rowCount = addRows(
                 insert.tableName(),
                 columnIndexes,
@@ -181,10 +196,7 @@ final class TableCommands {
                                 table,
                                 columnIndexes,
                                 row,
-                                index -> types.get(index).isEnum()
-                                                || types.get(index).equals(WireType.TEXT)
-                                        ? ""
-                                        : "::" + queries.formatType(types.get(index)))));
+                                sourceCasts::get)));
         return new Result(null, Collections.emptyIterator(), _ -> tagPrefix + rowCount, source.notices());
     }
 
@@ -239,11 +251,7 @@ final class TableCommands {
                 .mapToObj(index -> {
                     String text = texts.get(index);
                     // An interval qualifier gives its unit to a literal, but not to a parameter.
-                    boolean hasUnit = table.content()
-                                    .columns()
-                                    .get(columnIndexes.get(index))
-                                    .intervalUnit()
-                            != null;
+                    boolean hasUnit = hasIntervalUnit(table, columnIndexes.get(index));
                     return (hasUnit && text != null ? SqlText.quoteLiteral(text) : "$" + (index + 1))
                             + getSourceCast.apply(index);
                 })
@@ -256,6 +264,10 @@ final class TableCommands {
                 .orElseGet(() -> queries.executeQuery("SELECT " + casts, arguments)
                         .rows()
                         .next());
+    }
+
+    private static boolean hasIntervalUnit(TemporaryTable table, int columnIndex) {
+        return table.content().columns().get(columnIndex).intervalUnit() != null;
     }
 
     private List<String> formatRows(Insert insert) {

@@ -116,7 +116,9 @@ public final class AggregateExpander {
         if (isOrderedSet(name)) {
             result = expandOrderedSet(name, arguments);
         } else if (arguments.size() == 1) {
-            result = expandUnary(name, Casts.resolveUnknown(arguments.getFirst()));
+            Expression value = arguments.getFirst();
+            boolean isUntypedBoolean = Types.isUnknown(value.type()) && name.matches("bool_and|bool_or|every");
+            result = expandUnary(name, isUntypedBoolean ? Casts.convert(value, SqlType.BOOLEAN) : Casts.resolveUnknown(value));
         } else if (arguments.size() == 2) {
             result = expandBinary(name, arguments);
         }

@@ -86,6 +86,8 @@ final class ArrayFunctions {
         registry.define("array_prepend(anyelement, anyarray) anyarray", ArrayFunctions::concatenate)
                 .acceptsNulls()
                 .neverFails();
+        registry.defineUnsupported("width_bucket(anyelement, anyarray) int4");
+        registry.defineUnsupported("array_position(anyarray, anyelement, int4) int4");
         registry.define(
                         "array_position(anyarray, anyelement) int4",
                         call -> call.isNull(0)

@@ -1,5 +1,6 @@
 package dev.carpool.sql.function;
 
+import static dev.carpool.sql.value.SqlErrors.unsupported;
 import static java.util.Objects.requireNonNull;
 
 import dev.carpool.core.catalog.SqlType;
@@ -50,6 +51,14 @@ final class FunctionRegistry {
                 .computeIfAbsent(function.getName(), _ -> new ArrayList<>())
                 .add(function);
         return function;
+    }
+
+    /** Declares an overload that only PostgreSQL implements, so that a call fails with FEATURE_NOT_SUPPORTED. */
+    void defineUnsupported(String declaration) {
+        String description = "the function " + declaration.substring(0, declaration.lastIndexOf(' '));
+        define(declaration, _ -> {
+            throw unsupported(description);
+        }).acceptsNulls();
     }
 
     /** Gives all overloads of name a second name. Calls by either name are identical expressions. */

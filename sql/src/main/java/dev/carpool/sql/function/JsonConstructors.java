@@ -51,6 +51,7 @@ final class JsonConstructors {
                                 .toList()))
                 .neverFails();
         registry.define("array_to_json(anyarray) json", call -> toJson(call, 0)).neverFails();
+        registry.defineUnsupported("array_to_json(anyarray, bool) json");
         // The binder has converted the row.
         registry.define("row_to_json(json) json", call -> call.get(0)).withSql("{0}");
         // The first argument tells whether the row itself is NULL.

@@ -1,5 +1,6 @@
 package dev.carpool.sql.function;
 
+import dev.carpool.sql.value.DateTimes;
 import static dev.carpool.sql.function.ExpressionFactory.and;
 import static dev.carpool.sql.function.ExpressionFactory.arithmetic;
 import static dev.carpool.sql.function.ExpressionFactory.call;
@@ -110,6 +111,14 @@ public final class SpecialFunctions {
                 yield SystemTypes.isVector(arguments.getFirst().type())
                         ? arithmetic("-", subscript, literal(1))
                         : subscript;
+            }
+            // The implementations must not refuse more zones, since retained aggregates hold calls that never fail.
+            case "timezone", "date_trunc" -> {
+                int zoneIndex = name.equals("timezone") ? 0 : 2;
+                if (zoneIndex < count && arguments.get(zoneIndex) instanceof Expression.Literal(String zone, SqlType _) && zone != null) {
+                    DateTimes.checkPosixOffset(zone);
+                }
+                yield FunctionRegistry.BUILT_IN.createCall(name, arguments);
             }
             case "position" -> FunctionRegistry.BUILT_IN.createCall("strpos", arguments);
             case "num_nulls", "num_nonnulls" ->

@@ -1,5 +1,6 @@
 package dev.carpool.sql.parser;
 
+import static dev.carpool.sql.value.SqlErrors.unsupported;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,25 @@ public record Query(
     /** Returns whether the query is more than its body. */
     public boolean hasClauses() {
         return !with.isEmpty() || !orderBy.isEmpty() || limit != null || offset != null;
+    }
+
+    /** Returns whether the result column at index, of columnCount, is only a parameter in the select list. */
+    public boolean isParameterColumn(int index, int columnCount) {
+        if (!(body instanceof Select select)) {
+            return body instanceof Query nested && nested.isParameterColumn(index, columnCount);
+        }
+        List<Node> values = select.items().stream().map(SelectItem::value).toList();
+        List<Boolean> starFlags = values.stream().map(Node.Star.class::isInstance).toList();
+        int firstStarIndex = starFlags.indexOf(true);
+        int lastStarIndex = starFlags.lastIndexOf(true);
+        int itemIndex = index < firstStarIndex ? index : index + values.size() - columnCount;
+        if (index < firstStarIndex || itemIndex > lastStarIndex) {
+            return values.get(itemIndex) instanceof Node.Parameter;
+        }
+        if (values.subList(firstStarIndex + 1, lastStarIndex + 1).stream().anyMatch(Node.Parameter.class::isInstance)) {
+            throw unsupported("a parameter between two * items of this select list");
+        }
+        return false;
     }
 
     static Query of(QueryBody body) {

@@ -32,6 +32,12 @@ public final class DateTimeParser {
     /** PostgreSQL reads "pm-8" as a POSIX zone, so the time has no meridiem. */
     private static final Pattern MERIDIEM_ZONE = Pattern.compile("(?i)(?<=[\\d\\s])[ap]m(-\\d\\d?(?::\\d\\d)?)\\s*+$");
 
+    /** Matches an ISO 8601 offset with over 59 minutes or seconds. */
+    private static final Pattern OVERFLOWING_OFFSET = Pattern.compile("[-+]\\d{1,2}(?::\\d\\d)?:?[6-9]\\d(?::\\d\\d)?");
+
+    /** Only the binder has the clock that these need, so they are valid only as untyped literals. */
+    private static final Pattern RELATIVE_DATE = Pattern.compile("now|today|yesterday|tomorrow");
+
     private static final Pattern DISTANT_DATE =
             Pattern.compile("(?<year>\\d{4,7})(?<day>-\\d\\d-\\d\\d)(?<era> \\(BC\\))?(?<time>.*)");
 
@@ -43,7 +49,7 @@ public final class DateTimeParser {
         if (input.equals("epoch")) {
             return DateTimes.EPOCH;
         }
-        if (input.endsWith("infinity") || input.endsWith(" bc")) {
+        if (input.endsWith("infinity") || input.endsWith(" bc") || RELATIVE_DATE.matcher(input).matches()) {
             throw unsupported("the date \"" + text + "\"");
         }
         DateTimeLiteral literal =
@@ -55,6 +61,9 @@ public final class DateTimeParser {
                 && LABELLED_FIELD.matcher(zoneName).lookingAt()) {
             throw unsupported("the format of \"" + text + "\"");
         }
+        if (zoneName != null) {
+            checkOffset(zoneName, text, type);
+        }
         ZoneId zone = zoneName == null
                 ? sessionZone
                 : DateTimes.findOffset(zoneName)
@@ -63,6 +72,15 @@ public final class DateTimeParser {
         LocalDateTime local =
                 literal.date().atStartOfDay().plus(type.kind() == Kind.DATE ? 0 : literal.micros(), ChronoUnit.MICROS);
         return type.kind() == Kind.TIMESTAMPTZ ? DateTimes.toUtc(local, zone) : local;
+    }
+
+    private static void checkOffset(String zoneName, String text, SqlType type) {
+        if (OVERFLOWING_OFFSET.matcher(zoneName).matches()) {
+            throw createRangeError(text);
+        }
+        if (type.kind() == Kind.TIMESTAMPTZ && Character.isLetter(zoneName.charAt(0))) {
+            DateTimes.checkPosixOffset(zoneName);
+        }
     }
 
     /** Rewrites the forms in which {@link DateTimeLiteral} would divide the time and the zone differently from PostgreSQL. */

@@ -1,5 +1,6 @@
 package dev.carpool.sql.value;
 
+import static dev.carpool.sql.value.SqlErrors.unsupported;
 import static dev.carpool.core.ErrorCode.DATETIME_FIELD_OVERFLOW;
 import static dev.carpool.core.ErrorCode.INVALID_PARAMETER_VALUE;
 import static dev.carpool.sql.value.SqlErrors.fail;
@@ -85,6 +86,14 @@ public final class DateTimes {
     /** Resolves an abbreviation, an IANA name, or a POSIX zone, whose offset counts west of Greenwich. */
     public static ZoneId parseZone(String name) {
         return findZone(name).orElseThrow(() -> fail(INVALID_PARAMETER_VALUE, "time zone \"%s\" not recognized", name));
+    }
+
+    /** Refuses a POSIX zone such as GMT+0100, whose offset PostgreSQL reads as 100 hours. */
+    public static void checkPosixOffset(String name) {
+        Matcher posix = POSIX_ZONE.matcher(name.toLowerCase(Locale.ROOT));
+        if (posix.matches() && posix.group(1).matches("[-+]?(?![0:]+$)\\d{3}.*")) {
+            throw unsupported("the time zone \"%s\", which has no colon after its hours,".formatted(name));
+        }
     }
 
     static Optional<ZoneId> findZone(String name) {

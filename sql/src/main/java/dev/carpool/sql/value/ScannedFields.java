@@ -42,7 +42,9 @@ final class ScannedFields {
     /** Completes a year of under four digits towards 2020, unless its field has the width 4. */
     void setYear(int year, int fieldWidth, int textLength) {
         int addend = year < 70 ? 2000 : year < 100 ? 1900 : year < 520 ? 2000 : 1000;
-        setValue("YYYY", year + (fieldWidth < 4 && textLength < 4 ? addend : 0));
+        // PostgreSQL compares a repeated year before it completes it.
+        setValue("YYYY", year);
+        values.put("YYYY", year + (fieldWidth < 4 && textLength < 4 ? addend : 0));
         yearWidth = fieldWidth;
     }
 
@@ -142,7 +144,11 @@ final class ScannedFields {
         if (isIso) {
             return getIsoYearStart(base.getYear()).plusDays(dayOfYear - 1L);
         }
-        LocalDate date = LocalDate.ofYearDay(base.getYear(), dayOfYear);
+        // PostgreSQL checks only the month or the day that it takes from dayOfYear.
+        if (month > 1 && dayOfYear > base.lengthOfYear()) {
+            return LocalDate.of(base.getYear(), month, dayOfYear - base.lengthOfYear());
+        }
+        LocalDate date = LocalDate.ofYearDay(base.getYear(), day > 1 ? Math.max(1, dayOfYear) : dayOfYear);
         return LocalDate.of(
                 date.getYear(), month > 1 ? month : date.getMonthValue(), day > 1 ? day : date.getDayOfMonth());
     }

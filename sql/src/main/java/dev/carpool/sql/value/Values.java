@@ -44,7 +44,9 @@ public final class Values {
     private static final Map<String, Double> SPECIAL_FLOATS = Map.of(
             "nan", Double.NaN,
             "-nan", Double.NaN,
+            "+nan", Double.NaN,
             "inf", Double.POSITIVE_INFINITY,
+            "+inf", Double.POSITIVE_INFINITY,
             "infinity", Double.POSITIVE_INFINITY,
             "+infinity", Double.POSITIVE_INFINITY,
             "-inf", Double.NEGATIVE_INFINITY,

@@ -396,11 +396,84 @@ final class BoundaryAgreementTest {
         assertThat(outcome.lines()).containsExactly("0A000");
     }
 
+    @Test
+    void refusesOverloadsThatOnlyPostgresHas() {
+        assertUnsupported(
+                "SELECT {{array_to_json(ARRAY[id], true);array_position(ARRAY[id], 1, 1);array_position(ARRAY[1, NULL], NULL, 1);width_bucket(id, ARRAY[0, 5]);'today'::text::date;'now'::text::timestamptz}} FROM samples");
+    }
+
+    @Test
+    void booleanAggregateConvertsAnUntypedArgument() {
+        assertAgreement("SELECT {{bool_or;bool_and;every}}({{NULL;'t';'x'}}) {{;OVER ()}} FROM samples", "UTC");
+    }
+
+    @Test
+    void readsSpecialFloatsWithAPlusSign() {
+        assertAgreement("SELECT '{{+inf;+NaN}}'::{{real;float8}}", "UTC");
+    }
+
+    @Test
+    void readsContradictoryDateFields() {
+        assertAgreement("SELECT to_date('{{2026 26;26 26;26 2026}}', '{{YYYY YY;YY YY;YY YYYY}}')", "UTC");
+        assertAgreement(
+                "SELECT to_date('{{2024;2026}},{{1;2}},{{1;5}},{{-3;60;366;367;400}}', 'YYYY,MM,DD,DDD')", "UTC");
+    }
+
+    @Test
+    void refusesPosixOffsetsWithoutAColon() {
+        assertUnsupported(
+                "SELECT {{ts AT TIME ZONE '+0100';timezone('GMT-130', ts);date_trunc('day', ts::timestamptz, 'UTC+0010');timestamptz '2026-03-08 10:30 GMT+0100'}} FROM samples");
+    }
+
+    @Test
+    void readsOffsetsWithOneMeaning() {
+        assertAgreement("SELECT ts AT TIME ZONE '{{+0000;GMT-0000;+01:00;-10;Etc/GMT+10}}' FROM samples ORDER BY id", "UTC");
+        assertAgreement("SELECT timestamptz '2026-03-08 10:30 {{+0100;-0800;+930;-09:59:59;GMT+0000}}'", "UTC");
+        assertAgreement("SELECT {{date;timestamp}} '2026-03-08 10:30 GMT+0100'", "UTC");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"+05:60", "-0599", "+599", "+05:30:99", "+05:99:30"})
+    void refusesAnOffsetWithOver59MinutesOrSeconds(String offset) {
+        String sql = "SELECT timestamptz '2026-03-08 10:30 " + offset + "'";
+
+        assertThat(engines.runInPostgres(sql, "UTC").lines()).containsExactly("22009");
+        assertThat(engines.runInDuckDb(sql, new QueryContext(0, "UTC", List.of())).lines()).containsExactly("22008");
+    }
+
+    @Test
+    void arrayElementKeepsOnlyItsEscapedTrailingSpaces() {
+        assertAgreement("SELECT '{a{{\\ ;\\  ;\\\\ ;\\\\\\ ; \\  b ; \\ }},c}'::text[]", "UTC");
+    }
+
+    @ExpectedToFail(value = "malformed_literals_are_accepted", withExceptions = AssertionError.class)
+    @Test
+    void refusesMalformedLiterals() {
+        assertAgreement(
+                "SELECT {{date '2026-03/08';interval 'p1d';time '10:30 +99';uuid 'a-0eebc999c0b4ef8bb6d6bb9bd380a11'}}", "UTC");
+    }
+
+    @ExpectedToFail(value = "zone_offset_without_colon_differs", withExceptions = AssertionError.class)
+    @Test
+    void readsTheDigitsOfASessionOffsetAsHours() {
+        assertAgreement("SELECT extract(timezone FROM timestamptz '2026-03-08')", "+0010");
+    }
+
+    /** The expected value is that of Debian's tzdata 2025b, so the test does not depend on the installed version. */
+    @ExpectedToFail(value = "zones_differ_before_1970", withExceptions = AssertionError.class)
+    @Test
+    void mergedZoneKeepsItsHistory() {
+        Outcome outcome = engines.runInDuckDb(
+                "SELECT timestamp '1880-01-01' AT TIME ZONE 'EST5EDT'", new QueryContext(0, "UTC", List.of()));
+
+        assertThat(outcome.lines()).endsWith("1880-01-01 05:00:00+00");
+    }
+
     @ExpectedToFail(value = "rare_forms_get_undefined_errors", withExceptions = AssertionError.class)
     @Test
     void answersOrRefusesRareForms() {
         for (String sql : TestingEngines.expandAlternatives(
-                "SELECT {{array_to_json(ARRAY[id], true);array_position(ARRAY[id], 1, 1);width_bucket(id, ARRAY[0, 5]);date '01-JAN-26';'today'::text::date;bool_or(NULL);(SELECT to_json(s.*))}} FROM samples s")) {
+                "SELECT {{date '01-JAN-26';interval 'P0001-02-03';(SELECT to_json(s.*))}} FROM samples s")) {
             Outcome outcome = engines.runInDuckDb(sql, new QueryContext(0, "UTC", List.of()));
 
             assertThat(outcome)
@@ -436,6 +509,13 @@ final class BoundaryAgreementTest {
     @Test
     void answersNestedGroupingsOverASharedWithQuery() {
         assertAgreement(PlanShapeTest.createNestedGroupings(14), "UTC");
+    }
+
+    private static void assertUnsupported(String template) {
+        for (String sql : TestingEngines.expandAlternatives(template)) {
+            assertThat(engines.runInPostgres(sql, "UTC").errorMessage()).as(sql).isEmpty();
+            assertThat(engines.runInDuckDb(sql, new QueryContext(0, "UTC", List.of())).lines()).as(sql).containsExactly("0A000");
+        }
     }
 
     private static void assertAgreement(String template, String timeZone) {

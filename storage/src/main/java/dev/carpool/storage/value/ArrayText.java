@@ -20,7 +20,8 @@ public final class ArrayText {
             Pattern.DOTALL);
     private static final Pattern ESCAPE = Pattern.compile("\\\\(.)", Pattern.DOTALL);
 
-    private static final Pattern TRAILING_SPACE = Pattern.compile("(?<![\\s\\\\])\\s++\\z");
+    /** Also matches escapes and inner spaces, as group 1, so that an escaped space is never taken for a trailing one. */
+    private static final Pattern TRAILING_SPACE = Pattern.compile("\\s++\\z|(\\\\.|\\s++)", Pattern.DOTALL);
 
     private ArrayText() {}
 
@@ -41,7 +42,7 @@ public final class ArrayText {
             boolean isQuoted = element.group(1) != null;
             String value = isQuoted
                     ? element.group(1)
-                    : TRAILING_SPACE.matcher(element.group(2)).replaceFirst("");
+                    : TRAILING_SPACE.matcher(element.group(2)).replaceAll("$1");
             boolean isNull = !isQuoted && value.equalsIgnoreCase("null");
             elements.add(
                     isNull ? null : elementParser.apply(ESCAPE.matcher(value).replaceAll("$1")));
