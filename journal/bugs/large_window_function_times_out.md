@@ -12,4 +12,4 @@
 
 **Cost:** None.
 
-**Test:** None is new. `WindowSchedulerTest` covers the refusals.
+**Test:** `ReductionTest.reducesTheTransferForAFilterOnRank` is expected to fail: a filter on the rank reduces no transfer, so the hubs receive and rank every row. `WindowSchedulerTest` covers the refusals.

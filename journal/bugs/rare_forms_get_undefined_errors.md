@@ -2,14 +2,14 @@
 
 **Found by:** the clients tester, and a developer.
 
-**Symptom:** `array_to_json(a, true)`, `array_position` with a start, `width_bucket` with an array, `bool_or(NULL)` and an outer query's whole row in a subquery fail with class 42. Date formats such as `01-JAN-26` and `20260308T093000`, and `'today'::text::date`, fail with 22007.
+**Symptom:** An outer query's whole row in a subquery, `ROWS FROM`, `USING (...) AS` and `make_timestamptz` with a zone fail with class 42. Formats such as `date '01-JAN-26'` and `interval 'P0001-02-03'` fail with 22007.
 
 **Cause:** Carpool lacks these forms, and has no list of PostgreSQL's overloads or date formats that would tell them from invalid input.
 
-**Fix:** None, so the bug is open. Each case is an explicit error.
+**Fix:** `bool_or(NULL)` and the floats `+inf` and `+NaN` are now answered. `array_to_json(a, true)`, `array_position` with a start, `width_bucket` with an array and `'today'::text::date` get 0A000. The bug is open for the other forms, each of which is an explicit error.
 
-**What failed on the way:** No fix was tried, since it would add functions and syntax.
+**What failed on the way:** No fix was tried for those, since it would add functions and syntax.
 
 **Cost:** None.
 
-**Test:** `BoundaryAgreementTest.answersOrRefusesRareForms` is expected to fail.
+**Test:** `BoundaryAgreementTest.refusesOverloadsThatOnlyPostgresHas`, `booleanAggregateConvertsAnUntypedArgument` and `readsSpecialFloatsWithAPlusSign`. `answersOrRefusesRareForms` is expected to fail.

@@ -1,0 +1,15 @@
+# Some time zones have other offsets before 1970 than in Debian's PostgreSQL
+
+**Found by:** the SQL tester.
+
+**Symptom:** `timestamp '1880-01-01' AT TIME ZONE 'EST5EDT'` is 04:56:02 UTC, and 05:00:00 in PostgreSQL 15 with Debian's tzdata 2025b. A comparison of all zones on one day in each of 14 years from 1800 to 2026 found over 100 that differ, among them `Europe/Amsterdam`. From 1970 on, only `America/Tijuana` and its aliases did, last in 1975.
+
+**Cause:** Carpool uses the JDK's time zone database, here 2026a, which merges zones that have agreed since 1970: `EST5EDT` is `America/New_York`. Debian's keeps their separate histories.
+
+**Fix:** None, so the bug is open.
+
+**What failed on the way:** No fix was tried. PostgreSQL's values depend on its installation's database, so no bundled one matches every server, and a refusal would also affect answers that agree today.
+
+**Cost:** None.
+
+**Test:** `BoundaryAgreementTest.mergedZoneKeepsItsHistory` is expected to fail.
