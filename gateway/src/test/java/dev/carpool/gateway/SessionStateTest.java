@@ -1,6 +1,5 @@
 package dev.carpool.gateway;
 
-import java.sql.Types;
 import static dev.carpool.gateway.TestingCoordinators.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,6 +14,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Types;
 import java.util.List;
 import java.util.Map;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -347,7 +347,13 @@ class SessionStateTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"VALUES (?, '200')", "SELECT ?, '200'", "(SELECT (?), '200') LIMIT 1", "(a, b, x, y) SELECT *, ?, '200' FROM (VALUES (1, 2)) t"})
+    @ValueSource(
+            strings = {
+                "VALUES (?, '200')",
+                "SELECT ?, '200'",
+                "(SELECT (?), '200') LIMIT 1",
+                "(a, b, x, y) SELECT *, ?, '200' FROM (VALUES (1, 2)) t"
+            })
     void intervalColumnGivesNoUnitToAParameter(String source) throws SQLException {
         execute("CREATE TEMP TABLE list (x interval minute, y interval minute, a integer, b integer)");
         try (PreparedStatement insert = connection.prepareStatement("INSERT INTO list " + source)) {

@@ -1,11 +1,10 @@
 package dev.carpool.sql;
 
-import dev.carpool.core.aggregate.AggregateDefinition;
-import dev.carpool.core.query.CompiledQuery;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Source;
+import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.KeySet;
 import dev.carpool.core.query.PartitionedResidual;
 import dev.carpool.core.query.Reduction;
@@ -25,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** {@link TestingDatabases#assertSameRows} compares each query with PostgreSQL before and after each reduction. */
 class ReductionTest {
@@ -132,9 +132,12 @@ class ReductionTest {
     @ExpectedToFail(value = "large_window_function_times_out", withExceptions = AssertionError.class)
     @Test
     void reducesTheTransferForAFilterOnRank() {
-        CompiledQuery query = databases.compile("SELECT * FROM (SELECT *, rank() OVER (ORDER BY amount) AS r FROM sales) t WHERE r = 1");
+        CompiledQuery query = databases.compile(
+                "SELECT * FROM (SELECT *, rank() OVER (ORDER BY amount) AS r FROM sales) t WHERE r = 1");
         AggregateDefinition definition = query.fragments().getFirst().definition();
-        boolean transfersAllRows = query.reductions().isEmpty() && definition.source() instanceof Source.Table && definition.predicate().isEmpty();
+        boolean transfersAllRows = query.reductions().isEmpty()
+                && definition.source() instanceof Source.Table
+                && definition.predicate().isEmpty();
 
         assertThat(transfersAllRows).as(TestingDatabases.describe(query)).isFalse();
     }

@@ -1,6 +1,5 @@
 package dev.carpool.gateway.session;
 
-import dev.carpool.sql.parser.SqlParser;
 import static dev.carpool.sql.value.SqlErrors.fail;
 
 import dev.carpool.core.CarpoolException;
@@ -24,6 +23,7 @@ import dev.carpool.gateway.types.Argument;
 import dev.carpool.gateway.types.Field;
 import dev.carpool.gateway.types.WireType;
 import dev.carpool.sql.ConstantRows;
+import dev.carpool.sql.parser.SqlParser;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
@@ -192,11 +192,7 @@ final class TableCommands {
                 insert.tableName(),
                 columnIndexes,
                 StreamSupport.stream(Spliterators.spliteratorUnknownSize(source.rows(), Spliterator.ORDERED), false)
-                        .map(row -> convertRow(
-                                table,
-                                columnIndexes,
-                                row,
-                                sourceCasts::get)));
+                        .map(row -> convertRow(table, columnIndexes, row, sourceCasts::get)));
         return new Result(null, Collections.emptyIterator(), _ -> tagPrefix + rowCount, source.notices());
     }
 

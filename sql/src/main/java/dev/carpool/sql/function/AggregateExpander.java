@@ -118,7 +118,8 @@ public final class AggregateExpander {
         } else if (arguments.size() == 1) {
             Expression value = arguments.getFirst();
             boolean isUntypedBoolean = Types.isUnknown(value.type()) && name.matches("bool_and|bool_or|every");
-            result = expandUnary(name, isUntypedBoolean ? Casts.convert(value, SqlType.BOOLEAN) : Casts.resolveUnknown(value));
+            result = expandUnary(
+                    name, isUntypedBoolean ? Casts.convert(value, SqlType.BOOLEAN) : Casts.resolveUnknown(value));
         } else if (arguments.size() == 2) {
             result = expandBinary(name, arguments);
         }

@@ -57,8 +57,9 @@ final class FunctionRegistry {
     void defineUnsupported(String declaration) {
         String description = "the function " + declaration.substring(0, declaration.lastIndexOf(' '));
         define(declaration, _ -> {
-            throw unsupported(description);
-        }).acceptsNulls();
+                    throw unsupported(description);
+                })
+                .acceptsNulls();
     }
 
     /** Gives all overloads of name a second name. Calls by either name are identical expressions. */

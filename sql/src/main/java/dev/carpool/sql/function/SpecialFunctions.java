@@ -1,6 +1,5 @@
 package dev.carpool.sql.function;
 
-import dev.carpool.sql.value.DateTimes;
 import static dev.carpool.sql.function.ExpressionFactory.and;
 import static dev.carpool.sql.function.ExpressionFactory.arithmetic;
 import static dev.carpool.sql.function.ExpressionFactory.call;
@@ -23,6 +22,7 @@ import dev.carpool.core.catalog.SqlType.Kind;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.core.query.CompiledQuery;
+import dev.carpool.sql.value.DateTimes;
 import dev.carpool.sql.value.SystemTypes;
 import dev.carpool.sql.value.Types;
 import java.util.ArrayList;
@@ -115,7 +115,9 @@ public final class SpecialFunctions {
             // The implementations must not refuse more zones, since retained aggregates hold calls that never fail.
             case "timezone", "date_trunc" -> {
                 int zoneIndex = name.equals("timezone") ? 0 : 2;
-                if (zoneIndex < count && arguments.get(zoneIndex) instanceof Expression.Literal(String zone, SqlType _) && zone != null) {
+                if (zoneIndex < count
+                        && arguments.get(zoneIndex) instanceof Expression.Literal(String zone, SqlType _)
+                        && zone != null) {
                     DateTimes.checkPosixOffset(zone);
                 }
                 yield FunctionRegistry.BUILT_IN.createCall(name, arguments);

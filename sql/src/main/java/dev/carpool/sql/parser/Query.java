@@ -1,6 +1,7 @@
 package dev.carpool.sql.parser;
 
 import static dev.carpool.sql.value.SqlErrors.unsupported;
+
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +29,8 @@ public record Query(
             return body instanceof Query nested && nested.isParameterColumn(index, columnCount);
         }
         List<Node> values = select.items().stream().map(SelectItem::value).toList();
-        List<Boolean> starFlags = values.stream().map(Node.Star.class::isInstance).toList();
+        List<Boolean> starFlags =
+                values.stream().map(Node.Star.class::isInstance).toList();
         int firstStarIndex = starFlags.indexOf(true);
         int lastStarIndex = starFlags.lastIndexOf(true);
         int itemIndex = index < firstStarIndex ? index : index + values.size() - columnCount;

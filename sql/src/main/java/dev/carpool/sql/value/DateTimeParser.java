@@ -49,7 +49,9 @@ public final class DateTimeParser {
         if (input.equals("epoch")) {
             return DateTimes.EPOCH;
         }
-        if (input.endsWith("infinity") || input.endsWith(" bc") || RELATIVE_DATE.matcher(input).matches()) {
+        if (input.endsWith("infinity")
+                || input.endsWith(" bc")
+                || RELATIVE_DATE.matcher(input).matches()) {
             throw unsupported("the date \"" + text + "\"");
         }
         DateTimeLiteral literal =

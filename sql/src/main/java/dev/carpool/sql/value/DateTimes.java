@@ -1,9 +1,9 @@
 package dev.carpool.sql.value;
 
-import static dev.carpool.sql.value.SqlErrors.unsupported;
 import static dev.carpool.core.ErrorCode.DATETIME_FIELD_OVERFLOW;
 import static dev.carpool.core.ErrorCode.INVALID_PARAMETER_VALUE;
 import static dev.carpool.sql.value.SqlErrors.fail;
+import static dev.carpool.sql.value.SqlErrors.unsupported;
 
 import java.math.BigDecimal;
 import java.time.LocalDate;

@@ -427,7 +427,8 @@ final class BoundaryAgreementTest {
 
     @Test
     void readsOffsetsWithOneMeaning() {
-        assertAgreement("SELECT ts AT TIME ZONE '{{+0000;GMT-0000;+01:00;-10;Etc/GMT+10}}' FROM samples ORDER BY id", "UTC");
+        assertAgreement(
+                "SELECT ts AT TIME ZONE '{{+0000;GMT-0000;+01:00;-10;Etc/GMT+10}}' FROM samples ORDER BY id", "UTC");
         assertAgreement("SELECT timestamptz '2026-03-08 10:30 {{+0100;-0800;+930;-09:59:59;GMT+0000}}'", "UTC");
         assertAgreement("SELECT {{date;timestamp}} '2026-03-08 10:30 GMT+0100'", "UTC");
     }
@@ -438,7 +439,9 @@ final class BoundaryAgreementTest {
         String sql = "SELECT timestamptz '2026-03-08 10:30 " + offset + "'";
 
         assertThat(engines.runInPostgres(sql, "UTC").lines()).containsExactly("22009");
-        assertThat(engines.runInDuckDb(sql, new QueryContext(0, "UTC", List.of())).lines()).containsExactly("22008");
+        assertThat(engines.runInDuckDb(sql, new QueryContext(0, "UTC", List.of()))
+                        .lines())
+                .containsExactly("22008");
     }
 
     @Test
@@ -450,7 +453,8 @@ final class BoundaryAgreementTest {
     @Test
     void refusesMalformedLiterals() {
         assertAgreement(
-                "SELECT {{date '2026-03/08';interval 'p1d';time '10:30 +99';uuid 'a-0eebc999c0b4ef8bb6d6bb9bd380a11'}}", "UTC");
+                "SELECT {{date '2026-03/08';interval 'p1d';time '10:30 +99';uuid 'a-0eebc999c0b4ef8bb6d6bb9bd380a11'}}",
+                "UTC");
     }
 
     @ExpectedToFail(value = "zone_offset_without_colon_differs", withExceptions = AssertionError.class)
@@ -514,7 +518,10 @@ final class BoundaryAgreementTest {
     private static void assertUnsupported(String template) {
         for (String sql : TestingEngines.expandAlternatives(template)) {
             assertThat(engines.runInPostgres(sql, "UTC").errorMessage()).as(sql).isEmpty();
-            assertThat(engines.runInDuckDb(sql, new QueryContext(0, "UTC", List.of())).lines()).as(sql).containsExactly("0A000");
+            assertThat(engines.runInDuckDb(sql, new QueryContext(0, "UTC", List.of()))
+                            .lines())
+                    .as(sql)
+                    .containsExactly("0A000");
         }
     }
 
