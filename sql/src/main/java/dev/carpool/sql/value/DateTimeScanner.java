@@ -180,9 +180,9 @@ public final class DateTimeScanner {
                 fields.setValue("HH24", value);
                 fields.setValue("HH12", 1);
             }
-            case "MS" -> fields.setValue(field, scaleFraction(value, 3 - length));
+            case "MS" -> fields.setConvertedValue(field, value, scaleFraction(value, 3 - length));
             case "US", "FF1", "FF2", "FF3", "FF4", "FF5", "FF6" -> {
-                fields.setValue("US", scaleFraction(value, 6 - length));
+                fields.setConvertedValue("US", value, scaleFraction(value, 6 - length));
                 fields.setValue("FF", field.equals("US") ? fields.getValue("FF") : width);
             }
             case "SSSSS" -> fields.setValue("SSSS", value);

@@ -39,19 +39,22 @@ final class ScannedFields {
         values.put(field, value);
     }
 
+    /** As in PostgreSQL, a repeated field conflicts unless its value equals the earlier convertedValue. */
+    void setConvertedValue(String field, int value, int convertedValue) {
+        setValue(field, value);
+        values.put(field, convertedValue);
+    }
+
     /** Completes a year of under four digits towards 2020, unless its field has the width 4. */
     void setYear(int year, int fieldWidth, int textLength) {
         int addend = year < 70 ? 2000 : year < 100 ? 1900 : year < 520 ? 2000 : 1000;
-        // PostgreSQL compares a repeated year before it completes it.
-        setValue("YYYY", year);
-        values.put("YYYY", year + (fieldWidth < 4 && textLength < 4 ? addend : 0));
+        setConvertedValue("YYYY", year, year + (fieldWidth < 4 && textLength < 4 ? addend : 0));
         yearWidth = fieldWidth;
     }
 
     /** Monday is 1, and Sunday 0 or 7. The field D counts from Sunday as 1. */
     void setWeekday(int weekday) {
-        setValue("D", weekday);
-        values.put("D", weekday >= 7 ? 1 : weekday + 1);
+        setConvertedValue("D", weekday, weekday >= 7 ? 1 : weekday + 1);
     }
 
     void setCalendar(boolean isIso) {

@@ -414,6 +414,7 @@ final class BoundaryAgreementTest {
 
     @Test
     void readsContradictoryDateFields() {
+        assertAgreement("SELECT to_timestamp('2026 5 {{5;500}}', 'YYYY {{MS MS;US US}}')", "UTC");
         assertAgreement("SELECT to_date('{{2026 26;26 26;26 2026}}', '{{YYYY YY;YY YY;YY YYYY}}')", "UTC");
         assertAgreement(
                 "SELECT to_date('{{2024;2026}},{{1;2}},{{1;5}},{{-3;60;366;367;400}}', 'YYYY,MM,DD,DDD')", "UTC");
