@@ -108,6 +108,35 @@ class DecompositionTest {
         assertThat(check).succeedsWithin(Duration.ofMinutes(2));
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT DISTINCT ON (product_id) * FROM (%s) s",
+                "WITH s AS MATERIALIZED (%s) SELECT DISTINCT ON (product_id) * FROM s ORDER BY product_id",
+                "SELECT *, row_number() OVER w, lag(receipt_id) OVER w FROM (%s) s WINDOW w AS (PARTITION BY product_id)",
+                "SELECT *, sum(receipt_id) OVER (PARTITION BY product_id ROWS 1 PRECEDING) FROM (%s) s"
+            })
+    void partitionsKeepTheOrderOfASubquery(String template) {
+        checkStatement(template.formatted(
+                "SELECT product_id, receipt_id, site_id, line_number FROM sales ORDER BY 1, 2 DESC, 3, 4"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"7", "'store'", "date '2026-03-08'"})
+    void computesTheModeOfAConstant(String constant) {
+        checkStatement(
+                "SELECT site_id, mode() WITHIN GROUP (ORDER BY v), mode() WITHIN GROUP (ORDER BY v DESC) FILTER (WHERE site_id > 1)"
+                        + " FROM (SELECT site_id, " + constant + " AS v FROM sales) s GROUP BY 1");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'', TIES", "PARTITION BY region, GROUP"})
+    void orderOfASubqueryDoesNotSeparatePeers(String partition, String exclusion) {
+        checkStatement(
+                "SELECT site_id, count(*) OVER w, row_number() OVER w FROM (SELECT * FROM sites ORDER BY region, site_id DESC) s WINDOW w AS (%s ROWS 1 PRECEDING EXCLUDE %s)"
+                        .formatted(partition, exclusion));
+    }
+
     @Test
     void reportsTheErrorOfTheQuerysOwnRows() {
         CompiledQuery query = databases.compile("SELECT sum(net_amount / quantity) FROM sales");

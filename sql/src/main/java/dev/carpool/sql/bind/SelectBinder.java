@@ -60,6 +60,7 @@ final class SelectBinder {
         BiFunction<Stage, String, ExpressionBinder> createBinder = (stage, clause) -> aggregation == null
                 ? new ExpressionBinder(queries, scope, stage, clause)
                 : aggregation.createBinder(stage, clause);
+        List<SortKey> inputOrder = aggregation == null ? input.order() : List.of();
         Stage windowStage = new Stage(false);
         WindowCalls windowCalls = new WindowCalls(context);
         Stage outputStage = new Stage(true);
@@ -69,7 +70,7 @@ final class SelectBinder {
                         createBinder.apply(windowStage, "window functions"),
                         select.windows(),
                         windowCalls,
-                        aggregation == null ? input.order() : List.of()));
+                        inputOrder));
         List<Expression> values = items.stream()
                 .map(item -> Optional.ofNullable(aggregation)
                         .flatMap(grouping -> grouping.findItemKey(item))
@@ -103,7 +104,7 @@ final class SelectBinder {
                         distinctKeys, sortKeys.stream().map(SortKey::value).toList()));
         relation = outputStage.attachTo(relation);
         if (!distinctKeys.isEmpty()) {
-            relation = keepFirstRows(relation, distinctKeys, sortKeys);
+            relation = keepFirstRows(relation, distinctKeys, sortKeys, inputOrder);
         }
         return new Plan(
                 expansion.isEmpty()
@@ -245,8 +246,9 @@ final class SelectBinder {
         return new Plan(ordering.sort(distinct.relation(), keys, List.of()), names, distinct.values());
     }
 
-    /** Implements DISTINCT ON. */
-    private Relation keepFirstRows(Relation input, List<Expression> distinctKeys, List<SortKey> sortKeys) {
+    /** Implements DISTINCT ON. The inputOrder of a sorted subquery decides between rows with equal sortKeys. */
+    private Relation keepFirstRows(
+            Relation input, List<Expression> distinctKeys, List<SortKey> sortKeys, List<SortKey> inputOrder) {
         List<Expression> leadingKeys = sortKeys.stream()
                 .map(SortKey::value)
                 .takeWhile(distinctKeys::contains)
@@ -257,7 +259,10 @@ final class SelectBinder {
         }
         WindowCalls windows = new WindowCalls(context);
         Expression number = windows.add(
-                "row_number", List.of(), new WindowCalls.Over(distinctKeys, sortKeys, null), SqlType.BIGINT);
+                "row_number",
+                List.of(),
+                new WindowCalls.Over(distinctKeys, Predicates.concat(sortKeys, inputOrder), null),
+                SqlType.BIGINT);
         return new Relation.Filter(windows.attachTo(input), compare("=", number, literal(1)));
     }
 }

@@ -53,7 +53,7 @@ final class WindowBinder {
     private final WindowCalls calls;
     private final List<SortKey> inputOrder;
 
-    /** PostgreSQL numbers the rows of an empty OVER clause in inputOrder, and queries rely on that. */
+    /** PostgreSQL numbers the rows of a window without ORDER BY in inputOrder, and queries rely on that. */
     WindowBinder(
             ExpressionBinder binder,
             Map<String, WindowSpecification> definitions,
@@ -79,8 +79,12 @@ final class WindowBinder {
         boolean countsRows = frame == null
                 ? POSITIONAL_NAMES.contains(name)
                 : frame.syntax().mode().equals("ROWS") && !name.contains("rank") && !name.equals("cume_dist");
-        if (countsRows && over.partitionBy().isEmpty() && over.orderBy().isEmpty()) {
-            over = new WindowCalls.Over(List.of(), inputOrder, frame);
+        // Without ORDER BY all rows are peers, which inputOrder would change.
+        boolean excludesPeers = frame != null
+                && frame.syntax().exclusion().matches("GROUP|TIES")
+                && (AggregateExpander.isAggregate(name) || name.endsWith("_value"));
+        if (countsRows && !excludesPeers && over.orderBy().isEmpty()) {
+            over = new WindowCalls.Over(over.partitionBy(), inputOrder, frame);
         }
         if (frame == null || !WindowFrames.isInverted(frame)) {
             return bindCall(call, over);

@@ -2,6 +2,7 @@ package dev.carpool.sql.function;
 
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expressions;
 import dev.carpool.sql.plan.Relation.AggregateCall;
 import dev.carpool.sql.plan.Relation.SortKey;
 import dev.carpool.sql.value.Interval;
@@ -79,6 +80,12 @@ public final class AggregateFunctions {
         String sql = switch (call.name()) {
             case "percentile_cont", "percentile_disc" ->
                 toPercentileSql(call, arguments.getFirst(), expressionSql, suffix);
+            // DuckDB takes a constant argument of mode for a percentile fraction.
+            case String name
+            when name.equals("mode")
+                    && Expressions.streamColumns(call.arguments().getFirst())
+                            .findAny()
+                            .isEmpty() -> "min(" + arguments.getFirst() + ")" + suffix;
             // A list that is only summed, so the decomposition may multiply an addend instead of repeating it.
             case "$addends" -> "string_agg(CAST(" + arguments.getFirst() + " AS VARCHAR), ',')" + suffix;
             default -> {
