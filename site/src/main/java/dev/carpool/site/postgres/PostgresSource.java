@@ -44,6 +44,9 @@ public final class PostgresSource implements SiteSource {
     /** After a copy failed at the site, wait this many times its duration, to keep the load on the source low. */
     static final int FAILED_COPY_DELAY_FACTOR = 5;
 
+    /** A copy counts as failed once it has lost its connection more often than this. */
+    static final int MAX_IMMEDIATE_COPY_RETRIES = 3;
+
     /** A value that cannot be converted, a row of more than 1 GB, or a publication that did not exist at the time. */
     private static final Pattern UNDECODABLE_SQL_STATES = Pattern.compile("22...|54000|42704");
 
@@ -299,6 +302,13 @@ public final class PostgresSource implements SiteSource {
                 && code != ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE
                 && code != ErrorCode.CANNOT_CONNECT_NOW
                 && Objects.requireNonNull(session).isCopying()) {
+            // The store wraps the SQLException of its loader. A schema change also closes the connection.
+            if (error.getCause() instanceof SQLException cause && isConnectionLoss(cause)) {
+                state.copyConnectionLossCount++;
+                if (state.copyConnectionLossCount <= MAX_IMMEDIATE_COPY_RETRIES) {
+                    return MIN_RETRY_DELAY;
+                }
+            }
             state.copyError = error.getMessage();
             Duration delay = MIN_RETRY_DELAY.plus(sessionDuration.multipliedBy(FAILED_COPY_DELAY_FACTOR));
             return Collections.min(List.of(delay, MAX_RETRY_DELAY));

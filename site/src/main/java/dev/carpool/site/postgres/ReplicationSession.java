@@ -256,6 +256,7 @@ final class ReplicationSession {
         }
         isCopying = false;
         state.copyError = null;
+        state.copyConnectionLossCount = 0;
         EnumLabelLsns labels = new EnumLabelLsns(position, catalog);
         // The rows of a partition that came and went cannot be read, so no version may lie within that time.
         boolean needsMerge = !repair.tables().isEmpty() || state.hasPartitionDdl || position.mayMissPartition(verified);

@@ -25,6 +25,9 @@ final class SourceState {
     /** Whether a {@link PartitionProbe} has seen DDL after the store's position. Only the source's thread uses it. */
     boolean hasPartitionDdl;
 
+    /** How many copies have lost their connection since one last succeeded. Only the source's thread uses it. */
+    int copyConnectionLossCount;
+
     /** By an added table's name, the open transactions that may have written it before it was published. */
     final Map<String, Set<String>> unpublishedWriters = new ConcurrentHashMap<>();
 

@@ -2,6 +2,7 @@ package dev.carpool.site.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.carpool.core.CarpoolException;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.config.Settings;
 import dev.carpool.core.testing.TestingPostgres;
@@ -15,6 +16,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A running stream reads the catalog without waiting for the locks of the store's tables. */
 class SourceLocksTest {
@@ -40,6 +42,29 @@ class SourceLocksTest {
                 TestingPostgres.startVersion(Path.of(System.getenv("POSTGRES_18_BIN")), SETTINGS)) {
             checkLockedTables(server);
             checkPublications(server);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "reconnecting_site_waits_for_table_lock", withExceptions = CarpoolException.class)
+    void reconnectsWhileATableWithAGeneratedColumnIsLocked() throws SQLException {
+        String sourceSql = SCHEMA.formatted("GENERATED ALWAYS AS (id * 2) STORED");
+        try (TestingPostgres server = TestingPostgres.start(SETTINGS);
+                TestingReplica site =
+                        new TestingReplica(server, directory, "store", "", sourceSql, SCHEMA.formatted(""));
+                Connection lockHolder = server.connect("store")) {
+            site.startAndAwait();
+            site.close();
+            Database.execute(lockHolder, "BEGIN; LOCK stock");
+            site.execute("INSERT INTO t VALUES (1)");
+            site.start();
+            // Either the site has read a heartbeat, or its wait for the lock has no timeout.
+            String blockedSql = "SELECT 1 FROM pg_locks WHERE waitstart < now() - interval '%d ms'"
+                    .formatted(4 * Repair.LOCK_TIMEOUT_MS);
+            site.waitUntil(() -> site.source.findUnavailableReason().isEmpty() || site.hasSourceRow(blockedSql));
+
+            assertThat(site.querySite("SELECT id FROM %s", "t", site.source.awaitCommitVersion()))
+                    .containsExactly(List.of("1"));
         }
     }
 

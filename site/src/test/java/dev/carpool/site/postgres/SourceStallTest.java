@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.carpool.storage.Database;
+import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -23,6 +26,9 @@ class SourceStallTest extends TestingSourceBase {
             INSERT INTO t VALUES (7, 4711, 'a', %s)""".formatted(TOASTED_TEXT);
     private static final String WIN1252 = "ENCODING 'WIN1252' TEMPLATE template0";
     private static final String ROWS = "SELECT id, code, note FROM %s ORDER BY id";
+
+    private final AtomicInteger copyAttemptCount = new AtomicInteger();
+    private final Semaphore copyPermits = new Semaphore(0);
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
@@ -81,6 +87,58 @@ class SourceStallTest extends TestingSourceBase {
     }
 
     @Test
+    void copyFailsOnlyAfterRepeatedConnectionLosses() throws SQLException, IOException {
+        createSite("", SOURCE, SCHEMA);
+        int lossCount = PostgresSource.MAX_IMMEDIATE_COPY_RETRIES + 1;
+        try (TestingSourceProxy _ = startWithBlockedCopies(lossCount)) {
+            for (int attempt = 1; attempt <= lossCount; attempt++) {
+                assertThat(awaitCopyAttempt(attempt)).matches(PostgresSource::isCopying);
+                copyPermits.release();
+            }
+            assertThat(awaitCopyAttempt(lossCount + 1)).contains("The last copy failed");
+            copyPermits.release();
+
+            site.assertEqualToSource(ROWS, "t");
+        }
+    }
+
+    @Test
+    void schemaChangeDoesNotFailACopy() throws SQLException, IOException {
+        createSite("", SOURCE + "; UPDATE t SET extra = 'added'", SCHEMA);
+        try (TestingSourceProxy _ = startWithBlockedCopies(1)) {
+            awaitCopyAttempt(1);
+            site.beginSchemaChange(SCHEMA.replace("note text", "note text, extra text"));
+
+            assertThat(awaitCopyAttempt(2)).matches(PostgresSource::isCopying);
+            copyPermits.release(2);
+            site.assertEqualToSource("SELECT id, extra FROM %s", "t");
+        }
+    }
+
+    /** Each COPY request waits for one of {@link #copyPermits}. The first {@code lossCount} then lose their connection. */
+    private TestingSourceProxy startWithBlockedCopies(int lossCount) throws IOException {
+        TestingSourceProxy proxy = new TestingSourceProxy(server.getPort());
+        proxy.interceptor = request -> {
+            if (request.contains("COPY (SELECT")) {
+                int attempt = copyAttemptCount.incrementAndGet();
+                copyPermits.acquire();
+                if (attempt <= lossCount) {
+                    throw new IOException("The test closes the connection of attempt=" + attempt);
+                }
+            }
+        };
+        site.port = proxy.getPort();
+        site.start();
+        return proxy;
+    }
+
+    /** Returns the site's unavailable reason during that attempt. */
+    private String awaitCopyAttempt(int attempt) {
+        site.waitUntil(() -> copyAttemptCount.get() == attempt);
+        return site.source.findUnavailableReason().orElseThrow();
+    }
+
+    @Test
     void reportsACopyThatTheServerRefusesAsFailed() throws SQLException {
         createSite("CREATE TABLE t (id int PRIMARY KEY)");
         site.urlOptions = "slot=slot_of_other_database";
@@ -95,6 +153,7 @@ class SourceStallTest extends TestingSourceBase {
         site.awaitVersion();
     }
 
+    @Test
     void ignoresAnyValueOfAnUndeclaredColumn() throws SQLException {
         createSite(WIN1252, SOURCE, SCHEMA);
         long incarnation = site.startAndAwait();

@@ -195,13 +195,15 @@ final class TestingReplica implements AutoCloseable {
     }
 
     void waitUntilSourceHasRow(String sql) {
-        waitUntil(() -> {
-            try {
-                return !querySource(sql).isEmpty();
-            } catch (SQLException e) {
-                throw new IllegalStateException(e);
-            }
-        });
+        waitUntil(() -> hasSourceRow(sql));
+    }
+
+    boolean hasSourceRow(String sql) {
+        try {
+            return !querySource(sql).isEmpty();
+        } catch (SQLException e) {
+            throw new IllegalStateException(e);
+        }
     }
 
     void waitUntil(BooleanSupplier condition) {

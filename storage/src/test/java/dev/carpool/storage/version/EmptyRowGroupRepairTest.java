@@ -7,18 +7,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.carpool.core.config.Settings;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.schema.SchemaParser;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EmptyRowGroupRepairTest {
     private TestingStore site;
@@ -106,6 +109,28 @@ class EmptyRowGroupRepairTest {
         assertThat(site.store.getIncarnation()).isEqualTo(incarnation);
     }
 
+    @Test
+    @ExpectedToFail(value = "outdated_backup_across_upgrade", withExceptions = AssertionError.class)
+    void completeBackupFromBeforeTheFirstPurgeServesAfterTheUpgrade(@TempDir Path backupDirectory) throws IOException {
+        deleteStoredSale();
+        long commitVersion = site.store.getLatestCommitVersion();
+        downgradeFormatVersion();
+        site.close();
+        PathUtils.copyDirectory(site.dataDirectory, backupDirectory);
+        site.open();
+        purgeHistory();
+        upgradeStore();
+        long seenIncarnation = site.store.getIncarnation();
+
+        site.close();
+        PathUtils.cleanDirectory(site.dataDirectory);
+        PathUtils.copyDirectory(backupDirectory, site.dataDirectory);
+        site.open();
+        site.store.getVerifier().verifyCommit(seenIncarnation, commitVersion);
+
+        assertThat(site.store.findUnavailableReason()).isEmpty();
+    }
+
     private void purgeHistory() {
         site.advanceClock(Duration.ofDays(1));
         site.store.closeVersion(site.getWallVersion());
@@ -118,9 +143,13 @@ class EmptyRowGroupRepairTest {
     }
 
     private void upgradeStore() {
+        downgradeFormatVersion();
+        site.restart();
+    }
+
+    private void downgradeFormatVersion() {
         site.database.execute("""
                 UPDATE store.state SET json = regexp_replace(json, '"format_version":\\d+', '"format_version":3');
                 PRAGMA disable_checkpoint_on_shutdown""");
-        site.restart();
     }
 }
