@@ -11,7 +11,7 @@ table on 18, `pg_get_expr` opens its table, and `pg_partition_tree` the partitio
 **Fix:** The query derives a table's publication from the catalog tables. After one lock timeout, a running stream keeps
 the generation expressions that it already has. DDL that changes one also changes the column's catalog row.
 
-**What failed on the way:** A new session has no expressions yet, so it still waits for a locked table with a declared
+**What failed on the way:** A new session has no expressions yet, so it [still waits](reconnecting_site_waits_for_table_lock.md) for a locked table with a declared
 generated column. So does the stream if it must look up such a value.
 
 **Cost:** While such a table is locked, closing a version takes 0.5 s longer.

@@ -4,7 +4,7 @@
 
 **Symptom:** The backup had every commit, but the restored site was fenced with 57P03. The error names the recovery command.
 
-**Cause:** The repair of [upgrade_keeps_doubled_sums_of_shrunk_table](upgrade_keeps_doubled_sums_of_shrunk_table.md) had raised the site's incarnation. The backup has no purged history, so its own upgrade does not.
+**Cause:** The repair of [upgrade_keeps_doubled_sums_of_shrunk_table](upgrade_keeps_doubled_sums_of_shrunk_table.md) had raised the site's incarnation. The backup has no purged history, so its own upgrade does not. The marker and the hubs take the lower number for lost commits.
 
 **Fix:** None; it stays open. The repair was kept, since wrong sums are worse.
 
@@ -12,4 +12,4 @@
 
 **Cost:** None.
 
-**Test:** None.
+**Test:** `EmptyRowGroupRepairTest.completeBackupFromBeforeTheFirstPurgeServesAfterTheUpgrade` is expected to fail. It passes without that repair.

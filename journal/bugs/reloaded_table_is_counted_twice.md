@@ -33,6 +33,7 @@ any history, every table with commits counts, but a reference table only if its 
 purged history leaves no evidence. So a site that has had commits for longer than `site.history_retention_s` sends
 its retained data again once, without reading its source.
 
-**Test:** `TableReloadTest` and `EmptyRowGroupRepairTest` fail without their fixes. A fuzzer, which is not in the repository,
+**Test:** `TableReloadTest` and `EmptyRowGroupRepairTest` fail without their fixes. The latter also fails without the threshold
+for reference tables, or if that omits their live rows. A fuzzer, which is not in the repository,
 compared 576 random transactions of up to four changes of 368,640 rows with a model, across rollbacks, checkpoints and WAL
 replays. It found no difference, and two within 13 transactions on commit 34cea6a.

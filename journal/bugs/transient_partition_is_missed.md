@@ -13,7 +13,11 @@
 
 One case stays open. A backend reports its statistics up to 10 s late, and only while it is idle outside a transaction. A site that must rely on them, and looks before either statement is reported, has no evidence.
 
-**What failed on the way:** Merging whenever the statement was invalidated let a job with many temporary tables discard one merge after another, as the source tester found. A second statement now shows such resets, and a merge is never discarded for this evidence. `test_decoding` shows DDL only as an empty transaction, and not at all if the transaction also writes rows. Decoding does replay invalidations, but then resets every prepared statement of its backend. Merging after each reconnect would close the last case, but every restart of a site with a partitioned table would then move all commits of its outage to a later version.
+**What failed on the way:** Merging whenever the statement was invalidated let a job with many temporary tables discard one merge after another, as the source tester found. A second statement now shows such resets, and a merge is never discarded for this evidence. `test_decoding` shows DDL only as an empty transaction, and not at all if the transaction also writes rows. Decoding does replay invalidations, but then resets every prepared statement of its backend.
+
+Merging after each reconnect was implemented and undone. The test of the open case passed, but `SourcePartitionsTest.keepsEachVersionOfAnOutageWithoutPartitionDdl` failed: after a plain restart, a snapshot from the outage lacked a row that had been committed by then. That makes [repair_reorders_commits_across_sites](repair_reorders_commits_across_sites.md) span every outage.
+
+An event trigger that writes a message for each DDL statement is left to try. Only a superuser can create one, and the site's user need not be one.
 
 **Cost:** One more round trip for each catalog read, if a followed table is partitioned. Other DDL on such a table, or a partition change of any table during an outage merges transactions without need.
 

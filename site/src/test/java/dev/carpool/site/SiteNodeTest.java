@@ -250,8 +250,17 @@ class SiteNodeTest {
         assertThat(reply.body().toString()).contains(version);
     }
 
-    @Test
-    void refusesToRecoverFromAnEmptyImportDirectory() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesToRecoverFromAnEmptyImportDirectory(boolean hasCommit) throws Exception {
+        if (hasCommit) {
+            assertThat(post("/v1/transactions", "till", "{'changes': [%s]}".formatted(UPSERT))
+                            .status())
+                    .isEqualTo(200);
+            // Once the commit is applied, a start removes its table from the import's summary.
+            node.close();
+            node = SiteNode.start(config);
+        }
         node.close();
         PathUtils.deleteDirectory(config.dataDirectory());
         PathUtils.cleanDirectory(config.importDirectory());

@@ -225,7 +225,9 @@ public final class EmbeddedSource implements SiteSource {
     private void checkImportFiles() {
         String[] names =
                 importDirectory == null ? null : importDirectory.toFile().list((_, name) -> !name.startsWith("."));
-        if ((names == null || names.length == 0) && store.hasHadRows()) {
+        // Without an import directory, this recovery is the only way to start again after the loss of all commits.
+        if ((names == null || names.length == 0)
+                && (store.hasHadRows() || (importDirectory != null && store.hasHadCommits()))) {
             throw new CarpoolException(
                     ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
                     ("mode=import would leave the site without rows, since import_directory=%s has no files."

@@ -25,6 +25,8 @@ public final class HistoryVerifier {
     private final Runnable incarnationListener;
     private volatile boolean hasSeenImport;
     private volatile boolean hasSeenIncarnation;
+    private volatile boolean hasSeenCommits;
+    private volatile boolean hasSeenImportedRows;
 
     HistoryVerifier(
             Database database,
@@ -46,6 +48,9 @@ public final class HistoryVerifier {
         writer.observeIncarnation(seenIncarnation);
         if (seenIncarnation > 0) {
             hasSeenIncarnation = true;
+        }
+        if (seenCommitVersion > IMPORT_VERSION) {
+            hasSeenCommits = true;
         }
         Incarnation own = tables.getState().incarnation();
         boolean hasLostCommits = own.hasHadNumber(seenIncarnation)
@@ -90,6 +95,9 @@ public final class HistoryVerifier {
     /** Fences the store if it has imported other rows than the history that it claims to continue. */
     public void verifyImport(ImportSummary seen) {
         hasSeenImport = true;
+        if (hasRows(seen)) {
+            hasSeenImportedRows = true;
+        }
         Incarnation own = tables.getState().incarnation();
         if (own.isProvisional() || own.hasHadNumber(seen.incarnation())) {
             getImportSummary().findDifference(seen).ifPresent(writer::fence);
@@ -112,6 +120,21 @@ public final class HistoryVerifier {
     /** Returns whether another node has said that this site has served data before. */
     public boolean hasSeenIncarnation() {
         return hasSeenIncarnation;
+    }
+
+    /** Returns whether another node has said that this site has had a commit or a recovery. */
+    boolean hasSeenCommits() {
+        return hasSeenCommits;
+    }
+
+    /** Returns whether the import record, or another node, lists a table with imported rows. */
+    boolean hasImportedRows() {
+        return hasSeenImportedRows
+                || importRecord.findSummary().filter(HistoryVerifier::hasRows).isPresent();
+    }
+
+    private static boolean hasRows(ImportSummary summary) {
+        return summary.tables().values().stream().anyMatch(table -> table.rowCount() > 0);
     }
 
     public boolean isProvisional() {

@@ -62,6 +62,8 @@ public final class VersionedStore implements AutoCloseable {
     private final HistoryVerifier verifier;
     private final DiskFaults diskFaults;
     private volatile long lastMergeVersion;
+    /** The version of the catalog under which {@link #open} has repeated an earlier import; else Long.MAX_VALUE. */
+    private volatile long repeatedImportCatalogVersion = Long.MAX_VALUE;
 
     private VersionedStore(
             Database database, StoreOptions options, @Nullable SourceBarrier source, TableLoader loader) {
@@ -295,9 +297,12 @@ public final class VersionedStore implements AutoCloseable {
     /** Returns whether a table has rows, or had imported ones before the data directory was lost. */
     public boolean hasHadRows() {
         return (tables.getState().isLoaded() && tables.getTables().stream().anyMatch(tables::hasRows))
-                || importRecord.findSummary().stream()
-                        .flatMap(summary -> summary.tables().values().stream())
-                        .anyMatch(table -> table.rowCount() > 0);
+                || verifier.hasImportedRows();
+    }
+
+    /** Returns whether the marker or a hub knows of a commit or a recovery, which may have left rows in a table. */
+    public boolean hasHadCommits() {
+        return !tables.getTables().isEmpty() && (marker.getMark().hasCommits() || verifier.hasSeenCommits());
     }
 
     /** Returns the tables that have neither imported rows nor commits, or none while unavailable. */
@@ -364,11 +369,15 @@ public final class VersionedStore implements AutoCloseable {
 
     /**
      * Recovers a fenced, provisional or corrupt embedded store as a new incarnation: with the loader's rows, or if null
-     * with its own. The source must add no change meanwhile.
+     * with its own. A loader may also replace {@link #hasOutdatedImport an outdated import}. The source must add no change
+     * meanwhile.
      */
     public synchronized void recover(@Nullable TableLoader loader) {
         boolean isFenced = writer.isFenced() || verifier.isProvisional() || diskFaults.isCorrupt();
-        if (source != null || !isFenced || (loader == null && !tables.getState().isLoaded())) {
+        boolean isRecoverable = isFenced || (loader != null && hasOutdatedImport());
+        if (source != null
+                || !isRecoverable
+                || (loader == null && !tables.getState().isLoaded())) {
             throw new CarpoolException(
                     ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
                     "Recovery needs a fenced site with the embedded source, and mode=accept needs data: isFenced=%b, isEmbedded=%b, hasData=%b"
@@ -439,6 +448,7 @@ public final class VersionedStore implements AutoCloseable {
         if (earlier.isPresent()) {
             try {
                 writer.startProvisionalImport(loader, earlier.get());
+                repeatedImportCatalogVersion = earlier.get().version();
                 return;
             } catch (CarpoolException e) {
                 LOGGER.warn(
@@ -448,6 +458,11 @@ public final class VersionedStore implements AutoCloseable {
             }
         }
         writer.startProvisionalImport(loader, configured);
+    }
+
+    /** Returns whether the store has only a repeated import, which has not read the columns that were added since the first. */
+    private boolean hasOutdatedImport() {
+        return repeatedImportCatalogVersion < getCatalog().version() && getLatestCommitVersion() == IMPORT_VERSION;
     }
 
     /** The files may have columns that the site's node.json lacked, and that a migration would fill with defaults. */

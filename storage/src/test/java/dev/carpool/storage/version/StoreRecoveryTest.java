@@ -304,6 +304,25 @@ class StoreRecoveryTest {
     }
 
     @Test
+    void replacementMachineLearnsOfEarlierRowsFromAHub() throws IOException {
+        ImportSummary summary = site.store.getVerifier().getImportSummary();
+        long version = commitSale(1);
+        site.close();
+        PathUtils.cleanDirectory(directory);
+        site.hasHubs = true;
+        site.loader = TableLoader.EMPTY;
+        site.open();
+        assertThat(site.store.hasHadRows()).isFalse();
+        assertThat(site.store.hasHadCommits()).isFalse();
+
+        site.store.getVerifier().verifyCommit(summary.incarnation(), version);
+        site.store.getVerifier().verifyImport(summary);
+
+        assertThat(site.store.hasHadRows()).isTrue();
+        assertThat(site.store.hasHadCommits()).isTrue();
+    }
+
+    @Test
     void renumbersTheIncarnationAfterACommitBelowAClosedVersion() {
         long incarnation = site.store.getIncarnation();
         long seenVersion = commitSale(1);

@@ -213,6 +213,54 @@ class StoreSchemaChangeTest {
         assertThat(readRows(1)).containsExactly("7|1");
     }
 
+    @Test
+    void recoveryReplacesAnImportThatWasRepeatedUnderAnOlderSchema() throws IOException {
+        repeatImportWithAddedColumn();
+        assertThat(readRows(1)).containsExactly("7|1|0");
+
+        recoverFromFiles();
+
+        assertThat(readRows(store.getLatestCommitVersion())).containsExactly("7|1|3");
+        assertFails(ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE, "needs a fenced site", this::recoverFromFiles);
+    }
+
+    @Test
+    void refusesARecoveryOnceARepeatedImportHasACommit() throws IOException {
+        repeatImportWithAddedColumn();
+        store.commit(
+                new Transaction(null, 0, List.of(new Change("t", Change.Operation.UPSERT, List.of("7", "2", "5")))));
+
+        assertFails(ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE, "needs a fenced site", this::recoverFromFiles);
+    }
+
+    @Test
+    @ExpectedToFail(value = "import_recovery_uses_outdated_schema", withExceptions = AssertionError.class)
+    void offlineRecoveryKeepsAColumnThatTheSiteLearnsOfLater() throws IOException {
+        createStore("id int PRIMARY KEY");
+        store.fence("The test replaces the rows.");
+        Files.writeString(importDirectory.resolve("t.csv"), "id,price\n1,3\n");
+        recoverFromFiles();
+
+        changeTable("id int PRIMARY KEY, price int DEFAULT 0");
+
+        assertThat(readRows(store.getLatestCommitVersion())).containsExactly("7|1|3");
+    }
+
+    private void repeatImportWithAddedColumn() throws IOException {
+        Files.writeString(importDirectory.resolve("t.csv"), "id\n1\n");
+        createStore("id int PRIMARY KEY");
+        changeTable("id int PRIMARY KEY, price int DEFAULT 0");
+        assertFails(ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE, "needs a fenced site", this::recoverFromFiles);
+        Files.writeString(importDirectory.resolve("t.csv"), "id,price\n1,3\n");
+        closeStore();
+        Files.delete(directory.resolve("site.duckdb"));
+        openStore(catalog);
+    }
+
+    private void recoverFromFiles() {
+        store.recover(new FileImporter(importDirectory, StoreOptions.of(directory, 7, catalog)));
+    }
+
     @ParameterizedTest
     @CsvSource({"false, 7|1|5", "true, 7|1|0"})
     void firstImportIsRepeatedUnderANewerCatalogWhileItsFilesExist(boolean isFileDeleted, String expectedRow)

@@ -5,6 +5,7 @@ import static dev.carpool.storage.version.TestingStore.deleteSale;
 import static dev.carpool.storage.version.TestingStore.upsertSale;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.statistics.TableStatistics;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class VersionedStoreTest {
     private static final String DAY = "2029-12-31";
@@ -171,6 +173,19 @@ class VersionedStoreTest {
         assertThat(site.store.commit(new Transaction("b", 0, List.of(deleteSale(1, 1)))))
                 .isEqualTo(loggedVersion);
         assertThat(site.store.commit(new Transaction("a", 0, List.of()))).isGreaterThan(loggedVersion);
+    }
+
+    @Test
+    @ExpectedToFail(value = "fast_site_clock_purges_history", withExceptions = CarpoolException.class)
+    void keepsRecentHistoryWhileTheClockIsAhead() {
+        site.store.observeClusterTime(site.getWallVersion());
+        long version = site.commit(upsertSale(1, 1, DAY, "1.00"));
+        site.store.closeVersion(site.commit(upsertSale(1, 1, DAY, "2.00")));
+        site.advanceClock(Duration.ofDays(1));
+        site.store.purgeHistory();
+        site.advanceClock(Duration.ofDays(-1));
+
+        assertThat(site.readRows("sales", version)).containsExactly("7|1|1|2029-12-31|1.00");
     }
 
     @Test
