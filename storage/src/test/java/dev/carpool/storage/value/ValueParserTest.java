@@ -97,6 +97,22 @@ class ValueParserTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            time        | 10:30 PM-00                | 10:30 PM -00
+            timestamp   | 2026-03-08 12:30am-00:00   | 2026-03-08 12:30am+00:00
+            timestamptz | 2026-03-08 10:30 PM-08     | 2026-03-08 10:30 PM -08
+            timestamptz | 2026-03-08T10:30 AM-08:00  | 2026-03-08T10:30-0800
+            timestamptz | 2026-03-08 10:30:00+001500 | 2026-03-08 10:30:00+00:15:00
+            interval    | 01:023 days                | 01:02 3 days
+            interval    | -01:02:031 year            | -01:02:03 1 year
+            """)
+    void refusesTextThatPostgresDividesIntoOtherFields(String typeName, String text, String unambiguousText)
+            throws SQLException {
+        assertFails(ErrorCode.INVALID_DATETIME_FORMAT, text, () -> ValueParser.parse(text, parseType(typeName)));
+        agreesWithPostgres(typeName, unambiguousText);
+    }
+
     @Test
     void refusesValuesThatCannotBeStored() {
         assertFails(ErrorCode.FEATURE_NOT_SUPPORTED, "NaN", () -> ValueParser.parse("NaN", parseType("numeric")));
