@@ -163,5 +163,5 @@ longer, and so had twice the commits.
 Some queries timed out while later ones finished. The site's queue was the suspect, but its delay is bounded. The cause was at
 the hub: a partition had one update in flight, and when that ended, the readers of all other versions raced to start the
 next. With a round trip longer than the snapshot interval, most lost every time. Maintenance also kept only 32 revisions,
-so it could drop one that a read needed while it waited for another site. This was found by reading, and
-`HubAggregateStoreTest` holds both cases. Versions now update a partition at once, and their diffs may overlap.
+so it could drop one that a read needed while it waited for another site. This was found by reading. The fix let
+versions update a partition at once, with overlapping diffs. That store and its test have since been replaced by the [hub store](hub-store.md).
