@@ -11,7 +11,7 @@ default when it reconnected.
 
 **What failed on the way:** A stored row does not tell which columns its write omitted. So an omitted column keeps the dropped
 column's default, and if that had none, an explicit NULL still gets the new default. That stays open: a fix would
-have to store the omitted columns of every row.
+have to store the omitted columns of every row. It changes the stored format, and was not tried.
 
 **Cost:** None.
 

@@ -10,8 +10,10 @@
 
 It stays open if the named site is unreachable, and its last confirmed version is above the copy's. That needs a clock that is ahead of the copied store's by more than the time from the outage to the copy.
 
-**What failed on the way:** The site alone has no fix: two databases with the same rows and different lost messages look the same to it, and the only version that is safe for both is an hour ahead. Refusing an unreachable site's data too was rejected. A restarted hub overstates the age of that data, so it would refuse offline stores in a cluster with right clocks.
+**What failed on the way:** The site alone has no fix: two databases with the same rows and different lost messages look the same to it, and the only version that is safe for both is an hour ahead.
+
+Refusing an unreachable site's data too, in `QueryExecution.checkCopyOrder`, has not failed and is the fix that is left. In a trial, it made the test of the open case pass. A cluster with right clocks still served an offline store after another site's copy, also while its three hubs restarted in turn. It was not kept, since it has not run under the fault scenarios: a restarted hub overstates the age of retained data, and might then refuse offline stores.
 
 **Cost:** A query that runs while one of its sites copies runs up to three times. A transaction can fail if site 0 copies meanwhile, or if it began within 5 s of a copy.
 
-**Test:** `HubExecutorTest.anAnswerThatMayOmitACommitFromBeforeACopyIsOutdated` and `aFixedVersionThatMayOmitACommitFromBeforeACopyIsTooOld`, and `CopyTimeTest`. `HubExecutorTest.anUnreachableSiteThatMayHaveACommitFromBeforeACopyIsNotRead` is expected to fail.
+**Test:** `HubExecutorTest.anAnswerThatMayOmitACommitFromBeforeACopyIsOutdated` and `aFixedVersionThatMayOmitACommitFromBeforeACopyIsTooOld`, and `CopyTimeTest`, whose `latestCopyOfSeveralSitesCounts` fails if the earliest copy counts. `HubExecutorTest.anUnreachableSiteThatMayHaveACommitFromBeforeACopyIsNotRead` is expected to fail.

@@ -15,9 +15,12 @@ It stays open for a query that cannot move: one in a transaction with a fixed sn
 site is offline, and one that has already run three times. Merges that only wait for a generated column's value are not
 reported either. `carpool.min_version` keeps the order in all these cases.
 
-**What failed on the way:** Refusing those queries was rejected without an attempt. Among hundreds of stores, some merge
-covers most versions, so transactions and reads of offline sites would fail for an error of seconds in an order that already
-follows the stores' clocks.
+**What failed on the way:** Refusing those queries with 72000 was implemented and undone. The test of the open case passed,
+but on a cluster an exact repeatable-read transaction failed, because a store created a partition 12 s after its snapshot. The
+flag only says that some merge follows the version, so DDL at any store could fail any older snapshot.
+
+A narrower refusal is left to try. The site would store the interval of each merge, and flag only the versions inside one. Hubs
+would keep that flag with their retained data. Both need a change of a stored format.
 
 **Cost:** A query whose version precedes a merge, or a transaction of over 8 MiB, at one of its sites runs up to three times.
 The reports of sites and hubs have one more flag.
