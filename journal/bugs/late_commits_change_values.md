@@ -13,6 +13,10 @@ default when it reconnected.
 column's default, and if that had none, an explicit NULL still gets the new default. That stays open: a fix would
 have to store the omitted columns of every row. It changes the stored format, and was not tried.
 
+Moving every NULL was implemented and undone. The test of the open case passed, but `givesTheNewDefaultAfterDefaultNull`
+failed. `TransactionParser` turns an omitted column and an explicit NULL into the same change, so any rule over the stored rows
+is wrong for one of them.
+
 **Cost:** None.
 
 **Test:** `LateCommitsTest.keepsAnExplicitNull` and `exportsAnExplicitNullThatTheNewColumnRefuses` fail without the fix.

@@ -407,6 +407,17 @@ class StoreSchemaChangeTest {
     }
 
     @Test
+    void keepsTheLateRowsIfTheHubIsBehindWithoutTheAgeOfTheDrop() {
+        createStore("id int PRIMARY KEY");
+        long dropMicros = getEpochMicros(Duration.ofMinutes(-1));
+        long version = upsertRow("2");
+        store.observeClusterTime(getEpochMicros(Duration.ofMinutes(-5)));
+        changeOffline(dropMicros, "CREATE TABLE other (site_id int);", createDdl("id int PRIMARY KEY"));
+
+        assertThat(readRows(version)).containsExactly("7|2");
+    }
+
+    @Test
     void repeatsAnImportOfAnEarlierReleaseWithItsDefaults() throws IOException {
         Files.writeString(importDirectory.resolve("t.csv"), "id\n1\n");
         createStore("id int PRIMARY KEY, kind int DEFAULT 1");
