@@ -10,6 +10,6 @@
 
 **What failed on the way:** Nothing.
 
-**Cost:** A new user's invalid default is ignored too, since a topology file does not tell new users from stored ones.
+**Cost:** `PUT /v1/users` also accepts a [new invalid default](set_user_accepts_invalid_bytea_output.md).
 
 **Test:** `UserDefaultsTest.acceptsAnyStoredByteaOutput` fails without the fix.

@@ -6,6 +6,7 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.config.User;
 import dev.carpool.core.config.UserList;
+import dev.carpool.gateway.session.Session;
 import dev.carpool.transport.security.Authenticator;
 import dev.carpool.transport.security.Credentials;
 import java.io.IOException;
@@ -175,6 +176,13 @@ record UserFile(int formatVersion, long usersVersion, List<Entry> users) {
                 account.siteId() == 0 || account.getUserRole() == User.UserRole.SOURCE,
                 "user %s has a site_id, which only a source can have; sites limits an analyst"
                         .formatted(account.name()));
+        Session.checkChangedSettings(
+                account.settings(),
+                users.stream()
+                        .filter(entry -> entry.account().name().equals(account.name()))
+                        .map(entry -> entry.account().settings())
+                        .findFirst()
+                        .orElse(Map.of()));
         Entry secrets = users.stream()
                 .filter(entry -> entry.account().name().equals(account.name())
                         && entry.account().role().equals(account.role())

@@ -31,4 +31,22 @@ class AccountChecksTest {
         assertThatThrownBy(() -> UserFile.update(directory.resolve("users.json"), accounts))
                 .hasMessageContaining("only a source");
     }
+
+    @Test
+    void invalidByteaOutputIsAcceptedOnlyIfTheUserHasIt() throws IOException {
+        Path file = directory.resolve("users.json");
+        UserFile.update(file, List.of(createAnalyst("ana", "escape")));
+        Files.writeString(file, Files.readString(file).replace("\"escape\"", "\"base64\""));
+
+        UserFile users = UserFile.update(file, List.of(createAnalyst("ana", "base64"), createAnalyst("bob", "HEX")));
+
+        assertThatThrownBy(() -> users.withAccount("ana", createAnalyst("ana", "escaep")))
+                .hasMessageContainingAll("bytea_output", "escaep");
+        assertThatThrownBy(() -> users.withAccounts(List.of(createAnalyst("eve", "base64"))))
+                .hasMessageContainingAll("bytea_output", "base64");
+    }
+
+    private static ClusterSpec.Account createAnalyst(String name, String byteaOutput) {
+        return new ClusterSpec.Account(name, "analyst", 0, Map.of("bytea_output", byteaOutput), null, null);
+    }
 }

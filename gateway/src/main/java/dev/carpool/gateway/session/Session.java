@@ -109,6 +109,13 @@ public final class Session {
         removeIgnoredDefaults(values).forEach(SessionSettings::normalizeValue);
     }
 
+    /** Like {@link #checkSettings}, but refuses every invalid value that {@code storedValues} does not have. */
+    public static void checkChangedSettings(Map<String, String> values, Map<String, String> storedValues) {
+        Map<String, String> changedValues = new HashMap<>(values);
+        storedValues.forEach(changedValues::remove);
+        changedValues.forEach(SessionSettings::normalizeValue);
+    }
+
     /** Returns the settings of a new session of the user, by display name. */
     public static Map<String, String> getDefaultSettings(User user) {
         return new SessionSettings(user.name(), removeIgnoredDefaults(user.settings())).getValues(false);
