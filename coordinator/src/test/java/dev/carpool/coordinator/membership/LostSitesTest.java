@@ -103,6 +103,21 @@ class LostSitesTest {
                 .contains(IntRanges.range(0, 2));
     }
 
+    @Test
+    @ExpectedToFail(value = "leader_restart_keeps_removed_site", withExceptions = AssertionError.class)
+    void newerListRemovesASiteThatAnOlderListAddedBeforeARestart() {
+        addList(20, 2);
+        Command.ChangeMembership addition = lostSites.findChange(RESTORED).orElseThrow();
+        lostSites = new LostSites();
+        addRemoval(30, 2);
+
+        Command.ChangeMembership removal = lostSites
+                .findChange(Membership.createInitial(addition.minVersion(), addition.topology()))
+                .orElseThrow();
+
+        assertThat(removal.sites()).isEqualTo(IntRanges.of(0));
+    }
+
     private void addRemoval(long version, int siteId) {
         addList(new LiveTopology.Versioned(version, createTopology(), IntRanges.EMPTY, IntRanges.of(siteId)));
     }

@@ -1,0 +1,36 @@
+package dev.carpool.coordinator.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.carpool.coordinator.schedule.QueryScheduler.ExplainMode;
+import dev.carpool.core.query.QueryContext;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class RecoveredQueriesTest {
+    private static final long SUBMISSION_TIME_MS = 1_800_000_000_000L;
+    private static final long TIMEOUT_MS = 300_000;
+    private static final Duration DOWNTIME = Duration.ofSeconds(5);
+
+    @Test
+    void downtimeCountsTowardsTheTimeout() {
+        assertThat(computeUsedTimeout(Duration.ZERO)).isEqualTo(DOWNTIME);
+    }
+
+    @Test
+    @ExpectedToFail(value = "clock_skew_shortens_recovered_timeout", withExceptions = AssertionError.class)
+    void clockOffsetDoesNotCountTowardsTheTimeout() {
+        assertThat(computeUsedTimeout(Duration.ofMinutes(-5))).isLessThanOrEqualTo(DOWNTIME);
+    }
+
+    /** The wall clock has {@code clockOffset} at the submission, and is correct after the restart. */
+    private static Duration computeUsedTimeout(Duration clockOffset) {
+        long submittedAtMs = SUBMISSION_TIME_MS + clockOffset.toMillis();
+        QueryContext context = new QueryContext(submittedAtMs * 1000, "UTC", List.of());
+        Submission submission =
+                new Submission("ana", "key", "SELECT 1", ExplainMode.NONE, context, 0, 0, TIMEOUT_MS, submittedAtMs);
+        return RecoveredQueries.getUsedTimeout(submission, SUBMISSION_TIME_MS + DOWNTIME.toMillis());
+    }
+}
