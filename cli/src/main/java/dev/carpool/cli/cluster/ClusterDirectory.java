@@ -7,6 +7,7 @@ import dev.carpool.core.DurableFiles;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.catalog.SchemaChange;
+import dev.carpool.core.catalog.SchemaNames;
 import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
@@ -154,9 +155,15 @@ public final class ClusterDirectory {
      */
     public List<String> write(ClusterSpec spec) throws IOException {
         CatalogSnapshot declared = parseCatalog(spec).getSnapshot();
+        Optional<CatalogSnapshot> writtenCatalog = findWrittenCatalog();
+        // The names of an existing cluster are unknown if its node directories were moved.
+        if (writtenCatalog.isPresent() || !Files.exists(getClusterFile())) {
+            SchemaNames.checkNewNames(
+                    writtenCatalog.map(CatalogSnapshot::tables).orElse(List.of()), declared.tables());
+        }
         // Nodes must agree on the catalog, and an earlier release may have read other date keys and defaults from the
         // file.
-        CatalogSnapshot catalog = findWrittenCatalog()
+        CatalogSnapshot catalog = writtenCatalog
                 .filter(written -> written.version() > 0 || hasSameColumns(written, declared))
                 .orElse(declared);
         SchemaChange.Result change = SchemaChange.derive(catalog, declared.tables());

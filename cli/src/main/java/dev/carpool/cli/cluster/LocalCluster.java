@@ -7,6 +7,7 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.DurableFiles;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.SchemaNames;
 import dev.carpool.core.config.Role;
 import dev.carpool.core.config.SiteLink;
 import dev.carpool.site.postgres.PostgresSource;
@@ -105,6 +106,9 @@ public final class LocalCluster {
         }
         Catalog catalog =
                 hasStarted ? directory.findWrittenCatalog().orElseThrow() : ClusterDirectory.parseCatalog(spec);
+        if (!hasStarted) {
+            SchemaNames.checkNewNames(List.of(), catalog.tables());
+        }
         directory.write(spec, catalog, TopologyBuilder.build(spec), wan.getDialedHosts(spec));
         JsonFiles.write(specFile, spec);
     }

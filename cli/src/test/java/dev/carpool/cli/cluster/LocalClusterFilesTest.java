@@ -114,6 +114,47 @@ class LocalClusterFilesTest {
         assertThat(cluster.findWrittenCatalog()).contains(before);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"%s (id int)", "%s.stock (id int)", "stock (%s int)"})
+    void refusesANewNameOfOver63Bytes(String tableFormat) throws IOException {
+        String schemaFormat = SCHEMA + "CREATE TABLE " + tableFormat;
+        String truncatedName = "я".repeat(31);
+        String expectedMessage = "write \"" + truncatedName + "\"";
+        writeFile("schema.sql", schemaFormat.formatted(truncatedName + "a"));
+        ClusterSpec original = configureCluster(Map.of());
+        CatalogSnapshot current = cluster.findWrittenCatalog().orElseThrow();
+        ClusterSpec changed =
+                original.with(writeFile("schema.sql", schemaFormat.formatted(truncatedName + "я")), Map.of());
+
+        assertThatThrownBy(() -> ClusterSchema.planChange(changed, current, current))
+                .hasMessageContaining(expectedMessage);
+        assertThatThrownBy(() -> cluster.write(changed)).hasMessageContaining(expectedMessage);
+        assertThatThrownBy(() -> new ClusterDirectory(directory.resolve("other")).write(changed))
+                .hasMessageContaining(expectedMessage);
+        assertThatThrownBy(() -> configureCluster(Map.of())).hasMessageContaining(expectedMessage);
+    }
+
+    @Test
+    void keepsAStoredNameOfOver63Bytes() throws IOException {
+        ClusterSpec spec = configureCluster(Map.of());
+        String schema = SCHEMA + "CREATE TABLE %1$s.%1$s (%1$s int)".formatted("a".repeat(64));
+        writeFile("schema.sql", schema);
+        writeFile("cluster/schema.sql", schema);
+        writeFile("cluster/started.marker", "");
+        CatalogSnapshot stored = ClusterDirectory.parseCatalog(spec).getSnapshot();
+        cluster.updateNodeFiles("catalog", stored);
+
+        configureCluster(Map.of("import.date_order", "dmy"));
+
+        assertThat(cluster.write(spec)).isEmpty();
+        assertThat(cluster.findWrittenCatalog()).contains(stored);
+        assertThat(ClusterSchema.planChange(spec, stored, stored).steps()).isEmpty();
+
+        Files.move(cluster.resolve("nodes"), directory.resolve("deployed"));
+        assertThat(cluster.write(spec)).isEmpty();
+        assertThat(cluster.findWrittenCatalog()).contains(stored);
+    }
+
     @Test
     void requiresConfirmationOnlyForValuesOfEmbeddedSites() throws IOException {
         ClusterSpec spec = configureCluster(Map.of());

@@ -42,6 +42,7 @@ public final class SchemaChange {
 
     /** Like the other method, for a change that is made at {@code time}. */
     public static Result derive(CatalogSnapshot current, List<TableSchema> declaredTables, Instant time) {
+        SchemaNames.checkNewNames(current.tables(), declaredTables);
         return new SchemaChange(current).deriveCatalog(declaredTables, time);
     }
 

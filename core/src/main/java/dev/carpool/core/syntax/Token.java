@@ -1,5 +1,6 @@
 package dev.carpool.core.syntax;
 
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /**
@@ -9,6 +10,8 @@ import java.util.Arrays;
  * @param start the index of the token's first character in the statement
  */
 public record Token(Type type, String text, int start, int end) {
+    public static final int MAX_IDENTIFIER_BYTES = 63;
+
     public enum Type {
         WORD,
         QUOTED_NAME,
@@ -18,6 +21,15 @@ public record Token(Type type, String text, int start, int end) {
         OPERATOR,
         PUNCTUATION,
         END
+    }
+
+    /** Truncates an identifier as PostgreSQL does. */
+    public static String truncateIdentifier(String identifier) {
+        String name = identifier.substring(0, Math.min(identifier.length(), MAX_IDENTIFIER_BYTES + 1));
+        while (name.getBytes(StandardCharsets.UTF_8).length > MAX_IDENTIFIER_BYTES) {
+            name = name.substring(0, name.offsetByCodePoints(name.length(), -1));
+        }
+        return name;
     }
 
     /** Returns whether this is the given keyword, operator or punctuation. */

@@ -15,10 +15,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which relations a site reads, and which it refuses. */
 class SourceTablesTest extends TestingSourceBase {
     private static final String IDS = "SELECT id FROM %s ORDER BY id";
+    private static final String TRUNCATED_NAME = "a".repeat(63);
+    private static final String SCHEMA_FORMAT = "CREATE TABLE t (id int PRIMARY KEY, %s int DEFAULT 0)";
 
     @Test
     void readsQualifiedTablesAndSuppliesTheSiteColumn() throws SQLException {
@@ -33,6 +36,30 @@ class SourceTablesTest extends TestingSourceBase {
         assertThat(site.querySite("SELECT site_id, id FROM %s ORDER BY id", "sales", site.awaitVersion()))
                 .containsExactly(List.of("7", "2"), List.of("7", "3"));
         assertThat(site.source.getAbsentTables()).containsExactly("stock");
+    }
+
+    @Test
+    @ExpectedToFail(value = "long_schema_names_are_not_truncated", withExceptions = AssertionError.class)
+    void readsAColumnWithAStoredNameOfOver63Bytes() throws SQLException {
+        startSiteWithLongColumnName();
+
+        assertThat(site.querySite("SELECT " + TRUNCATED_NAME + "b FROM %s", "t", site.awaitVersion()))
+                .containsExactly(List.of("5"));
+    }
+
+    @Test
+    void readsAColumnOnceTheSchemaHasItsTruncatedName() throws SQLException {
+        startSiteWithLongColumnName();
+
+        site.changeSchema(SCHEMA_FORMAT.formatted(TRUNCATED_NAME));
+
+        site.assertEqualToSource("SELECT " + TRUNCATED_NAME + " FROM %s", "t");
+    }
+
+    private void startSiteWithLongColumnName() throws SQLException {
+        createSite(SCHEMA_FORMAT.formatted(TRUNCATED_NAME + "b"));
+        site.execute("INSERT INTO t VALUES (1, 5)");
+        site.startAndAwait();
     }
 
     @Test

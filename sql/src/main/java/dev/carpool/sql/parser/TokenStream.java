@@ -7,14 +7,12 @@ import static dev.carpool.sql.value.SqlErrors.unsupported;
 import dev.carpool.core.syntax.Lexer;
 import dev.carpool.core.syntax.Token;
 import dev.carpool.core.syntax.TokenCursor;
-import java.nio.charset.StandardCharsets;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 
 /** The cursor that the query parsers share. */
 final class TokenStream extends TokenCursor {
     private static final int MAX_DEPTH = 200;
-    private static final int MAX_IDENTIFIER_BYTES = 63;
     private static final Pattern UNSUPPORTED_LITERAL = Pattern.compile("[bBxX]'|[uU]&['\"]");
 
     private int depth;
@@ -99,10 +97,6 @@ final class TokenStream extends TokenCursor {
                         .lookingAt()) {
             throw unsupported("a bit string or Unicode escape literal");
         }
-        String name = token.text().substring(0, Math.min(token.text().length(), MAX_IDENTIFIER_BYTES + 1));
-        while (name.getBytes(StandardCharsets.UTF_8).length > MAX_IDENTIFIER_BYTES) {
-            name = name.substring(0, name.offsetByCodePoints(name.length(), -1));
-        }
-        return new Token(token.type(), name, token.start(), token.end());
+        return new Token(token.type(), Token.truncateIdentifier(token.text()), token.start(), token.end());
     }
 }
