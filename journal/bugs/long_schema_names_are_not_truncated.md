@@ -6,7 +6,7 @@
 
 **Cause:** PostgreSQL and the query parser truncate identifiers to 63 bytes, but the schema parser does not. A PostgreSQL site took the table or column for missing.
 
-**Fix:** Partial. A new cluster and a schema change refuse such a name, and give its truncated form. A name that the catalog already has is still accepted, and the bug stays open for it. Writing the truncated name in the schema file repairs a PostgreSQL site.
+**Fix:** Partial. A new cluster and a schema change refuse such a name, and give its truncated form. A name that the catalog already has is still accepted, and the bug stays open for it. Writing the truncated name in the schema file repairs a PostgreSQL site; a renamed table counts as [an added one](added_table_ignores_postgres_sites.md).
 
 **What failed on the way:** Nothing else was built. Truncating in the parser would turn an unchanged schema file into a drop and an addition, which deletes an embedded site's values. Refusing in the parser would block that cluster's `cluster apply`.
 

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClusterConfigurationTest {
     @TempDir
@@ -42,6 +43,22 @@ class ClusterConfigurationTest {
         assertThat(findReferenceTables(Map.of("source.1", url))).isEmpty();
         assertThat(findReferenceTables(Map.of("source.0", url, "source.1", url, "reference_tables", "products")))
                 .containsExactly("products");
+    }
+
+    @Test
+    @ExpectedToFail(value = "added_table_ignores_postgres_sites", withExceptions = AssertionError.class)
+    void addedTableIsASiteTableIfOnlyOtherSitesFollowPostgres() throws IOException {
+        Path schemaFile = writeSchema();
+        Map<String, String> settings = Map.of("source.1", "postgresql://store.example/till");
+        ClusterSpec spec = LocalSpecBuilder.build(
+                new LocalClusterOptions(schemaFile, null, 1, 1, null, settings), schemaFile, directory, _ -> {});
+        Path initialFile = Files.writeString(
+                directory.resolve("initial.sql"), "CREATE TABLE stores (site_id integer PRIMARY KEY)");
+
+        ClusterSpec changed =
+                LocalSpecBuilder.changeSchema(spec, ClusterDirectory.parseCatalog(spec.with(initialFile, settings)));
+
+        assertThat(changed.referenceTables()).isEmpty();
     }
 
     @Test
