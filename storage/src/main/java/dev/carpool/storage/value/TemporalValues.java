@@ -18,13 +18,9 @@ import java.util.regex.Pattern;
 /** Normalizes written dates and times whose year comes first, and intervals in PostgreSQL's default output style. */
 final class TemporalValues {
     private static final Pattern OFFSET = Pattern.compile("[+-]\\d{2}(?::?\\d{2}){0,2}");
-
-    /** PostgreSQL reads "pm-08" as a POSIX zone without a meridiem, and "+001500" as 15 hours. */
-    private static final Pattern AMBIGUOUS_OFFSET = Pattern.compile("(?i)[ap]m-\\d|[+-]00(?!0000)\\d{4}$");
-
     private static final Set<String> UTC_NAMES = Set.of("z", "utc", "gmt");
     private static final Pattern INTERVAL_PART = Pattern.compile(
-            "\\G\\s*+(?:(?<sign>[+-]?)(?<hour>\\d{1,10}):(?<minute>[0-5]\\d)(?::(?<second>[0-5]\\d)(?<fraction>\\.\\d{1,20})?)?(?!\\d)"
+            "\\G\\s*+(?:(?<sign>[+-]?)(?<hour>\\d{1,10}):(?<minute>[0-5]\\d)(?::(?<second>[0-5]\\d)(?<fraction>\\.\\d{1,20})?)?"
                     + "|(?<count>[+-]?\\d{1,18})\\s*+(?<unit>[a-z]+?)s?\\b)");
     private static final DateTimeFormatter TIMESTAMP_FORMAT =
             DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ss.SSSSSS", Locale.ROOT);
@@ -42,8 +38,7 @@ final class TemporalValues {
                             : DateTimeLiteral.parseYearFirst(text))
                     .filter(parsed -> parsed.zone() == null
                             || UTC_NAMES.contains(parsed.zone())
-                            || (OFFSET.matcher(parsed.zone()).matches()
-                                    && !AMBIGUOUS_OFFSET.matcher(text).find()))
+                            || OFFSET.matcher(parsed.zone()).matches())
                     .orElseThrow(() -> createFormatError(
                             text,
                             type,

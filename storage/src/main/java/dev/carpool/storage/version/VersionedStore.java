@@ -62,8 +62,11 @@ public final class VersionedStore implements AutoCloseable {
     private final HistoryVerifier verifier;
     private final DiskFaults diskFaults;
     private volatile long lastMergeVersion;
-    /** The version of the catalog under which {@link #open} has repeated an earlier import; else Long.MAX_VALUE. */
+    /** The catalog version under which {@link #open} repeated an earlier import, until a commit begins; else Long.MAX_VALUE. */
     private volatile long repeatedImportCatalogVersion = Long.MAX_VALUE;
+
+    /** Either a recovery sees that a commit has begun, or that commit sees the store suspended. */
+    private final Object recoveryStartLock = new Object();
 
     private VersionedStore(
             Database database, StoreOptions options, @Nullable SourceBarrier source, TableLoader loader) {
@@ -121,6 +124,9 @@ public final class VersionedStore implements AutoCloseable {
     public long commit(Transaction transaction) {
         String key = transaction.idempotencyKey();
         UUID keyDigest = key == null ? null : IdempotencyKeys.computeDigest(key);
+        synchronized (recoveryStartLock) {
+            repeatedImportCatalogVersion = Long.MAX_VALUE;
+        }
         return callAsWriter(() -> {
             IdempotencyKey known = Optional.ofNullable(keyDigest)
                     .flatMap(keys::findKey)
@@ -369,10 +375,23 @@ public final class VersionedStore implements AutoCloseable {
 
     /**
      * Recovers a fenced, provisional or corrupt embedded store as a new incarnation: with the loader's rows, or if null
-     * with its own. A loader may also replace {@link #hasOutdatedImport an outdated import}. The source must add no change
-     * meanwhile.
+     * with its own. A loader may also replace {@link #hasOutdatedImport an outdated import}.
      */
     public synchronized void recover(@Nullable TableLoader loader) {
+        CatalogSnapshot configured = options.catalog().getSnapshot();
+        CatalogSnapshot catalog = configured.version() > getCatalog().version() ? configured : getCatalog();
+        synchronized (recoveryStartLock) {
+            checkRecoverable(loader);
+            writer.suspend("An operator has begun a recovery, which has not finished.");
+        }
+        readers.awaitNoReaders();
+        writer.startIncarnation(loader, catalog, 0, null);
+        diskFaults.clearCorruption();
+        prepareTables(catalog);
+        notifyIncarnationListeners();
+    }
+
+    private void checkRecoverable(@Nullable TableLoader loader) {
         boolean isFenced = writer.isFenced() || verifier.isProvisional() || diskFaults.isCorrupt();
         boolean isRecoverable = isFenced || (loader != null && hasOutdatedImport());
         if (source != null
@@ -384,14 +403,6 @@ public final class VersionedStore implements AutoCloseable {
                             .formatted(
                                     isFenced, source == null, tables.getState().isLoaded()));
         }
-        CatalogSnapshot configured = options.catalog().getSnapshot();
-        CatalogSnapshot catalog = configured.version() > getCatalog().version() ? configured : getCatalog();
-        writer.suspend("An operator has begun a recovery, which has not finished.");
-        readers.awaitNoReaders();
-        writer.startIncarnation(loader, catalog, 0, null);
-        diskFaults.clearCorruption();
-        prepareTables(catalog);
-        notifyIncarnationListeners();
     }
 
     /** Replaces a fenced replica's rows with a copy that the source took at {@code copyMicros}, on its own clock. */

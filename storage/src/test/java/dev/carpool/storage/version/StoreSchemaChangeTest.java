@@ -2,6 +2,7 @@ package dev.carpool.storage.version;
 
 import static dev.carpool.storage.TestingErrors.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.CatalogChangeAges;
@@ -20,10 +21,12 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -231,6 +234,42 @@ class StoreSchemaChangeTest {
                 new Transaction(null, 0, List.of(new Change("t", Change.Operation.UPSERT, List.of("7", "2", "5")))));
 
         assertFails(ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE, "needs a fenced site", this::recoverFromFiles);
+    }
+
+    @Test
+    void refusesARecoveryDuringTheFirstCommitOfARepeatedImport() throws IOException {
+        repeatImportWithAddedColumn();
+        FutureTask<Void> recovery = new FutureTask<>(this::recoverFromFiles, null);
+        // The commit stops at its first read of the changes until the recovery is refused or has begun.
+        List<Change> changes = new AbstractList<>() {
+            @Override
+            public Change get(int index) {
+                Thread.ofPlatform().start(recovery);
+                while (!recovery.isDone() && store.findUnavailableReason().isEmpty()) {
+                    Thread.onSpinWait();
+                }
+                return new Change("t", Change.Operation.UPSERT, List.of("7", "2", "5"));
+            }
+
+            @Override
+            public int size() {
+                return 1;
+            }
+        };
+
+        long version = store.commit(new Transaction(null, 0, changes));
+
+        assertThatThrownBy(recovery::get).hasMessageContaining("needs a fenced site");
+        assertThat(readRows(version)).containsExactly("7|1|0", "7|2|5");
+    }
+
+    @Test
+    void addsAColumnWhoseStoredDefaultHasAnOffsetAfterItsMeridiem() {
+        createStore("id int PRIMARY KEY");
+        long version = upsertRow("1");
+        restartStore(deriveCatalog(createDdl("id int PRIMARY KEY, due timestamptz DEFAULT '2026-03-08 10:30 PM-08'")));
+
+        assertThat(readRows(version)).singleElement().asString().startsWith("7|1|2026-03-09 06:30:00");
     }
 
     @Test
