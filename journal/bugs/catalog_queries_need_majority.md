@@ -12,4 +12,4 @@
 
 **Cost:** Without a leader, each such statement takes about 0.6 s. A coordinator that also reaches at most half of the hubs refuses it.
 
-**Test:** `SessionOutageTest.acknowledgedQueryOutlastsTheOutageThatRollsBackACommit`.
+**Test:** `SessionOutageTest.acknowledgedQueryOutlastsTheOutageThatRollsBackACommit`. `PartitionedFollowerTest.catalogListsAViewThatNoHubHasSeen` is expected to fail.

@@ -12,4 +12,4 @@
 
 **Cost:** A single coordinator, or two of three, cannot restart until a hub is up. The mark trails the log by up to 200 ms, so a rollback that loses only those entries is detected by the other logs alone.
 
-**Test:** `LogWitnessesTest`, `HubWitnessTest` and `CoordinatorFailureTest.restoredCoordinatorsServeOnceTheLossIsAcceptedAndReuseNoId`.
+**Test:** `LogWitnessesTest`, `HubWitnessTest` and `CoordinatorFailureTest.restoredCoordinatorsServeOnceTheLossIsAcceptedAndReuseNoId`. `CoordinatorRestoreTest.rollbackKeepsAQueryThatIsNewerThanTheCommitMark` is expected to fail.

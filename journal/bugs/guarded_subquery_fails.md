@@ -17,4 +17,4 @@ arguments.
 parts are still evaluated unconditionally.
 
 **Test:** The `CASE WHEN quantity <> 1` and `coalesce(nullif(` cases of `queries.txt` in `PostgresAgreementTest`, and
-`guarded_subquery_over_site_table` in `DecompositionTest`.
+`guarded_subquery_over_site_table` in `DecompositionTest`. `BoundaryAgreementTest.coalesceSkipsTheUncorrelatedPartOfASubquery` is expected to fail.

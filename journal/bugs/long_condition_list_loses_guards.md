@@ -12,4 +12,4 @@
 
 **Cost:** Such a list is evaluated up to twice. A list of over 1,000 expression nodes keeps the earlier behaviour, since doubling it could exceed the size limit of an expression.
 
-**Test:** `BoundaryAgreementTest.longConditionListKeepsItsGuards`.
+**Test:** `BoundaryAgreementTest.longConditionListKeepsItsGuards`. `BoundaryAgreementTest.conditionListOfOver1000NodesKeepsItsGuards` is expected to fail.

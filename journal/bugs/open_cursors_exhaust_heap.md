@@ -12,4 +12,4 @@
 
 **Cost:** An evicted page is read again from a hub.
 
-**Test:** `PageCacheTest` and `SessionStateTest.interleavedCursorsKeepTheirPositions`.
+**Test:** `PageCacheTest` and `SessionStateTest.interleavedCursorsKeepTheirPositions`. `SessionMemoryTest.preparedStatementsOfManySessionsDoNotExhaustTheHeap` is expected to fail. Catalog cursors have no test.

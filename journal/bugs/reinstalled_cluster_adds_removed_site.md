@@ -12,4 +12,4 @@
 
 **Cost:** The signed list has a new field. If the coordinators restart between the two lists, the site stays until `cluster apply`.
 
-**Test:** `LostSitesTest.newerListRemovesASiteThatAnOlderListAdded`.
+**Test:** `LostSitesTest.newerListRemovesASiteThatAnOlderListAdded`. The test of [leader_restart_keeps_removed_site](leader_restart_keeps_removed_site.md) shows the restart between the two lists.

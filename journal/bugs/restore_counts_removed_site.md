@@ -10,6 +10,6 @@
 
 **What failed on the way:** Nothing.
 
-**Cost:** None. The site still returns if no other site that knows of its removal connects within 4 s of the hub's start.
+**Cost:** None. The site still returns if no other site that knows of its removal connects within 4 s of the hub's start. It is removed again once such a site connects.
 
-**Test:** `LostSitesTest.runningSiteStaysRemovedIfALaterListLacksIt`.
+**Test:** `LostSitesTest.runningSiteStaysRemovedIfALaterListLacksIt`. `RemovedSiteRestoreTest.removedSiteThatReportsFirstIsInNoMembership` is expected to fail.

@@ -12,4 +12,4 @@
 
 **Cost:** A site that needs a proxy for the new hub needs a new `node.json`.
 
-**Test:** `LiveTopologyTest`.
+**Test:** `LiveTopologyTest`. `LiveTopologyTest.dialsTheNewAddressAfterMissingTheRemoval` is expected to fail.

@@ -12,4 +12,4 @@
 
 **Cost:** None. `PUT /v1/users` still accepts and ignores such a value, because commands use it to publish stored users to restored coordinators that lack them.
 
-**Test:** `AccountChecksTest.invalidByteaOutputIsAcceptedOnlyIfTheUserHasIt` fails without the fix.
+**Test:** `AccountChecksTest.invalidByteaOutputIsAcceptedOnlyIfTheUserHasIt` fails without the fix. `UserSettingsApiTest.refusesANewInvalidByteaOutput` is expected to fail.

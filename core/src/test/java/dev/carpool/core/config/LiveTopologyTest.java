@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LiveTopologyTest {
     private static final NodeAddress PROXY = new NodeAddress("hub-1", "proxy.example", 1, 0, "north");
@@ -36,6 +37,16 @@ class LiveTopologyTest {
         assertThat(topology.getDialedAddress(SECOND)).isEqualTo(SECOND);
     }
 
+    /** The site is offline while version 1 removes the hub at FIRST, and version 2 adds one at SECOND. */
+    @Test
+    @ExpectedToFail(value = "reused_hub_name_is_dialed_at_old_address", withExceptions = AssertionError.class)
+    void dialsTheNewAddressAfterMissingTheRemoval() {
+        LiveTopology topology = openTopology(FIRST);
+        topology.update(new LiveTopology.Versioned(2, createTopology(SECOND)));
+
+        assertThat(topology.getDialedAddress(SECOND)).isEqualTo(SECOND);
+    }
+
     @Test
     void storedVersionOfAnEarlierReleaseGetsItsJoiningSites() {
         LiveTopology.Versioned earlier = new LiveTopology.Versioned(1, createTopology(FIRST));
@@ -52,6 +63,10 @@ class LiveTopologyTest {
     }
 
     private LiveTopology openTopology() {
+        return openTopology(PROXY);
+    }
+
+    private LiveTopology openTopology(NodeAddress configuredHub) {
         return new LiveTopology(new NodeConfig(
                 "site-1",
                 Role.SITE,
@@ -65,7 +80,7 @@ class LiveTopologyTest {
                 new TlsFiles(directory, directory, directory),
                 List.of(),
                 new CatalogSnapshot(0, List.of(), List.of()),
-                createTopology(PROXY),
+                createTopology(configuredHub),
                 Settings.EMPTY));
     }
 }

@@ -323,6 +323,20 @@ final class BoundaryAgreementTest {
         }
     }
 
+    @ExpectedToFail(value = "long_condition_list_loses_guards", withExceptions = AssertionError.class)
+    @Test
+    void conditionListOfOver1000NodesKeepsItsGuards() {
+        longConditionListKeepsItsGuards(200);
+    }
+
+    @ExpectedToFail(value = "guarded_subquery_fails", withExceptions = AssertionError.class)
+    @Test
+    void coalesceSkipsTheUncorrelatedPartOfASubquery() {
+        assertAgreement(
+                "SELECT coalesce(order_id, (SELECT max(9 / (order_id - 5)) FROM orders)) FROM orders ORDER BY 1",
+                "UTC");
+    }
+
     @Test
     void formatDropsAPrefixWithoutAField() {
         assertAgreement(

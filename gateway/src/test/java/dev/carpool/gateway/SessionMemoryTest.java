@@ -1,0 +1,98 @@
+package dev.carpool.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Runs a coordinator in a process with a small heap. */
+@Timeout(300)
+final class SessionMemoryTest {
+    private static final int HEAP_MIB = 96;
+    private static final int SESSION_COUNT = 14;
+    private static final int STATEMENTS_PER_SESSION = 15;
+    private static final int COMMENT_LENGTH = 1_000_000;
+    private static final int OUT_OF_MEMORY_EXIT_CODE = 3;
+    private static final String URL_PREFIX = "jdbc:postgresql://127.0.0.1:";
+
+    /** Each session stays within its own limit. Together, their statements exceed twice HEAP_MIB. */
+    @Test
+    @ExpectedToFail(value = "open_cursors_exhaust_heap", withExceptions = AssertionError.class)
+    void preparedStatementsOfManySessionsDoNotExhaustTheHeap(@TempDir Path directory) throws Exception {
+        Process server = startServer(directory);
+        List<Connection> connections = new ArrayList<>();
+        try {
+            String url = server.inputReader()
+                    .lines()
+                    .filter(line -> line.startsWith(URL_PREFIX))
+                    .findFirst()
+                    .orElseThrow();
+            try {
+                while (connections.size() < SESSION_COUNT) {
+                    connections.add(DriverManager.getConnection(url, "ann", "ann"));
+                    prepareStatements(connections.getLast());
+                }
+            } catch (SQLException e) {
+                server.getOutputStream().close();
+                assertThat(server.waitFor())
+                        .withFailMessage("The coordinator ran out of memory with %d sessions", connections.size())
+                        .isNotEqualTo(OUT_OF_MEMORY_EXIT_CODE);
+                assertThat(e.getSQLState()).as(e.getMessage()).isIn("53200", "54000");
+            }
+        } finally {
+            server.destroyForcibly().waitFor();
+            for (Connection connection : connections) {
+                connection.close();
+            }
+        }
+    }
+
+    private static void prepareStatements(Connection connection) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            for (int index = 0; index < STATEMENTS_PER_SESSION; index++) {
+                statement.execute(
+                        "PREPARE statement_%d AS SELECT /* %s */ 1".formatted(index, "x".repeat(COMMENT_LENGTH)));
+            }
+        }
+    }
+
+    private static Process startServer(Path directory) throws IOException {
+        return new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-Xmx" + HEAP_MIB + "m",
+                        "-XX:+ExitOnOutOfMemoryError",
+                        "-XX:ActiveProcessorCount=2",
+                        "-XX:TieredStopAtLevel=1",
+                        "--enable-native-access=ALL-UNNAMED",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        ServerMain.class.getName(),
+                        directory.toString())
+                .redirectError(directory.resolve("server.log").toFile())
+                .start();
+    }
+
+    /** Prints the coordinator's JDBC URL, and serves until the standard input ends. */
+    static final class ServerMain {
+        public static void main(String[] arguments) throws IOException {
+            try (TestingCoordinators cluster = new TestingCoordinators(Path.of(arguments[0]), 1, Map.of())) {
+                System.out.println(URL_PREFIX + cluster.getConfig(0).postgresPort() + "/carpool");
+                // The parent stops reading here, so the logger must not fill the pipe.
+                System.setOut(System.err);
+                IO.readln();
+                Runtime.getRuntime().halt(0);
+            }
+        }
+    }
+}
