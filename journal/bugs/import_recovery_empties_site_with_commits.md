@@ -12,4 +12,4 @@
 
 **Cost:** A site with commits whose import directory was always empty needs a CSV file with only a header.
 
-**Test:** `SiteNodeTest.refusesToRecoverFromAnEmptyImportDirectory` and `StoreRecoveryTest.replacementMachineLearnsOfEarlierRowsFromAHub` fail without the fix.
+**Test:** `SiteNodeTest.refusesToRecoverFromAnEmptyImportDirectory` and `StoreRecoveryTest.replacementMachineLearnsOfEarlierRowsFromAHub` fail without the fix. `SiteNodeTest.refusesAnEmptyImportOnAReplacementMachineBeforeAHubConnects` shows the open case, and is expected to fail.

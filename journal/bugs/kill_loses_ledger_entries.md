@@ -12,4 +12,4 @@
 
 **Cost:** Up to one fsync for each read.
 
-**Test:** `ByteLedgerTest.neverLosesTotalsThatItHasReported`.
+**Test:** `ByteLedgerTest.neverLosesTotalsThatItHasReported`. `keepsUnreadBytesAfterAKill` shows the open case, and is expected to fail.

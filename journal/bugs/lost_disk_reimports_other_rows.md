@@ -17,4 +17,4 @@ upgrade. Replacing the files on purpose now needs a recovery with `import`. Afte
 missed, only the row count is compared.
 
 **Test:** `StoreRecoveryTest.fencesARepeatedImportOfOtherRows` and
-`comparesAnImportOnAReplacementMachineWithTheSummaryOfAHub`.
+`comparesAnImportOnAReplacementMachineWithTheSummaryOfAHub`. `StoreSchemaChangeTest.fencesAnImportOfOtherValuesAfterAMissedColumnChange` shows the open case, and is expected to fail.

@@ -12,4 +12,4 @@
 
 **Cost:** If a site copies and then restarts with another clock offset, a hub that has not yet seen it misdates or omits the copy.
 
-**Test:** Each part of the fix was undone alone, and a test of `CopyTimeTest` failed: `firstImportIsNoCopy` if an import counts, `restartWithASlowClockReportsNoCopy` and `copyKeepsItsTimeAfterAClockStep` with the wall clock's age, and the latter also if the copy's version is ignored.
+**Test:** Each part of the fix was undone alone, and a test of `CopyTimeTest` failed: `firstImportIsNoCopy` if an import counts, `restartWithASlowClockReportsNoCopy` and `copyKeepsItsTimeAfterAClockStep` with the wall clock's age, and the latter also if the copy's version is ignored. `copyKeepsItsTimeAfterARestartWithASlowClock` and `copyKeepsItsTimeAfterARestartWithAFastClock` show the open case, and are expected to fail. A fix would replace `restartWithASlowClockReportsNoCopy` and `wallClockDatesTheCopyOfAnEarlierProcess`, which assert the present fallback.

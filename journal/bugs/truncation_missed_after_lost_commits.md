@@ -12,4 +12,4 @@
 
 **Cost:** none.
 
-**Test:** `SourcePartitionsTest.noticesTruncationAfterTransactionIdsHaveMovedBack`, which rewrites the position, and fails on the earlier code.
+**Test:** `SourcePartitionsTest.noticesTruncationAfterTransactionIdsHaveMovedBack`, which rewrites the position, and fails on the earlier code. `noticesTruncationWithAReusedTransactionId` shows the open case in the same way, and is expected to fail.

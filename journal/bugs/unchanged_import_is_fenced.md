@@ -12,4 +12,4 @@
 
 **Cost:** none.
 
-**Test:** `StoreSchemaChangeTest.repeatsAnImportOfAnEarlierReleaseWithItsDefaults`, which fails without the fix.
+**Test:** `StoreSchemaChangeTest.repeatsAnImportOfAnEarlierReleaseWithItsDefaults`, which fails without the fix. `repeatsAnImportWhoseDefaultChangedBeforeTheUpgrade` shows the open case, and is expected to fail.

@@ -14,4 +14,4 @@ again. The site deleted the row when it reconnected.
 **Cost:** One more entry in the catalog for each dropped name.
 
 **Test:** `LateCommitsTest.keepsARowFromBetweenTheDropAndAnUnrelatedChange` and
-`keepsAValueFromBetweenTheDropAndAnUnrelatedChange` fail without the fix.
+`keepsAValueFromBetweenTheDropAndAnUnrelatedChange` fail without the fix. Two tests are expected to fail. `LateCommitsTest.keepsARowFromAfterADropByAnEarlierRelease` shows the old estimate. `StoreSchemaChangeTest.keepsARowFromAfterAnEarlierReleaseAddedItsTableAgain` shows that even commits from after the addition are deleted if commit 9749675, which recorded no times, made both changes.

@@ -7,6 +7,7 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.SchemaChange;
+import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.Role;
 import dev.carpool.core.config.Settings;
@@ -42,6 +43,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 class SiteNodeTest {
     private static final Catalog CATALOG = SchemaParser.parse("""
@@ -272,6 +275,33 @@ class SiteNodeTest {
         Files.writeString(config.importDirectory().resolve("stock.csv"), "product_id,on_hand\n");
         assertThat(post("/v1/recovery", "operator", "{'mode': 'import'}").status())
                 .isEqualTo(200);
+    }
+
+    @Test
+    @ExpectedToFail(value = "import_recovery_empties_site_with_commits", withExceptions = AssertionFailedError.class)
+    void refusesAnEmptyImportOnAReplacementMachineBeforeAHubConnects(@TempDir Path directory) throws Exception {
+        post("/v1/transactions", "till", "{'changes': [%s]}".formatted(UPSERT));
+        node.close();
+        // Hubs open the connections, so the site never uses this address.
+        NodeAddress hub = new NodeAddress("hub-1", "127.0.0.1", 0, 0, "north");
+        node = SiteNode.start(new NodeConfig(
+                "site-7",
+                Role.SITE,
+                7,
+                "127.0.0.1",
+                0,
+                0,
+                directory.resolve("data"),
+                Files.createDirectory(directory.resolve("import")),
+                directory.resolve("marker"),
+                config.tls(),
+                USERS,
+                CATALOG,
+                new Topology(List.of(), List.of(hub), config.topology().sites(), 1000),
+                Settings.EMPTY));
+
+        assertThat(post("/v1/recovery", "operator", "{'mode': 'import'}").status())
+                .isEqualTo(409);
     }
 
     @Test

@@ -21,6 +21,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** The instant that a hub assigns to the copy of a site whose incarnation it has not seen. */
 class CopyTimeTest {
@@ -86,6 +88,18 @@ class CopyTimeTest {
     }
 
     @Test
+    @ExpectedToFail(value = "slow_clock_dates_import_as_copy", withExceptions = AssertionFailedError.class)
+    void copyKeepsItsTimeAfterARestartWithASlowClock() throws IOException {
+        assertCopyIsNotBackdatedAfterRestart(Duration.ofMinutes(-5));
+    }
+
+    @Test
+    @ExpectedToFail(value = "slow_clock_dates_import_as_copy", withExceptions = AssertionFailedError.class)
+    void copyKeepsItsTimeAfterARestartWithAFastClock() throws IOException {
+        assertCopyIsNotBackdatedAfterRestart(Duration.ofMinutes(5));
+    }
+
+    @Test
     void latestCopyOfSeveralSitesCounts() throws IOException {
         reloadSite(0);
         long startNanos = System.nanoTime();
@@ -95,6 +109,19 @@ class CopyTimeTest {
 
         assertThat(cluster.getGateway(0).getCopiedAtNanos(SITE.union(IntRanges.of(0)), Long.MAX_VALUE))
                 .isBetween(startNanos, System.nanoTime());
+    }
+
+    private void assertCopyIsNotBackdatedAfterRestart(Duration newClockOffset) throws IOException {
+        long startNanos = System.nanoTime();
+        long version = reloadSite();
+        clockOffset = newClockOffset;
+        restartSite();
+        replaceHubs();
+
+        Long copiedAtNanos = cluster.getGateway(0).getCopiedAtNanos(SITE, version);
+        assertThat(copiedAtNanos != null && copiedAtNanos - startNanos >= 0)
+                .as("copiedAtNanos=%s is at least startNanos=%d", copiedAtNanos, startNanos)
+                .isTrue();
     }
 
     private long reloadSite() {

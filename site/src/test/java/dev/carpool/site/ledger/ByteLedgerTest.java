@@ -16,6 +16,8 @@ import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 class ByteLedgerTest {
     @TempDir
@@ -122,6 +124,14 @@ class ByteLedgerTest {
         ledger.openTransfer(5, "hub-1", List.of(1L)).accept(100);
         Totals reported = ledger.readDurably(ledger::getTotals);
         assertThat(openLedger().getTotals()).isEqualTo(reported);
+    }
+
+    @Test
+    @ExpectedToFail(value = "kill_loses_ledger_entries", withExceptions = AssertionFailedError.class)
+    void keepsUnreadBytesAfterAKill() {
+        ByteLedger ledger = openLedger();
+        ledger.openTransfer(5, "hub-1", List.of(1L)).accept(100);
+        assertThat(openLedger().getTotals().transferBytesSent()).isEqualTo(100);
     }
 
     private ByteLedger openLedger() {

@@ -20,6 +20,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** DDL that overlaps with the site's reads, or that is undone before the site reads the catalog. */
 class SourcePartitionsTest extends TestingSourceBase {
@@ -282,6 +284,25 @@ class SourcePartitionsTest extends TestingSourceBase {
                 .put("xmin", position.get("xmin").asLong() + 100_000)
                 .toString());
         site.execute("TRUNCATE t_0; INSERT INTO t VALUES (2, 2)");
+        site.start();
+
+        site.assertEqualToSource(ROWS, "t");
+    }
+
+    @Test
+    @ExpectedToFail(value = "truncation_missed_after_lost_commits", withExceptions = AssertionFailedError.class)
+    void noticesTruncationWithAReusedTransactionId() throws Exception {
+        createSite(SCHEMA);
+        site.execute("INSERT INTO t VALUES (1, 1)");
+        // Statistics that arrive during the outage would cause a repair.
+        site.waitUntilSourceHasRow("SELECT 1 WHERE pg_stat_get_tuples_inserted('pg_inherits'::regclass) > 0");
+        site.startAndAwait();
+        site.close();
+        site.execute("TRUNCATE t_0; INSERT INTO t VALUES (2, 2)");
+        long laterXid = Long.parseLong(
+                site.querySource("SELECT txid_current()").getFirst().getFirst());
+        site.replacePosition(
+                position -> ((ObjectNode) position).put("xmin", laterXid).toString());
         site.start();
 
         site.assertEqualToSource(ROWS, "t");

@@ -2,6 +2,8 @@ package dev.carpool.storage.version;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.carpool.core.Json;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.catalog.SchemaChange;
 import dev.carpool.core.config.Settings;
@@ -16,6 +18,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 class LateCommitsTest {
     private static final String TABLE = "CREATE TABLE t (site_id int, id int PRIMARY KEY%s);";
@@ -84,6 +87,21 @@ class LateCommitsTest {
     }
 
     @Test
+    @ExpectedToFail(value = "unrelated_change_deletes_late_commits", withExceptions = AssertionFailedError.class)
+    void keepsARowFromAfterADropByAnEarlierRelease() {
+        String ddl = TABLE.formatted(", code int");
+
+        assertThat(readRowsAfterMigration(
+                        List.of("drop_versions"),
+                        "3",
+                        ddl,
+                        OTHER_TABLE.formatted(""),
+                        OTHER_TABLE.formatted(", id int"),
+                        ddl))
+                .containsExactly("7|1|3");
+    }
+
+    @Test
     void dropsARowFromBeforeASecondDrop() {
         String ddl = TABLE.formatted(", code int");
 
@@ -93,6 +111,12 @@ class LateCommitsTest {
 
     /** The site commits one row with {@code code} between the first two of {@code missedDdls}. */
     private List<String> readRowsAfterLateCommit(String code, String initialDdl, String... missedDdls) {
+        return readRowsAfterMigration(List.of(), code, initialDdl, missedDdls);
+    }
+
+    /** The new catalog lacks {@code omittedFields}, like that of an earlier release. */
+    private List<String> readRowsAfterMigration(
+            List<String> omittedFields, String code, String initialDdl, String... missedDdls) {
         CatalogSnapshot catalog = parseCatalog(initialDdl);
         try (Database database = Database.openInMemory();
                 VersionedStore store = VersionedStore.open(
@@ -108,7 +132,8 @@ class LateCommitsTest {
                         .catalog();
                 changeTime = changeTime.plus(Duration.ofHours(1));
             }
-            store.changeCatalog(catalog);
+            ObjectNode json = Json.MAPPER.valueToTree(catalog);
+            store.changeCatalog(Json.MAPPER.convertValue(json.remove(omittedFields), CatalogSnapshot.class));
             store.closeVersion(version);
             try (StoreReader reader = store.openReader(version)) {
                 String tableName = catalog.findDeclaredTable("t").orElseThrow().name();

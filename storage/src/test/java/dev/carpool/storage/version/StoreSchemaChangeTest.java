@@ -36,6 +36,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Schema changes of a store with the embedded source. */
 class StoreSchemaChangeTest {
@@ -210,8 +211,7 @@ class StoreSchemaChangeTest {
         createStore("id int PRIMARY KEY, card text");
         changeTable("id int PRIMARY KEY");
         changeTable("id int PRIMARY KEY, card text");
-        closeStore();
-        Files.delete(directory.resolve("site.duckdb"));
+        deleteDatabase();
         openStore(catalog);
         assertThat(readRows(1)).containsExactly("7|1");
     }
@@ -291,8 +291,7 @@ class StoreSchemaChangeTest {
         changeTable("id int PRIMARY KEY, price int DEFAULT 0");
         assertFails(ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE, "needs a fenced site", this::recoverFromFiles);
         Files.writeString(importDirectory.resolve("t.csv"), "id,price\n1,3\n");
-        closeStore();
-        Files.delete(directory.resolve("site.duckdb"));
+        deleteDatabase();
         openStore(catalog);
     }
 
@@ -457,20 +456,64 @@ class StoreSchemaChangeTest {
     }
 
     @Test
+    @ExpectedToFail(value = "unrelated_change_deletes_late_commits", withExceptions = AssertionFailedError.class)
+    void keepsARowFromAfterAnEarlierReleaseAddedItsTableAgain() {
+        createStore("id int PRIMARY KEY");
+        catalog = deriveCatalog("CREATE TABLE other (site_id int);");
+        catalog = deriveCatalog(createDdl("id int PRIMARY KEY"));
+        long version = store.commit(
+                new Transaction(null, 0, List.of(new Change("t", Change.Operation.UPSERT, List.of("7", "2")))));
+        // The catalog of commit 9749675 has neither change times nor drop versions.
+        store.changeCatalog(new CatalogSnapshot(
+                catalog.version(),
+                catalog.tables(),
+                catalog.droppedTables(),
+                catalog.tableNames(),
+                catalog.ancestors(),
+                Map.of(),
+                Map.of()));
+
+        assertThat(readRows(version)).containsExactly("7|2");
+    }
+
+    @Test
     void repeatsAnImportOfAnEarlierReleaseWithItsDefaults() throws IOException {
         Files.writeString(importDirectory.resolve("t.csv"), "id\n1\n");
         createStore("id int PRIMARY KEY, kind int DEFAULT 1");
-        database.execute("DROP TABLE store.import_catalog");
-        Path markerFile = StoreOptions.of(directory, 7, catalog).markerFile();
-        Files.delete(markerFile.resolveSibling(markerFile.getFileName() + ".import.json"));
-        restartStore(catalog);
+        restartWithoutImportRecord();
         changeTable("id int PRIMARY KEY, kind int DEFAULT 2");
-        closeStore();
-        Files.delete(directory.resolve("site.duckdb"));
+        deleteDatabase();
         openStore(catalog);
 
         assertThat(store.findUnavailableReason()).isEmpty();
         assertThat(readRows(1)).containsExactly("7|1|1");
+    }
+
+    @Test
+    @ExpectedToFail(value = "unchanged_import_is_fenced", withExceptions = AssertionFailedError.class)
+    void repeatsAnImportWhoseDefaultChangedBeforeTheUpgrade() throws IOException {
+        Files.writeString(importDirectory.resolve("t.csv"), "id\n1\n");
+        createStore("id int PRIMARY KEY, kind int DEFAULT 1");
+        changeTable("id int PRIMARY KEY, kind int DEFAULT 2");
+        restartWithoutImportRecord();
+        deleteDatabase();
+        openStore(catalog);
+
+        assertThat(store.findUnavailableReason().orElse(null)).isNull();
+        assertThat(readRows(1)).containsExactly("7|1|1");
+    }
+
+    @Test
+    @ExpectedToFail(value = "lost_disk_reimports_other_rows", withExceptions = AssertionError.class)
+    void fencesAnImportOfOtherValuesAfterAMissedColumnChange() throws IOException {
+        Files.writeString(importDirectory.resolve("t.csv"), "id\n1\n");
+        createStore("id int PRIMARY KEY");
+        deleteDatabase();
+        Files.writeString(importDirectory.resolve("t.csv"), "id\n2\n");
+        catalog = deriveCatalog(createDdl("id int PRIMARY KEY, kind int"));
+        openStore(catalog);
+
+        assertThat(store.findUnavailableReason().orElse("")).contains("imported again, with other rows");
     }
 
     @Test
@@ -547,6 +590,19 @@ class StoreSchemaChangeTest {
     private void restartStore(CatalogSnapshot configured) {
         closeStore();
         openStore(configured);
+    }
+
+    /** Simulates the first start after an upgrade. */
+    private void restartWithoutImportRecord() throws IOException {
+        database.execute("DROP TABLE store.import_catalog");
+        Path markerFile = StoreOptions.of(directory, 7, catalog).markerFile();
+        Files.delete(markerFile.resolveSibling(markerFile.getFileName() + ".import.json"));
+        restartStore(catalog);
+    }
+
+    private void deleteDatabase() throws IOException {
+        closeStore();
+        Files.delete(directory.resolve("site.duckdb"));
     }
 
     private void changeTable(String columns) {
