@@ -8,7 +8,7 @@
 
 **Fix:** Hubs learn a connected site's newer catalog. A schema change takes that catalog over if it asks for the same tables, and is refused otherwise.
 
-**What failed on the way:** nothing. A change that is made while every site is offline still diverges. To recover, restore the coordinators and hubs again, and apply the schema once the sites have connected.
+**What failed on the way:** nothing. A change that is made while every site is offline still diverges. To recover, restore the coordinators and hubs again, and apply the schema once the sites have connected. The sites' `/health` used to advise only an empty data directory, which discards their rows; it now names that recovery.
 
 **Cost:** One more call for each connection of a site.
 

@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 
 /** Users are changed at coordinator 0, and connect to coordinator 1. */
@@ -287,6 +288,21 @@ class AccessControlTest {
         assertThat(findRecords("operator", "/v1/audit?user=kim&action=view_dropped", "detail"))
                 .containsExactlyInAnyOrder(
                         "base_a CASCADE", "direct_a", "indirect_a", "base_b, direct_a CASCADE", "direct_b");
+    }
+
+    @Test
+    @ExpectedToFail(value = "audit_misorders_cascaded_drop", withExceptions = AssertionError.class)
+    void auditLogOrdersACascadedDropBeforeALaterCreation() throws SQLException {
+        setExtraUsers(createAnalyst("noor", Map.of(), new Privileges(null, Map.of())));
+        try (Connection noor = connect("noor", "")) {
+            noor.createStatement().execute("CREATE VIEW base_c AS SELECT 1; CREATE VIEW direct_c AS TABLE base_c");
+            noor.createStatement().execute("BEGIN; DROP VIEW base_c CASCADE; CREATE VIEW direct_c AS SELECT 2; COMMIT");
+            noor.createStatement().execute("DROP VIEW direct_c");
+        }
+        setExtraUsers();
+
+        assertThat(findRecords("operator", "/v1/audit?user=noor", "action"))
+                .containsSequence("view_dropped", "view_created", "view_dropped", "view_dropped");
     }
 
     @Test

@@ -113,7 +113,8 @@ public final class LiveCatalog implements Catalog {
         String reason =
                 ("This node's schema (catalog_version=%d) is not a version of the schema of %s (catalog_version=%d)."
                                 + " Start both on a node.json from cluster apply or cluster set-schema, and with an empty data"
-                                + " directory if that was filled under another schema")
+                                + " directory if that was filled under another schema. That discards an embedded site's rows, so"
+                                + " after a restore of coordinators and hubs, repeat the restore instead")
                         .formatted(current.version(), peerName, peerVersion);
         mismatch = isRelated ? null : reason;
         if (!isRelated) {

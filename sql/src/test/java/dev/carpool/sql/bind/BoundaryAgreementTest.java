@@ -329,6 +329,12 @@ final class BoundaryAgreementTest {
         longConditionListKeepsItsGuards(200);
     }
 
+    @ExpectedToFail(value = "unread_zone_column_fails_view", withExceptions = AssertionError.class)
+    @Test
+    void unreadColumnMayHaveAZoneWithoutAColon() {
+        assertAgreement("SELECT a FROM (SELECT 1 a, timestamp '2026-03-08' AT TIME ZONE '+0100' b) s", "UTC");
+    }
+
     @ExpectedToFail(value = "guarded_subquery_fails", withExceptions = AssertionError.class)
     @Test
     void coalesceSkipsTheUncorrelatedPartOfASubquery() {

@@ -1,0 +1,15 @@
+# A refused time zone fails queries that do not read its column
+
+**Found by:** the last tester of the SQL fixes.
+
+**Symptom:** An earlier release stored a view with `AT TIME ZONE '+0100'`. After the upgrade, queries on its other columns got 0A000 too. In one run, a column was then widened, after which `CREATE OR REPLACE` got 42P16 and the view had to be dropped.
+
+**Cause:** The fix of [zone_offset_without_colon_differs](zone_offset_without_colon_differs.md) refuses the zone while it binds the view, before unused columns are removed.
+
+**Fix:** None; it stays open. The earlier fix was kept, since that column had wrong values. The changelog has the upgrade step.
+
+**What failed on the way:** Nothing was tried.
+
+**Cost:** None.
+
+**Test:** `BoundaryAgreementTest.unreadColumnMayHaveAZoneWithoutAColon` is expected to fail.
