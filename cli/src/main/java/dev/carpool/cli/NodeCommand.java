@@ -4,6 +4,7 @@ import dev.carpool.cli.cluster.NodeFile;
 import dev.carpool.coordinator.CoordinatorNode;
 import dev.carpool.core.Node;
 import dev.carpool.core.config.NodeConfig;
+import dev.carpool.core.config.RestoreDetector;
 import dev.carpool.core.config.Role;
 import dev.carpool.gateway.Gateway;
 import dev.carpool.hub.HubNode;
@@ -20,11 +21,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
 
 /** Runs one node until the process is told to stop. */
 @Command(name = "node", description = "Runs one node in the foreground.")
@@ -33,12 +39,32 @@ final class NodeCommand implements Callable<Integer> {
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
     private static final long MIN_FREE_MIB = 32;
 
-    @Option(names = "--config", required = true, paramLabel = "FILE", description = "The node's node.json.")
-    private Path configFile = Path.of("");
+    @Spec
+    private @Nullable CommandSpec spec;
+
+    @Option(names = "--config", paramLabel = "FILE", description = "The node's node.json. Required.")
+    private @Nullable Path configFile;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        // Picocli would also demand a required option before each subcommand.
+        if (configFile == null) {
+            throw new ParameterException(
+                    Objects.requireNonNull(spec).commandLine(), "Missing required option: '--config=FILE'");
+        }
         return runNode(configFile);
+    }
+
+    @Command(
+            name = "mark-restored",
+            description = "Declares that a stopped node was restored from a disk image or a volume snapshot.")
+    void markRestored(
+            @Option(names = "--config", required = true, paramLabel = "FILE", description = "The node's node.json.")
+                    Path nodeFile)
+            throws IOException {
+        NodeConfig config = NodeFile.read(nodeFile);
+        new RestoreDetector(config.bootstrapMarker()).markRestored();
+        System.out.println(config.name() + " counts as restored from its next start.");
     }
 
     /** Never returns normally. */
