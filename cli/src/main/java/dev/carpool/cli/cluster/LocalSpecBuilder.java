@@ -96,7 +96,7 @@ final class LocalSpecBuilder {
     /**
      * Completes a specification whose schema file has changed. An added table is a reference table if the
      * reference_tables setting names it or site 0 has its file. Without any file, it is one if it lacks the site column
-     * that all site tables declare.
+     * that all site tables declare, unless its rows may be in the other sites' databases.
      */
     static ClusterSpec changeSchema(ClusterSpec spec, Catalog current) throws IOException {
         Settings settings = new Settings(spec.settings());
@@ -119,10 +119,25 @@ final class LocalSpecBuilder {
                 .filter(table -> !isReferenceByName.getOrDefault(table.name(), true))
                 .allMatch(hasSiteColumn);
         SortedSet<String> referenceTables = new TreeSet<>(settings.get(ClusterSettings.REFERENCE_TABLES));
-        declared.tables().stream()
-                .filter(table ->
-                        isReferenceByName.getOrDefault(table.name(), declaresSiteColumns && !hasSiteColumn.test(table)))
-                .forEach(table -> referenceTables.add(table.name()));
+        List<String> sourceSiteIds = settings.getQualifiers(ClusterSettings.SOURCE);
+        boolean hasReferenceSource = sourceSiteIds.contains(Integer.toString(SiteLink.REFERENCE_SITE_ID));
+        boolean hasOtherSource = sourceSiteIds.size() > (hasReferenceSource ? 1 : 0);
+        for (TableSchema table : declared.tables()) {
+            String name = table.name();
+            boolean isInferred = !isReferenceByName.containsKey(name)
+                    && !referenceTables.contains(name)
+                    && !settings.getQualifiers(ClusterSettings.SITE_COLUMN).contains(name)
+                    && declaresSiteColumns
+                    && !hasSiteColumn.test(table);
+            ClusterSpec.require(
+                    !(isInferred && hasReferenceSource && hasOtherSource),
+                    ("Table %1$s has no site column, and may be in the database of site 0 or in those of the other sites."
+                                    + " Add --set reference_tables=%1$s or --set site_column.%1$s=site_id")
+                            .formatted(name));
+            if (isReferenceByName.getOrDefault(name, isInferred && !hasOtherSource)) {
+                referenceTables.add(name);
+            }
+        }
         Map<String, String> values = new TreeMap<>(spec.settings());
         current.tables().stream()
                 .map(TableSchema::declaredName)

@@ -7,6 +7,8 @@ import dev.carpool.cli.cluster.ClusterSpec.Machine;
 import dev.carpool.cli.cluster.ClusterSpec.Site;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.TlsFiles;
 import dev.carpool.core.config.Topology;
@@ -20,7 +22,6 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClusterConfigurationTest {
     @TempDir
@@ -46,19 +47,38 @@ class ClusterConfigurationTest {
     }
 
     @Test
-    @ExpectedToFail(value = "added_table_ignores_postgres_sites", withExceptions = AssertionError.class)
     void addedTableIsASiteTableIfOnlyOtherSitesFollowPostgres() throws IOException {
-        Path schemaFile = writeSchema();
-        Map<String, String> settings = Map.of("source.1", "postgresql://store.example/till");
-        ClusterSpec spec = LocalSpecBuilder.build(
-                new LocalClusterOptions(schemaFile, null, 1, 1, null, settings), schemaFile, directory, _ -> {});
-        Path initialFile = Files.writeString(
-                directory.resolve("initial.sql"), "CREATE TABLE stores (site_id integer PRIMARY KEY)");
+        assertThat(findAddedReferenceTables(Map.of("source.1", "postgresql://store.example/till")))
+                .isEmpty();
+    }
 
-        ClusterSpec changed =
-                LocalSpecBuilder.changeSchema(spec, ClusterDirectory.parseCatalog(spec.with(initialFile, settings)));
+    @Test
+    void addedTableNeedsAnExplicitKindIfAllSitesFollowPostgres() throws IOException {
+        String url = "postgresql://store.example/till";
 
-        assertThat(changed.referenceTables()).isEmpty();
+        assertThatThrownBy(() -> findAddedReferenceTables(Map.of("source.0", url, "source.1", url)))
+                .hasMessageContaining("--set reference_tables=products or --set site_column.products=site_id");
+        assertThat(findAddedReferenceTables(Map.of("source.0", url, "source.1", url, "reference_tables", "products")))
+                .containsExactly("products");
+        assertThat(findAddedReferenceTables(
+                        Map.of("source.0", url, "source.1", url, "site_column.products", "site_id")))
+                .isEmpty();
+    }
+
+    private List<String> findAddedReferenceTables(Map<String, String> settings) throws IOException {
+        String initialSql = "CREATE TABLE stores (site_id integer PRIMARY KEY);";
+        Path schemaFile = Files.writeString(directory.resolve("changed.sql"), initialSql);
+        ClusterSpec initial =
+                createSpec(1, 0, "a.example").withReferenceTables(List.of()).with(schemaFile, Map.of());
+        Catalog current = ClusterDirectory.parseCatalog(initial);
+        Files.writeString(schemaFile, initialSql + "CREATE TABLE products (id integer PRIMARY KEY)");
+
+        return ClusterDirectory.parseCatalog(LocalSpecBuilder.changeSchema(initial.with(schemaFile, settings), current))
+                .tables()
+                .stream()
+                .filter(TableSchema::isReference)
+                .map(TableSchema::name)
+                .toList();
     }
 
     @Test
