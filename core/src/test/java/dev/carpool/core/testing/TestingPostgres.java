@@ -30,10 +30,12 @@ public final class TestingPostgres implements AutoCloseable {
     private final int port;
     private final Thread shutdownHook = new Thread(this::destroy);
 
-    private TestingPostgres(Path binaryDirectory, Path directory, int port) {
+    private TestingPostgres(Path binaryDirectory) throws IOException {
         this.binaryDirectory = binaryDirectory;
-        this.directory = directory;
-        this.port = port;
+        this.directory = Files.createTempDirectory("carpool-postgres");
+        this.port = TestingPorts.reservePort();
+        // PostgreSQL refuses to run as root, so the directory must be writable by the user "nobody".
+        Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxrwxrwx"));
     }
 
     /** Starts an empty server. Each setting is a line of postgresql.conf, such as {@code wal_level=logical}. */
@@ -48,10 +50,7 @@ public final class TestingPostgres implements AutoCloseable {
     /** Like {@link #start}, with the programs of {@code binaryDirectory}. */
     public static TestingPostgres startVersion(Path binaryDirectory, String... settings) {
         try {
-            Path directory = Files.createTempDirectory("carpool-postgres");
-            // PostgreSQL refuses to run as root, so the directory must be writable by the user "nobody".
-            Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxrwxrwx"));
-            TestingPostgres server = new TestingPostgres(binaryDirectory, directory, TestingPorts.reservePort());
+            TestingPostgres server = new TestingPostgres(binaryDirectory);
             server.runProgram("initdb", "-U", USER, "-A", "trust", "-E", "UTF8", "--locale=C", "--no-sync");
             List<String> configuration = new ArrayList<>(List.of(
                     "port=" + server.port,
@@ -61,13 +60,42 @@ public final class TestingPostgres implements AutoCloseable {
                     "fsync=off",
                     "jit=off"));
             configuration.addAll(List.of(settings));
-            Files.write(directory.resolve("data/postgresql.conf"), configuration);
+            Files.write(server.directory.resolve("data/postgresql.conf"), configuration);
             Runtime.getRuntime().addShutdownHook(server.shutdownHook);
             server.restart();
             return server;
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
+    }
+
+    /** Returns a stopped standby with a base backup of this server. It receives no later WAL. */
+    public TestingPostgres createStandby() throws IOException {
+        TestingPostgres standby = new TestingPostgres(binaryDirectory);
+        standby.runProgram(
+                "pg_basebackup", "-h", "127.0.0.1", "-p", Integer.toString(port), "-U", USER, "-c", "fast", "-N");
+        Files.writeString(standby.directory.resolve("data/postgresql.auto.conf"), "port=" + standby.port);
+        Files.createFile(standby.directory.resolve("data/standby.signal"));
+        Runtime.getRuntime().addShutdownHook(standby.shutdownHook);
+        return standby;
+    }
+
+    /** Copies the files of this server's replication slots to a stopped server. */
+    public void copySlotsTo(TestingPostgres target) {
+        runCommand(new ProcessBuilder(
+                "cp",
+                "-a",
+                directory.resolve("data/pg_replslot").toString(),
+                target.directory.resolve("data").toString()));
+    }
+
+    /** Stops the server with a checkpoint, which saves its replication slots. */
+    public void stopCleanly() {
+        runProgram("pg_ctl", "stop", "-m", "fast");
+    }
+
+    public void promoteStandby() {
+        runProgram("pg_ctl", "promote");
     }
 
     public int getPort() {
@@ -95,7 +123,18 @@ public final class TestingPostgres implements AutoCloseable {
 
     /** Starts the stopped server again, with its data and port. */
     public void restart() {
-        runProgram("pg_ctl", "start", "-l", directory.resolve("server.log").toString());
+        restart("");
+    }
+
+    /** Like {@link #restart()}, with options for the server's command line. */
+    public void restart(String serverOptions) {
+        runProgram(
+                "pg_ctl",
+                "start",
+                "-o",
+                serverOptions,
+                "-l",
+                directory.resolve("server.log").toString());
     }
 
     @Override

@@ -45,11 +45,15 @@ final class Heartbeats implements SourceBarrier {
     }
 
     /** Throws once {@code isCancelled} holds, which it checks at each {@link #requestHeartbeat}. */
-    synchronized void awaitCommits(BooleanSupplier isCancelled) {
+    void awaitCommits(BooleanSupplier isCancelled) {
+        awaitCommits(isCancelled, BARRIER_TIMEOUT_SECONDS);
+    }
+
+    synchronized void awaitCommits(BooleanSupplier isCancelled, long timeoutSeconds) {
         long startNanos = System.nanoTime();
         awaitedSinceNanos = OptionalLong.of(awaitedSinceNanos.orElse(startNanos));
         requestHeartbeat();
-        long deadlineNanos = startNanos + TimeUnit.SECONDS.toNanos(BARRIER_TIMEOUT_SECONDS);
+        long deadlineNanos = startNanos + TimeUnit.SECONDS.toNanos(timeoutSeconds);
         while (completeAtNanos.isEmpty() || completeAtNanos.getAsLong() - startNanos < 0) {
             if (isCancelled.getAsBoolean()) {
                 throw new CarpoolException(ErrorCode.QUERY_CANCELED, "The wait for a heartbeat was cancelled");
@@ -88,26 +92,36 @@ final class Heartbeats implements SourceBarrier {
         notifyAll();
     }
 
-    /** Waits until a heartbeat is due. An interrupt makes it throw. */
-    synchronized void awaitDueTime() {
+    /** Waits until a heartbeat is due, and returns its time. No request from before that time causes a second heartbeat. */
+    private synchronized long awaitDueTime() {
         long deadlineNanos = System.nanoTime() + IDLE_INTERVAL_NANOS;
         boolean hasTimeLeft = true;
         while (!isRequested && hasTimeLeft) {
             hasTimeLeft = waitUntil(deadlineNanos);
         }
         isRequested = false;
+        return System.nanoTime();
+    }
+
+    /** Waits until a heartbeat is due, and commits it. An interrupt makes it throw. */
+    void writeHeartbeatWhenDue(Connection connection) throws SQLException {
+        writeHeartbeat(connection, awaitDueTime());
     }
 
     /** Commits a heartbeat, and returns its time. */
     long writeHeartbeat(Connection connection) throws SQLException {
         long nanos = System.nanoTime();
+        writeHeartbeat(connection, nanos);
+        return nanos;
+    }
+
+    private void writeHeartbeat(Connection connection, long nanos) throws SQLException {
         Database.query(
                 connection,
                 "SELECT pg_logical_emit_message(true, ?::text, ?::text)",
                 _ -> true,
                 PREFIX,
                 contentPrefix + nanos);
-        return nanos;
     }
 
     /** Returns the time of a heartbeat, unless another process wrote it. */

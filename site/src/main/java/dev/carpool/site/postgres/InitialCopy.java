@@ -58,7 +58,7 @@ final class InitialCopy implements TableLoader {
     }
 
     /** Replaces the slot and the rows of a fenced store. */
-    void run(Connection replicationConnection, Connection monitor, ReplicationSlot slot)
+    void run(Connection replicationConnection, Connection monitor, ReplicationSlot slot, SourceTimeline timeline)
             throws SQLException, InterruptedException {
         claimSlot(slot);
         slot.dropIfExists(source);
@@ -70,7 +70,7 @@ final class InitialCopy implements TableLoader {
             store.replaceWithCopy(
                     this,
                     copyMicros,
-                    new SourcePosition.Encoder(catalog, Map.of(), Map.of())
+                    new SourcePosition.Encoder(timeline, catalog, Map.of(), Map.of())
                             .encode(slotInfo.getConsistentPoint().asLong(), copyMicros, catalog));
             source.setAutoCommit(true);
         } catch (SQLException | RuntimeException e) {

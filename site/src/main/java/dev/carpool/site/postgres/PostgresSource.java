@@ -38,6 +38,7 @@ public final class PostgresSource implements SiteSource {
 
     private static final String COPY_ERROR_PREFIX = "The last copy failed: ";
     private static final Logger LOGGER = LoggerFactory.getLogger(PostgresSource.class);
+    private static final long DRAIN_TIMEOUT_SECONDS = 3;
     private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(500);
     private static final Duration MAX_RETRY_DELAY = Duration.ofMinutes(30);
 
@@ -195,8 +196,38 @@ public final class PostgresSource implements SiteSource {
         return store.getLatestCommitVersion();
     }
 
+    /** Stops with every commit applied and confirmed, since pg_upgrade refuses a slot with unconfirmed changes. */
     @Override
     public void close() {
+        try {
+            heartbeats.awaitCommits(() -> false, DRAIN_TIMEOUT_SECONDS);
+            store.flush();
+        } catch (CarpoolException e) {
+            LOGGER.info("Stopping with unconfirmed changes in slot {}: {}", address.getSlotName(), e.getMessage());
+            return;
+        } finally {
+            abort();
+        }
+        confirmPosition();
+    }
+
+    private void confirmPosition() {
+        ReplicationSlot slot = new ReplicationSlot(address.getSlotName());
+        long lsn = SourcePosition.parse(store.getSourcePosition().orElseThrow()).lsn();
+        try (Connection connection = address.connect()) {
+            slot.awaitRelease(connection);
+            if (slot.findConfirmedLsn(connection).orElse(lsn) < lsn) {
+                slot.advanceTo(connection, lsn);
+            }
+        } catch (SQLException e) {
+            LOGGER.warn("Cannot advance replication slot {}: {}", slot.name(), e.getMessage());
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    /** Stops at once. The next start reads the commits that are only in memory from the slot again. */
+    void abort() {
         closed.countDown();
         Optional.ofNullable(session).ifPresent(ReplicationSession::abort);
         try {

@@ -79,6 +79,8 @@ final class ReplicationSession {
                 slot.awaitRelease(control);
                 slot.dropIfExists(control);
             }
+            Connection replication = register(address.connectForReplication());
+            readVerifiedTimeline(replication, isFenced);
             AddedTables addedTables = new AddedTables(options.getTables(), slot.name(), store, state);
             state.additionError = null;
             AddedTables.Selection selection = addedTables.selectTables(control);
@@ -87,19 +89,20 @@ final class ReplicationSession {
             schemas = catalog.schemas();
             state.additionError = selection.error();
             state.setCatalog(catalog, schemas);
-            Connection replication = register(address.connectForReplication());
+            // The server may have been promoted just before the preflight check. A primary keeps its timeline.
+            SourceTimeline timeline = readVerifiedTimeline(replication, isFenced);
             Connection heartbeat = register(address.connect());
 
-            new BackendMonitor(heartbeat, List.of(control, replication)).start(aborted, this::fail);
+            new BackendMonitor(address, heartbeat, List.of(control, replication)).start(aborted, this::fail);
             isCopying = true;
             if (isFenced) {
                 new InitialCopy(control, catalog, store, options, this::reportProgress)
-                        .run(replication, heartbeat, slot);
+                        .run(replication, heartbeat, slot, timeline);
             }
             updateTableStatuses(catalog);
             try (TransactionBuffer buffer = new TransactionBuffer(dataDirectory.resolve("transaction.spill"));
                     TransactionBuffer repairBuffer = new TransactionBuffer(dataDirectory.resolve("repair.spill"))) {
-                followStream(new Connections(control, heartbeat, replication), catalog, buffer, repairBuffer);
+                followStream(new Connections(control, heartbeat, replication, timeline), catalog, buffer, repairBuffer);
             }
         } catch (CarpoolException e) {
             abortStalledSession(e.getMessage());
@@ -112,6 +115,17 @@ final class ReplicationSession {
         } finally {
             abort();
         }
+    }
+
+    /** Returns the server's timeline, and throws if the rows of a store that is not fenced belong to another. */
+    private SourceTimeline readVerifiedTimeline(Connection replication, boolean isFenced) throws SQLException {
+        SourceTimeline timeline = SourceTimeline.read(replication);
+        if (!isFenced) {
+            timeline.requireContinuation(
+                    SourcePosition.parse(store.getSourcePosition().orElseThrow())
+                            .timeline());
+        }
+        return timeline;
     }
 
     private void abortStalledSession(String stallReason) throws SQLException {
@@ -233,7 +247,8 @@ final class ReplicationSession {
         state.additionError = String.join("; ", errors);
     }
 
-    private record Connections(Connection control, Connection heartbeat, Connection replication) {}
+    private record Connections(
+            Connection control, Connection heartbeat, Connection replication, SourceTimeline timeline) {}
 
     private void followStream(
             Connections source, SourceCatalog catalog, TransactionBuffer buffer, TransactionBuffer repairBuffer)
@@ -280,7 +295,7 @@ final class ReplicationSession {
                 heartbeats,
                 createGateSource(control, verified, partitions, needsMerge, stalls),
                 verified,
-                new SourcePosition.Encoder(verified, labelLsns, position.getLostColumns(verified)));
+                new SourcePosition.Encoder(source.timeline, verified, labelLsns, position.getLostColumns(verified)));
         TransactionAssembler assembler = new TransactionAssembler(
                 new ChangeDecoder(
                         verified,
@@ -419,8 +434,7 @@ final class ReplicationSession {
     private void writeHeartbeats(Connection connection) {
         try {
             while (aborted.getCount() > 0) {
-                heartbeats.awaitDueTime();
-                heartbeats.writeHeartbeat(connection);
+                heartbeats.writeHeartbeatWhenDue(connection);
             }
         } catch (SQLException | RuntimeException e) {
             fail(e);

@@ -66,6 +66,10 @@ final class SourceAddress {
                 "false",
                 "logServerErrorDetail",
                 "false"));
+        if (location.substring(0, location.indexOf('/')).contains(",")) {
+            // By default, the driver takes the first host that answers, also if it is a former primary.
+            properties.setProperty("targetServerType", "primary");
+        }
         for (String name : List.of("user", "password")) {
             Optional.ofNullable(parts.group(name)).ifPresent(value -> properties.setProperty(name, decode(value)));
         }

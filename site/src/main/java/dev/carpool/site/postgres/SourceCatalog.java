@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param unloggedNames the declared names of the tables that PostgreSQL cannot replicate, which are not listed either
  * @param isStandbyCandidate whether {@code synchronous_standby_names} may match the site's replication connection
  * @param hasWalLimit whether {@code max_slot_wal_keep_size} is set
+ * @param sessionDefaults the settings that are checked only when a session starts: read-only mode and time zones
  * @param readMicros a time after every commit that {@code snapshot} shows, on the source's clock
  * @param readLsn a position in the WAL after those commits
  * @param partitionChangeCount the rows that were added to and removed from pg_inherits, by PostgreSQL's statistics, which
@@ -42,6 +43,7 @@ record SourceCatalog(
         TransactionSnapshot snapshot,
         boolean isStandbyCandidate,
         boolean hasWalLimit,
+        String sessionDefaults,
         long readMicros,
         long readLsn,
         long partitionChangeCount) {
@@ -57,6 +59,7 @@ record SourceCatalog(
             TransactionSnapshot snapshot,
             boolean isStandbyCandidate,
             boolean hasWalLimit,
+            String sessionDefaults,
             long readMicros,
             long readLsn,
             long partitionChangeCount,
@@ -123,6 +126,7 @@ record SourceCatalog(
                     reply.snapshot,
                     reply.isStandbyCandidate,
                     reply.hasWalLimit,
+                    reply.sessionDefaults,
                     reply.readMicros,
                     reply.readLsn,
                     reply.partitionChangeCount);
@@ -159,6 +163,7 @@ record SourceCatalog(
                 || !unloggedNames.equals(earlier.unloggedNames)
                 || isStandbyCandidate != earlier.isStandbyCandidate
                 || hasWalLimit != earlier.hasWalLimit
+                || !sessionDefaults.equals(earlier.sessionDefaults)
                 || findTable(table -> !table.relation().isPublished()
                                 || !table.findDefects().isEmpty())
                         .isPresent()) {

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Where the store is in the source's history. The store persists it together with the rows.
  *
+ * @param timeline the history to which the other components refer; null before format 4
  * @param lsn the end of the last applied commit record, or the slot's start after a copy
  * @param commitMicros the time of that commit, which tells it from a commit of another history at the same LSN
  * @param xmin every transaction with a lower id had ended when PostgreSQL last showed these fingerprints
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 record SourcePosition(
         int formatVersion,
+        @Nullable SourceTimeline timeline,
         long lsn,
         long commitMicros,
         long xmin,
@@ -36,15 +38,21 @@ record SourcePosition(
         Map<String, TableFingerprint> tables,
         @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Long> labelLsns,
         @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, TableFingerprint.Column> lostColumns) {
-    static final int FORMAT_VERSION = 3;
+    static final int FORMAT_VERSION = 4;
 
     /** Writes positions. It encodes the fingerprints once, since every commit has a position. */
     static final class Encoder {
+        private final RawValue timeline;
         private final RawValue tables;
         private final RawValue labelLsns;
         private final RawValue lostColumns;
 
-        Encoder(SourceCatalog catalog, Map<String, Long> labelLsns, Map<String, TableFingerprint.Column> lostColumns) {
+        Encoder(
+                SourceTimeline timeline,
+                SourceCatalog catalog,
+                Map<String, Long> labelLsns,
+                Map<String, TableFingerprint.Column> lostColumns) {
+            this.timeline = new RawValue(Json.toText(timeline));
             this.lostColumns = new RawValue(Json.toText(lostColumns));
             this.labelLsns = new RawValue(Json.toText(labelLsns));
             tables = new RawValue(
@@ -59,6 +67,7 @@ record SourcePosition(
                     .put("commit_micros", commitMicros)
                     .put("xmin", latestCatalog.snapshot().xmin())
                     .put("partition_change_count", latestCatalog.partitionChangeCount())
+                    .putRawValue("timeline", timeline)
                     .putRawValue("tables", tables)
                     .putRawValue("label_lsns", labelLsns)
                     .putRawValue("lost_columns", lostColumns)
@@ -74,7 +83,7 @@ record SourcePosition(
             case 1 ->
                 throw new CopyRequiredException(
                         "The release that wrote the site's rows could miss changes of PostgreSQL.");
-            case 2, FORMAT_VERSION -> Json.MAPPER.convertValue(tree, SourcePosition.class);
+            case 2, 3, FORMAT_VERSION -> Json.MAPPER.convertValue(tree, SourcePosition.class);
             default ->
                 throw new CarpoolException(
                         ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
@@ -107,7 +116,7 @@ record SourcePosition(
 
     /** Returns the rows of a table that the release which wrote format 2 may have stored wrongly. */
     Optional<RepairScope> findUpgradeRepair(SourceTable table) {
-        if (formatVersion == FORMAT_VERSION) {
+        if (formatVersion > 2) {
             return Optional.empty();
         }
         if (table.schema().columns().stream().anyMatch(column -> mayHaveWrongValues(table, column))) {

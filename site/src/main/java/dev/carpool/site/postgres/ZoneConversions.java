@@ -15,8 +15,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks the columns that have a time zone on one side only. The site converts their values in UTC. */
 final class ZoneConversions {
+    private static final String COMMAND_LINE_ZONE_SQL =
+            "substring(pg_read_file('postmaster.opts') FROM '(?i).*\"(?:-c|--)?timezone=([^\"]*)\"')";
+    /** GMT is PostgreSQL's built-in default. */
     private static final String FILE_ZONE_SQL =
-            "(SELECT setting FROM pg_file_settings WHERE name ILIKE 'timezone' ORDER BY seqno DESC LIMIT 1)";
+            "coalesce((SELECT setting FROM pg_file_settings WHERE name ILIKE 'timezone' ORDER BY seqno DESC LIMIT 1), 'GMT')";
+
     private static final String LOG_ZONE_SQL = "current_setting('log_timezone')";
 
     /** Matches a {@link TableFingerprint.Column#identity} whose types include timestamptz, with oid 1184. */
@@ -25,30 +29,34 @@ final class ZoneConversions {
     private ZoneConversions() {}
 
     /**
-     * Returns an error for each timestamptz column whose declared type has no zone, unless the store's zone is UTC. For the
+     * Returns an error for each column that has a time zone on one side only, unless the store's zone is UTC. For the
      * columns that {@code positionJson} has with a zone already, log_timezone stands in for a zone that cannot be read.
      */
     static List<String> findDefects(Connection connection, SourceTable table, Optional<String> positionJson)
             throws SQLException {
-        List<String> names = findConvertedColumns(table).stream()
-                .filter(column -> !isDeclaredWithZone(column))
-                .map(ColumnSchema::declaredName)
-                .toList();
-        if (names.isEmpty()) {
+        List<ColumnSchema> columns = findConvertedColumns(table);
+        if (columns.isEmpty()) {
             return List.of();
         }
         boolean areFollowed = positionJson
                 .flatMap(json -> SourcePosition.findFingerprint(json, table.schema()))
-                .filter(earlier -> names.stream().map(earlier.columns()::get).allMatch(ZoneConversions::hasZone))
+                .filter(earlier -> columns.stream()
+                        .allMatch(column -> !isDeclaredWithZone(column)
+                                && hasZone(earlier.columns().get(column.declaredName()))))
                 .isPresent();
-        Optional<String> zone = describeLocalZone(connection, areFollowed);
-        return zone.stream()
-                .flatMap(description -> names.stream()
-                        .map(column ->
-                                ("column \"%s\" of %s is timestamptz in a database with %s, but the schema declares it without a time zone:"
-                                                + " give it the same type on both sides")
-                                        .formatted(column, table.getSqlName(), description)))
+        return describeLocalZone(connection, areFollowed).stream()
+                .flatMap(zone -> columns.stream().map(column -> describeDefect(table, column, zone)))
                 .toList();
+    }
+
+    private static String describeDefect(SourceTable table, ColumnSchema column, String zoneDescription) {
+        return "column \"%s\" of %s is %s in a database with %s, but the schema declares it %s a time zone: give it the same type on both sides"
+                .formatted(
+                        column.declaredName(),
+                        table.getSqlName(),
+                        table.findColumn(column).orElseThrow().elementType(),
+                        zoneDescription,
+                        isDeclaredWithZone(column) ? "with" : "without");
     }
 
     /**
@@ -110,24 +118,33 @@ final class ZoneConversions {
         return TypeConversions.getElementType(column.type()).kind() == SqlType.Kind.TIMESTAMPTZ;
     }
 
+    /** Returns an expression for the server's default zone, which is empty if the user cannot read it. */
+    private static String getServerZoneSql(Connection connection, boolean acceptsLogZone) throws SQLException {
+        if (!evaluateCondition(
+                connection,
+                "has_table_privilege('pg_file_settings', 'SELECT') AND has_function_privilege('pg_show_all_file_settings()', 'EXECUTE')")) {
+            return acceptsLogZone ? LOG_ZONE_SQL : "''";
+        }
+        return evaluateCondition(connection, "has_function_privilege('pg_read_file(text)', 'EXECUTE')")
+                ? "coalesce(%s, %s)".formatted(COMMAND_LINE_ZONE_SQL, FILE_ZONE_SQL)
+                : FILE_ZONE_SQL;
+    }
+
+    private static boolean evaluateCondition(Connection connection, String conditionSql) throws SQLException {
+        return Database.query(connection, "SELECT " + conditionSql, row -> row.getBoolean(1))
+                .getFirst();
+    }
+
     /** Describes a zone other than UTC that the store's sessions may start with. The driver hides the server's own default. */
     private static Optional<String> describeLocalZone(Connection connection, boolean acceptsLogZone)
             throws SQLException {
-        boolean canReadFiles = Database.query(
-                        connection,
-                        "SELECT has_table_privilege('pg_file_settings', 'SELECT') AND has_function_privilege('pg_show_all_file_settings()', 'EXECUTE')",
-                        row -> row.getBoolean(1))
-                .getFirst();
-        String defaultSql = canReadFiles
-                ? "coalesce(%s, %s)".formatted(FILE_ZONE_SQL, LOG_ZONE_SQL)
-                : acceptsLogZone ? LOG_ZONE_SQL : "''";
         String sql = """
                 WITH configured AS (
                     SELECT setrole, substr(entry, strpos(entry, '=') + 1) AS zone
                     FROM pg_db_role_setting, unnest(setconfig) entry WHERE entry ILIKE 'timezone=%%'
                     AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database())))
                 SELECT zone FROM configured
-                UNION SELECT %s WHERE NOT EXISTS (SELECT FROM configured WHERE setrole = 0) ORDER BY 1 DESC""".formatted(defaultSql);
+                UNION SELECT %s WHERE NOT EXISTS (SELECT FROM configured WHERE setrole = 0) ORDER BY 1 DESC""".formatted(getServerZoneSql(connection, acceptsLogZone));
         return Database.query(connection, sql, row -> row.getString(1)).stream()
                 .filter(zone -> !zone.matches("(?i)(Etc/)?(UTC|UCT|GMT|Greenwich|Universal|Zulu)([+-]?0)?"))
                 .findFirst()

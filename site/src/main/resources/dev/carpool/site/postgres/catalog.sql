@@ -160,5 +160,8 @@ SELECT json_build_object(
     'partition_change_count', CASE WHEN current_setting('track_counts')::boolean
         THEN pg_stat_get_tuples_inserted('pg_inherits'::regclass) + pg_stat_get_tuples_deleted('pg_inherits'::regclass) ELSE -1 END,
     'has_wal_limit', current_setting('max_slot_wal_keep_size') <> '-1',
+    'session_defaults', concat(current_setting('default_transaction_read_only'), ARRAY(
+        SELECT setrole || entry FROM pg_db_role_setting, unnest(setconfig) entry WHERE entry ILIKE 'timezone=%'
+        AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database())) ORDER BY 1)),
     'tables', (SELECT coalesce(json_object_agg(name, to_jsonb(tables) - 'name'), '{}') FROM tables))
 FROM lower(current_setting('synchronous_standby_names')) AS names

@@ -39,6 +39,8 @@ final class TestingReplica implements AutoCloseable {
     PostgresSource source;
     String urlOptions = "";
     int port;
+    /** The hosts that the URL lists after the first, each with a leading comma. */
+    String otherHosts = "";
 
     private final TestingPostgres server;
     private final StoreOptions options;
@@ -87,7 +89,8 @@ final class TestingReplica implements AutoCloseable {
                     options,
                     dataDirectory,
                     database,
-                    "postgresql://%s@127.0.0.1:%d/%s?slot=%3$s&%s".formatted(user, port, name, urlOptions));
+                    "postgresql://%s@127.0.0.1:%d%s/%s?slot=%4$s&%s"
+                            .formatted(user, port, otherHosts, name, urlOptions));
         } catch (RuntimeException e) {
             database.close();
             throw e;
@@ -220,7 +223,7 @@ final class TestingReplica implements AutoCloseable {
     @Override
     public void close() {
         if (source != null) {
-            source.close();
+            source.abort();
             database.close();
             source = null;
         }

@@ -14,6 +14,9 @@ final class TestingSourceProxy implements AutoCloseable {
     private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
     private final ExecutorService executor = Executors.newCachedThreadPool();
 
+    /** The port to which new connections are forwarded. */
+    volatile int serverPort;
+
     volatile Interceptor interceptor = _ -> {};
     volatile Interceptor replyInterceptor = _ -> {};
 
@@ -22,7 +25,8 @@ final class TestingSourceProxy implements AutoCloseable {
         void intercept(String text) throws Exception;
     }
 
-    TestingSourceProxy(int serverPort) throws IOException {
+    TestingSourceProxy(int initialServerPort) throws IOException {
+        serverPort = initialServerPort;
         var _ = executor.submit(() -> {
             while (true) {
                 Socket client = listener.accept();

@@ -1,0 +1,162 @@
+package dev.carpool.site.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.carpool.core.testing.TestingPostgres;
+import dev.carpool.storage.Database;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A site whose database moves to another server. */
+class SourceFailoverTest {
+    private static final String IDS = "SELECT id FROM %s ORDER BY id";
+
+    private TestingPostgres primary;
+    private TestingReplica site;
+
+    @BeforeEach
+    void startPrimary(@TempDir Path directory) throws SQLException {
+        primary = TestingPostgres.start("wal_level=logical", "max_slot_wal_keep_size=10GB", "autovacuum=off");
+        site = new TestingReplica(primary, directory, "store", "CREATE TABLE t (id int PRIMARY KEY)");
+        site.execute("INSERT INTO t VALUES (1)");
+    }
+
+    @AfterEach
+    void stopPrimary() {
+        site.close();
+        primary.close();
+    }
+
+    @Test
+    void copiesAgainAfterFailoverWithASlotAtItsPosition() throws Exception {
+        site.startAndAwait();
+        try (TestingPostgres standby = primary.createStandby()) {
+            site.execute("INSERT INTO t VALUES (2)");
+            site.awaitVersion();
+            site.close();
+            advanceSlotToPosition();
+            primary.stopCleanly();
+            primary.copySlotsTo(standby);
+            promoteAndInsert(standby, 3);
+            site.port = standby.getPort();
+            site.start();
+
+            assertThat(readIds()).containsExactly("1", "3");
+        }
+    }
+
+    @Test
+    void confirmsNoVersionFromAReadOnlyFormerPrimary() throws Exception {
+        try (TestingPostgres standby = primary.createStandby()) {
+            site.otherHosts = ",127.0.0.1:" + standby.getPort();
+            site.startAndAwait();
+            setPrimaryReadOnly();
+            promoteAndInsert(standby, 2);
+
+            assertThat(readIds()).containsExactly("1", "2");
+        }
+    }
+
+    @Test
+    void followsAReadOnlyServerUntilItsAddressLeadsToAnother() throws Exception {
+        try (TestingPostgres standby = primary.createStandby();
+                TestingSourceProxy proxy = new TestingSourceProxy(primary.getPort())) {
+            site.port = proxy.getPort();
+            long incarnation = site.startAndAwait();
+            setPrimaryReadOnly();
+            promoteAndInsert(standby, 2);
+            assertThat(readIds()).containsExactly("1");
+
+            proxy.serverPort = standby.getPort();
+            site.waitUntil(() -> site.getIncarnation() > incarnation);
+
+            assertThat(readIds()).containsExactly("1", "2");
+        }
+    }
+
+    @Test
+    void continuesAPositionWithoutTimelineOnlyOnTheFirstTimeline() throws Exception {
+        long incarnation = site.startAndAwait();
+        assertThat(restartWithoutTimeline()).isEqualTo(incarnation);
+
+        try (TestingPostgres standby = primary.createStandby()) {
+            site.close();
+            promoteAndInsert(standby, 2);
+            site.port = standby.getPort();
+            incarnation = site.startAndAwait();
+            site.close();
+            assertThat(site.startAndAwait()).isEqualTo(incarnation);
+
+            assertThat(restartWithoutTimeline()).isGreaterThan(incarnation);
+        }
+    }
+
+    /** From PostgreSQL 17 on, pg_upgrade refuses a slot that has any change or message left. */
+    @Test
+    void leavesNothingInTheSlotAfterACleanStop() throws SQLException {
+        long incarnation = site.startAndAwait();
+        site.execute("INSERT INTO t VALUES (2)");
+
+        site.source.close();
+
+        assertThat(site.querySource("""
+                SELECT lsn FROM pg_logical_slot_peek_binary_changes(
+                    'store', NULL, NULL, 'proto_version', '1', 'publication_names', 'store', 'messages', 'true')""")).isEmpty();
+        site.close();
+        assertThat(site.startAndAwait()).isEqualTo(incarnation);
+        assertThat(readIds()).containsExactly("1", "2");
+    }
+
+    private long restartWithoutTimeline() throws IOException {
+        site.close();
+        site.replacePosition(position -> ((ObjectNode) position)
+                .put("format_version", 3)
+                .without("timeline")
+                .toString());
+        return site.startAndAwait();
+    }
+
+    private void advanceSlotToPosition() throws Exception {
+        long[] lsn = new long[1];
+        site.replacePosition(position -> {
+            lsn[0] = position.path("lsn").asLong();
+            return position.toString();
+        });
+        try (Connection connection = primary.connect(site.name)) {
+            ReplicationSlot slot = new ReplicationSlot(site.name);
+            slot.awaitRelease(connection);
+            slot.advanceTo(connection, lsn[0]);
+        }
+    }
+
+    private void setPrimaryReadOnly() throws SQLException {
+        site.execute("ALTER SYSTEM SET default_transaction_read_only = on");
+        site.execute("SELECT pg_reload_conf()");
+        site.waitUntilSourceHasRow("SELECT 1 WHERE current_setting('transaction_read_only')::boolean");
+    }
+
+    /** Also extends the new timeline's WAL beyond the site's position. */
+    private void promoteAndInsert(TestingPostgres standby, int id) throws SQLException {
+        standby.restart();
+        standby.promoteStandby();
+        try (Connection connection = standby.connect(site.name)) {
+            Database.execute(
+                    connection,
+                    "INSERT INTO t VALUES (%d); CREATE TABLE filler AS SELECT generate_series(1, 10000)".formatted(id));
+        }
+    }
+
+    private List<String> readIds() {
+        return site.querySite(IDS, "t", site.awaitVersion()).stream()
+                .map(List::getFirst)
+                .toList();
+    }
+}

@@ -1,0 +1,59 @@
+package dev.carpool.site.postgres;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.carpool.core.testing.TestingPostgres;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Local times in a column that the schema declares as timestamptz. */
+class SourceZonesTest extends TestingSourceBase {
+    private static final String SCHEMA_FORMAT = "CREATE TABLE t (id int PRIMARY KEY, sold_at %s)";
+    private static final String EPOCH_SECONDS = "SELECT CAST(extract(epoch FROM sold_at) AS bigint) FROM %s";
+
+    @ParameterizedTest
+    @CsvSource({"timestamp, timestamptz", "date, timestamptz", "timestamp[], timestamptz[]"})
+    void refusesLocalTimesOutsideUtc(String sourceType, String declaredType) throws SQLException {
+        createSite("", SCHEMA_FORMAT.formatted(sourceType), SCHEMA_FORMAT.formatted(declaredType));
+        setNewYorkZone();
+
+        assertThatThrownBy(site::start).hasMessageContainingAll("sold_at", "TimeZone=America/New_York");
+    }
+
+    @Test
+    void stallsOnceTheZoneChangesAndRepairsTheRowsOnceTheTypesAgree() throws SQLException {
+        createSite("", SCHEMA_FORMAT.formatted("timestamp"), SCHEMA_FORMAT.formatted("timestamptz"));
+        site.execute("INSERT INTO t VALUES (1, '2026-03-02 08:00')");
+        site.startAndAwait();
+        site.assertEqualToSource(EPOCH_SECONDS, "t");
+
+        setNewYorkZone();
+        assertThatThrownBy(site.source::awaitCommitVersion).hasMessageContaining("TimeZone=America/New_York");
+        site.execute("SET TimeZone = 'America/New_York'; ALTER TABLE t ALTER sold_at TYPE timestamptz");
+
+        site.assertEqualToSource(EPOCH_SECONDS, "t");
+    }
+
+    @Test
+    void readsTheZoneFromTheServersCommandLine() throws SQLException {
+        try (TestingPostgres other = TestingPostgres.start("wal_level=logical", "max_slot_wal_keep_size=10GB")) {
+            other.stopCleanly();
+            other.restart("-c timezone=America/New_York -c log_timezone=UTC");
+            site = new TestingReplica(
+                    other,
+                    directory,
+                    "store",
+                    "",
+                    SCHEMA_FORMAT.formatted("timestamp"),
+                    SCHEMA_FORMAT.formatted("timestamptz"));
+
+            assertThatThrownBy(site::start).hasMessageContaining("TimeZone=America/New_York");
+        }
+    }
+
+    private void setNewYorkZone() throws SQLException {
+        site.execute("ALTER DATABASE %s SET TimeZone = 'America/New_York'".formatted(site.name));
+    }
+}
