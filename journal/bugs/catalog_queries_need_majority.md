@@ -1,15 +1,15 @@
-# Catalog queries failed without a majority
+# Catalog queries could list outdated views
 
 **Found by:** the sessions tester.
 
-**Symptom:** With two of three coordinators down, a query on `information_schema` got 57P03.
+**Symptom:** A coordinator that was cut off from the others omitted a committed view from `information_schema`.
 
-**Cause:** The read barrier, which keeps a follower from listing outdated views, needs a majority.
+**Cause:** Catalog queries first got 57P03 without a majority. To avoid that, a coordinator without a leader answered if most hubs had seen no change that it lacked. But a commit does not wait for the hubs, so their silence proves nothing.
 
-**Fix:** Session functions need no barrier. For catalog relations, a coordinator without a leader asks the hubs instead: it answers if most of them reply, and none has seen a change that it lacks.
+**Fix:** Catalog relations always pass the logged barrier, and get 57P03 without a majority, like every other query. Session functions need no barrier.
 
-**What failed on the way:** Nothing. The list can still be outdated if a leader that reaches none of those hubs commits a view meanwhile.
+**What failed on the way:** Ratis's ReadIndex would save the append. In 3.3.0, `ReadIndexHeartbeats.addAppendEntriesListener` skips the heartbeat round if an earlier read has confirmed the same commit index (seen in its bytecode, not run). A paused leader that has been replaced would therefore answer from its old state.
 
-**Cost:** Without a leader, each such statement takes about 0.6 s. A coordinator that also reaches at most half of the hubs refuses it.
+**Cost:** No catalog query is answered without a majority. With one, each costs a batched append, as before.
 
-**Test:** `SessionOutageTest.acknowledgedQueryOutlastsTheOutageThatRollsBackACommit`. `PartitionedFollowerTest.catalogListsAViewThatNoHubHasSeen` is expected to fail.
+**Test:** `PartitionedFollowerTest.catalogQueryFailsWithoutAMajority`, and `SessionOutageTest.acknowledgedQueryOutlastsTheOutageThatRollsBackACommit`, which now expects 57P03 during the outage and the same list after it.

@@ -2,6 +2,7 @@ package dev.carpool.gateway;
 
 import static dev.carpool.gateway.TestingCoordinators.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.carpool.protocol.HubWitness;
 import java.nio.file.Path;
@@ -12,17 +13,12 @@ import java.util.Map;
 import org.apache.ratis.util.CodeInjectionForTesting;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class PartitionedFollowerTest {
     private static final String INJECTION_POINT = "RaftServerImpl.appendEntries";
 
-    /** A refusal with 57P03 would be correct too. It does not pass, since a slow reply of the hubs also causes one. */
     @Test
-    @ExpectedToFail(
-            value = "catalog_queries_need_majority",
-            withExceptions = {AssertionError.class, SQLException.class})
-    void catalogListsAViewThatNoHubHasSeen(@TempDir Path directory) throws Exception {
+    void catalogQueryFailsWithoutAMajority(@TempDir Path directory) throws Exception {
         try (TestingCoordinators cluster = new TestingCoordinators(directory, 3, Map.of())) {
             int follower = (cluster.getLeaderIndex(0) + 1) % 3;
             int peer = (follower + 1) % 3;
@@ -45,6 +41,13 @@ final class PartitionedFollowerTest {
                 cluster.replaceHubs(marks);
                 cluster.indexWithoutHubs = -1;
 
+                assertThatThrownBy(() -> listViews(reader))
+                        .isInstanceOfSatisfying(
+                                SQLException.class,
+                                e -> assertThat(e.getSQLState()).isEqualTo("57P03"));
+
+                CodeInjectionForTesting.remove(INJECTION_POINT);
+                cluster.startNode(peer);
                 assertThat(listViews(reader)).contains("report");
             }
         } finally {

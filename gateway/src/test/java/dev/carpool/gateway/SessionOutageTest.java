@@ -42,13 +42,15 @@ class SessionOutageTest {
                         .isEqualTo(503);
                 assertThat(queryRows(writer, "SELECT pg_catalog.current_setting('TimeZone'), pg_backend_pid()"))
                         .hasSize(1);
-                assertThat(
-                                queryRows(
-                                        writer,
-                                        "SELECT table_name FROM information_schema.tables WHERE table_name IN ('items', 'report')"))
-                        .containsExactly("items");
+                String catalogSql =
+                        "SELECT table_name FROM information_schema.tables WHERE table_name IN ('items', 'report')";
+                assertThatThrownBy(() -> queryRows(writer, catalogSql))
+                        .isInstanceOfSatisfying(
+                                SQLException.class,
+                                e -> assertThat(e.getSQLState()).isEqualTo("57P03"));
                 cluster.startNode(1 - leader);
 
+                assertThat(queryRows(writer, catalogSql)).containsExactly("items");
                 assertThat(rows.get()).containsExactly("7");
                 assertThatThrownBy(() -> queryRows(writer, "TABLE report")).hasMessageContaining("does not exist");
             }

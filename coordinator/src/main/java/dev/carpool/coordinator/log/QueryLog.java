@@ -37,12 +37,8 @@ public final class QueryLog implements AutoCloseable {
     private static final Duration MIN_APPEND_TIMEOUT = Duration.ofSeconds(8);
     private static final int ELECTION_TIMEOUTS_PER_APPEND = 13;
     private static final Logger LOG = LoggerFactory.getLogger(QueryLog.class);
-    /** Spans several of the probes with which a leader reports its changes to the hubs. */
-    private static final Duration MARK_DELAY = Duration.ofMillis(500);
-
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
-    private final HubConfirmations confirmations = new HubConfirmations();
     private final QueryTable table = new QueryTable();
     private final Map<Long, Watch> watchesByQueryId = new ConcurrentHashMap<>();
     private final NavigableMap<Long, CompletableFuture<Boolean>> waitersByIndex = new TreeMap<>();
@@ -156,19 +152,6 @@ public final class QueryLog implements AutoCloseable {
         CarpoolException.joinOrThrow(append(command));
     }
 
-    /** Commits a barrier, but returns without it if no leader is known and the hubs confirm that this replica is current. */
-    public void awaitCurrentState() {
-        long sinceNanos = System.nanoTime() + MARK_DELAY.toNanos();
-        CompletableFuture<?> barrier = append(new Command.Barrier());
-        while (findLeader().isPresent()
-                || !confirmations.isCurrent(getCommitMarks().lastEntry(), sinceNanos)) {
-            if (CarpoolException.joinOrThrow(barrier.thenApply(_ -> true)
-                    .completeOnTimeout(false, POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS))) {
-                return;
-            }
-        }
-    }
-
     /** Returns the watch of a query that is active in this replica. */
     public Optional<Watch> findWatch(long queryId) {
         // The table's monitor keeps the query from finishing before its watch exists.
@@ -204,9 +187,6 @@ public final class QueryLog implements AutoCloseable {
     /** Records an entry that a hub knows to be committed. Until it has caught up, this node elects no log without it. It may block. */
     public void addCommitMark(String hubName, int hubCount, HubWitness.Marks marks) {
         raft.getWitnesses().addMark(hubName, hubCount, marks);
-        if (!marks.equals(HubWitness.Marks.NONE)) {
-            confirmations.addReply(hubName, hubCount, marks.lastChange(), System.nanoTime());
-        }
         CommitMark mark = marks.lastEntry();
         if (findLeaderTerm().isPresent()
                 && mark.compareTo(getCommitMarks().lastEntry()) > 0

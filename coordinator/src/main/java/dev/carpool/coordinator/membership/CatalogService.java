@@ -58,12 +58,6 @@ public final class CatalogService {
         var _ = applyLoggedCatalog();
     }
 
-    /** Like {@link #synchronizeWithLeader}, but the hubs' confirmation suffices while no leader is known. */
-    public void synchronizeSchema() {
-        log.awaitCurrentState();
-        var _ = applyLoggedCatalog();
-    }
-
     /**
      * Commits the tables of a schema file. It throws OBJECT_NOT_IN_PREREQUISITE_STATE unless the catalog is at
      * expectedVersion or already has these tables, and INVALID_PARAMETER_VALUE for a drop without allowsDrop.

@@ -246,11 +246,6 @@ public final class QueryService implements AutoCloseable {
         catalog.synchronizeWithLeader();
     }
 
-    /** The read barrier for tables and views. Without a majority, it passes if the hubs know of no later change. */
-    public void synchronizeSchema() {
-        catalog.synchronizeSchema();
-    }
-
     /** Cancels a query unless it has finished, and returns its final state. */
     public QueryRecord cancelQuery(User user, long queryId) {
         if (getQuery(user, queryId) instanceof QueryRecord.Active) {

@@ -82,7 +82,7 @@ final class ClusterQueries {
         if (Lexer.tokenize(sql).stream()
                 .anyMatch(token -> token.isIdentifier()
                         && SCHEMA_WORD.matcher(token.text()).matches())) {
-            service.synchronizeSchema();
+            service.synchronizeWithLeader();
         }
     }
 
