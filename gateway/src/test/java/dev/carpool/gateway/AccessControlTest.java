@@ -17,6 +17,8 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -36,6 +38,10 @@ import org.postgresql.PGConnection;
 
 /** Users are changed at coordinator 0, and connect to coordinator 1. */
 class AccessControlTest {
+    private static final Map<String, User> LATEST_USERS_BY_NAME = new HashMap<>();
+    private static final Map<String, String> SECRETS_BY_NAME = new HashMap<>();
+    private static final Set<String> EXTRA_NAMES = new HashSet<>();
+
     private static TestingCoordinators cluster;
 
     @BeforeAll
@@ -79,24 +85,26 @@ class AccessControlTest {
         TestingCoordinators.waitUntil(
                 "the query is cancelled", cluster.scheduler.heldExecutions.getFirst()::isCancelled);
         assertThatThrownBy(() -> connect("eve", "")).hasMessageContaining("password authentication failed");
-        assertThat(cluster.post(2, "eve", Map.of("sql", "SELECT 1")).status()).isEqualTo(401);
+        assertThat(cluster.post(2, getSecret("eve"), Map.of("sql", "SELECT 1")).status())
+                .isEqualTo(401);
     }
 
     @Test
     void newUserCannotReadTheResultsOfARemovedUserOfItsName() {
         setExtraUsers(createAnalyst("sam", Map.of()));
         String path = "/v1/queries/"
-                + cluster.post(1, "sam", Map.of("sql", "SELECT 1"))
+                + cluster.post(1, getSecret("sam"), Map.of("sql", "SELECT 1"))
                         .body()
                         .get("query_id")
                         .asText();
-        assertThat(cluster.send(1, "sam", "GET", path + "?wait_ms=60000", "").status())
+        assertThat(cluster.send(1, getSecret("sam"), "GET", path + "?wait_ms=60000", "")
+                        .status())
                 .isEqualTo(200);
 
         setExtraUsers();
         setExtraUsers(createAnalyst("sam", Map.of()));
 
-        assertThat(cluster.send(1, "sam", "GET", path, "").status()).isEqualTo(404);
+        assertThat(cluster.send(1, getSecret("sam"), "GET", path, "").status()).isEqualTo(404);
     }
 
     @Test
@@ -170,7 +178,7 @@ class AccessControlTest {
     void narrowingPrivilegesEndsConnectionsAndHidesEarlierResults() throws SQLException {
         setExtraUsers(createAnalyst("kim", Map.of()));
         String path = "/v1/queries/"
-                + cluster.post(1, "kim", Map.of("sql", "TABLE items"))
+                + cluster.post(1, getSecret("kim"), Map.of("sql", "TABLE items"))
                         .body()
                         .get("query_id")
                         .asText();
@@ -178,8 +186,9 @@ class AccessControlTest {
             setExtraUsers(createAnalyst("kim", Map.of(), new Privileges(IntRanges.of(3), null)));
             assertThat(connection.isValid(60)).isFalse();
         }
-        assertThat(cluster.send(1, "kim", "GET", path, "").status()).isEqualTo(404);
-        assertThat(cluster.send(1, "kim", "GET", "/metrics", "").status()).isEqualTo(403);
+        assertThat(cluster.send(1, getSecret("kim"), "GET", path, "").status()).isEqualTo(404);
+        assertThat(cluster.send(1, getSecret("kim"), "GET", "/metrics", "").status())
+                .isEqualTo(403);
     }
 
     @Test
@@ -280,7 +289,12 @@ class AccessControlTest {
             // direct_a exists before and after this transaction, but bob's view of that name is dropped.
             kim.createStatement().execute("BEGIN; DROP VIEW base_a CASCADE; CREATE VIEW direct_a AS SELECT 2; COMMIT");
         }
-        assertThat(cluster.send(0, "kim", "POST", "/v1/views", "{\"sql\": \"DROP VIEW base_b, direct_a CASCADE\"}")
+        assertThat(cluster.send(
+                                0,
+                                getSecret("kim"),
+                                "POST",
+                                "/v1/views",
+                                "{\"sql\": \"DROP VIEW base_b, direct_a CASCADE\"}")
                         .status())
                 .isEqualTo(200);
         setExtraUsers();
@@ -341,9 +355,33 @@ class AccessControlTest {
     }
 
     @Test
+    void revokedTokenOrPasswordIsRefusedUnderAnyName() {
+        User removed = createAnalyst("rex", Map.of());
+        setExtraUsers(removed);
+        setExtraUsers();
+        User other = createAnalyst("roy", Map.of());
+
+        for (User user : List.of(
+                removed,
+                other.withVerifiers(new User.Verifiers(removed.tokenSha256(), other.scramVerifier()), null),
+                other.withVerifiers(new User.Verifiers(other.tokenSha256(), removed.scramVerifier()), null),
+                other.withVerifiers(
+                        other.listVerifiers().getFirst(),
+                        removed.listVerifiers().getFirst()))) {
+            TestingCoordinators.Response response = putUsers(
+                    "operator",
+                    Stream.concat(cluster.getConfig(0).users().stream(), Stream.of(user))
+                            .toList());
+
+            assertThat(response.status()).isEqualTo(400);
+            assertThat(response.body().toString()).contains(user.name(), "has been revoked");
+        }
+    }
+
+    @Test
     void keyOfARemovedUserStartsANewQuery() {
         setExtraUsers(createAnalyst("kay", Map.of()));
-        String oldId = cluster.post(1, "kay", Map.of("sql", "SELECT 1", "idempotency_key", "k"))
+        String oldId = cluster.post(1, getSecret("kay"), Map.of("sql", "SELECT 1", "idempotency_key", "k"))
                 .body()
                 .get("query_id")
                 .asText();
@@ -351,12 +389,18 @@ class AccessControlTest {
         setExtraUsers(createAnalyst("kay", Map.of()));
 
         Map<String, String> request = Map.of("sql", "SELECT 2", "idempotency_key", "k");
-        String newId = cluster.post(1, "kay", request).body().path("query_id").asText();
+        String newId = cluster.post(1, getSecret("kay"), request)
+                .body()
+                .path("query_id")
+                .asText();
 
         assertThat(newId).isNotEqualTo(oldId);
-        assertThat(cluster.post(2, "kay", request).body().path("query_id").asText())
+        assertThat(cluster.post(2, getSecret("kay"), request)
+                        .body()
+                        .path("query_id")
+                        .asText())
                 .isEqualTo(newId);
-        assertThat(cluster.send(1, "kay", "GET", "/v1/queries/" + newId + "?wait_ms=60000", "")
+        assertThat(cluster.send(1, getSecret("kay"), "GET", "/v1/queries/" + newId + "?wait_ms=60000", "")
                         .body()
                         .at("/rows/0/0")
                         .asText())
@@ -366,14 +410,20 @@ class AccessControlTest {
     @Test
     void viewsOfARemovedUserPassToTheOperator() {
         setExtraUsers(createAnalyst("vic", Map.of()));
-        assertThat(cluster.send(1, "vic", "POST", "/v1/views", "{\"sql\": \"CREATE VIEW inherited AS SELECT 1\"}")
+        assertThat(cluster.send(
+                                1,
+                                getSecret("vic"),
+                                "POST",
+                                "/v1/views",
+                                "{\"sql\": \"CREATE VIEW inherited AS SELECT 1\"}")
                         .status())
                 .isEqualTo(200);
         setExtraUsers();
         setExtraUsers(createAnalyst("vic", Map.of()));
 
         String drop = "{\"sql\": \"DROP VIEW inherited\"}";
-        assertThat(cluster.send(1, "vic", "POST", "/v1/views", drop).status()).isEqualTo(403);
+        assertThat(cluster.send(1, getSecret("vic"), "POST", "/v1/views", drop).status())
+                .isEqualTo(403);
         assertThat(cluster.send(1, "operator", "POST", "/v1/views", drop).status())
                 .isEqualTo(200);
     }
@@ -427,12 +477,24 @@ class AccessControlTest {
         return createAnalyst(name, settings, Privileges.ALL);
     }
 
+    /** Returns the token and password of the latest user of a name. Those of the first one are that name. */
+    private static String getSecret(String name) {
+        return SECRETS_BY_NAME.getOrDefault(name, name);
+    }
+
+    /** Returns a user that keeps its secrets if it exists, and otherwise gets new ones. */
     private static User createAnalyst(String name, Map<String, String> settings, Privileges privileges) {
-        User user = Credentials.createUser(name, UserRole.ANALYST, 0, name, name);
+        if (!EXTRA_NAMES.contains(name)) {
+            String secret = SECRETS_BY_NAME.merge(name, name, (previous, _) -> previous + "x");
+            LATEST_USERS_BY_NAME.put(name, Credentials.createUser(name, UserRole.ANALYST, 0, secret, secret));
+        }
+        User user = LATEST_USERS_BY_NAME.get(name);
         return new User(name, user.role(), 0, user.tokenSha256(), user.scramVerifier(), null, settings, privileges);
     }
 
     private static void setExtraUsers(User... users) {
+        EXTRA_NAMES.clear();
+        Stream.of(users).map(User::name).forEach(EXTRA_NAMES::add);
         assertThat(putUsers(
                                 "operator",
                                 Stream.concat(cluster.getConfig(0).users().stream(), Stream.of(users))
@@ -457,7 +519,7 @@ class AccessControlTest {
     }
 
     private static Connection connect(String name, String options) throws SQLException {
-        return cluster.connect(1, "user=%s&password=%s&%s".formatted(name, name, options));
+        return cluster.connect(1, "user=%s&password=%s&%s".formatted(name, getSecret(name), options));
     }
 
     /** Returns the given fields of each record that coordinator 2 finds, separated by {@code |}. */

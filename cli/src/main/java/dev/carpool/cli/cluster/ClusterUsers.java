@@ -25,6 +25,12 @@ public final class ClusterUsers {
     private final ClusterDirectory directory;
     private final Path file;
 
+    /** Commits users to the cluster, and returns their version. */
+    @FunctionalInterface
+    interface Publisher {
+        long publishUsers(List<User> users) throws IOException, InterruptedException;
+    }
+
     public ClusterUsers(ClusterDirectory directory) {
         this.directory = directory;
         file = directory.resolve("users.json");
@@ -77,9 +83,9 @@ public final class ClusterUsers {
             return;
         }
         UserList current = readClusterUsers();
-        UserFile users = UserFile.read(file);
+        UserFile users = UserFile.read(file).withChangesOf(current);
         if (current.version() == 0 || current.version() < users.usersVersion()) {
-            commitUsers(current, users, users.listVerifiers());
+            commitUsers(createPublisher(current), users, users.listVerifiers());
         }
     }
 
@@ -96,8 +102,14 @@ public final class ClusterUsers {
     /** Makes the cluster's users the accounts of a topology file. A user that the cluster has removed gets new secrets. */
     void applyAccounts(List<Account> accounts) throws IOException, InterruptedException {
         UserList current = readClusterUsers();
+        applyAccounts(accounts, current, createPublisher(current));
+    }
+
+    /** Like {@link #applyAccounts(List)}, for a caller that reads and commits the cluster's users without a token. */
+    void applyAccounts(List<Account> accounts, UserList current, Publisher publisher)
+            throws IOException, InterruptedException {
         UserFile users = UserFile.read(file).withChangesOf(current).withAccounts(accounts);
-        commitUsers(current, users, users.listVerifiers());
+        commitUsers(publisher, users, users.listVerifiers());
     }
 
     private List<String> replaceAccount(String name, @Nullable Account replacement)
@@ -135,16 +147,24 @@ public final class ClusterUsers {
                 (_, _) ->
                         new Authenticator(users.listVerifiers()).findUser(name).orElse(null));
         boolean isClusterOlder = current.version() < users.usersVersion();
-        commitUsers(current, users, isClusterOlder ? users.listVerifiers() : List.copyOf(requested.values()));
+        commitUsers(
+                createPublisher(current),
+                users,
+                isClusterOlder ? users.listVerifiers() : List.copyOf(requested.values()));
+    }
+
+    private Publisher createPublisher(UserList current) {
+        return users -> {
+            try (ClusterClient client = new ClusterClient(directory.readClusterFile())) {
+                return client.replaceUsers(current.version(), users).version();
+            }
+        };
     }
 
     /** The files change only after the cluster has, so a command that fails can be repeated. */
-    private void commitUsers(UserList current, UserFile users, List<User> requested)
+    private void commitUsers(Publisher publisher, UserFile users, List<User> requested)
             throws IOException, InterruptedException {
-        try (ClusterClient client = new ClusterClient(directory.readClusterFile())) {
-            long version = client.replaceUsers(current.version(), requested).version();
-            JsonFiles.write(file, users.markPublished(new UserList(version, requested)));
-        }
+        JsonFiles.write(file, users.markPublished(new UserList(publisher.publishUsers(requested), requested)));
         UserFile.Entry operator = users.getEntry(UserFile.OPERATOR_NAME);
         if (!operator.token().equals(directory.readClusterFile().token())
                 && operator.verifiers().tokenSha256().equals(Credentials.digestToken(operator.token()))) {
@@ -158,7 +178,9 @@ public final class ClusterUsers {
             UserRoutes.UserListStatus status = client.getUsers();
             return new UserList(
                     status.version(),
-                    status.users().stream().map(UserDefinition::toUser).toList());
+                    status.users().stream().map(UserDefinition::toUser).toList(),
+                    Map.of(),
+                    status.revocations());
         }
     }
 }

@@ -91,20 +91,19 @@ record UserFile(int formatVersion, long usersVersion, List<Entry> users) {
 
     /**
      * Takes over the changes that {@code PUT /v1/users} has made since this file was written, so that no command brings
-     * back revoked secrets. A removed user loses its entry, and another one gets the cluster's verifiers.
+     * back revoked secrets. A removed user loses its entry, and another one gets the cluster's verifiers. Of a
+     * cluster that was restored to before this file, only the revocations apply.
      */
     UserFile withChangesOf(UserList cluster) {
-        if (cluster.version() <= usersVersion) {
-            return this;
-        }
         Authenticator current = new Authenticator(cluster.users());
         return new UserFile(
                 FORMAT_VERSION,
                 usersVersion,
                 users.stream()
-                        .flatMap(entry -> entry.unpublished()
-                                ? Stream.of(entry)
-                                : current.findUser(entry.account().name()).map(entry::withVerifiers).stream())
+                        .flatMap(entry -> (entry.unpublished() || cluster.version() <= usersVersion
+                                        ? cluster.revocations().removeSecrets(entry.verifiers())
+                                        : current.findUser(entry.account().name()))
+                                .map(entry::withVerifiers).stream())
                         .toList());
     }
 

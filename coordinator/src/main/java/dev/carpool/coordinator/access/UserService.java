@@ -10,6 +10,7 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeConfig;
+import dev.carpool.core.config.Revocations;
 import dev.carpool.core.config.SiteLink;
 import dev.carpool.core.config.Topology;
 import dev.carpool.core.config.User;
@@ -20,7 +21,6 @@ import dev.carpool.transport.security.LiveUsers;
 import dev.carpool.transport.security.PublishUsers;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -45,8 +45,8 @@ public final class UserService implements AutoCloseable {
             Thread.ofVirtual().name("user-publisher").factory());
     private final Map<String, PublishUsers.Reply> replies = new ConcurrentHashMap<>();
     private final Set<String> calledNames = ConcurrentHashMap.newKeySet();
-    private final Map<Integer, UserList> revokingViewsBySite = new ConcurrentHashMap<>();
     private final LiveUsers users;
+    private final ConsoleSessions sessions;
     private final LiveTopology topology;
     private final QueryLog log;
     private final CoordinatorPeers peers;
@@ -57,11 +57,12 @@ public final class UserService implements AutoCloseable {
     public UserService(NodeConfig config, LiveTopology topology, QueryLog log, CoordinatorPeers peers, HubCaller hubs) {
         this.config = config;
         users = new LiveUsers(config);
+        sessions = new ConsoleSessions(log);
         this.topology = topology;
         this.log = log;
         this.peers = peers;
         this.hubs = hubs;
-        PublishUsers.register(peers.getHandlers(), users, _ -> IntRanges.EMPTY);
+        PublishUsers.register(peers.getHandlers(), users, _ -> PublishUsers.SiteProgress.NONE);
         var _ = timer.scheduleWithFixedDelay(this::publishUsers, 0, PUBLISH_INTERVAL_MS, TimeUnit.MILLISECONDS);
     }
 
@@ -76,52 +77,47 @@ public final class UserService implements AutoCloseable {
     }
 
     /**
-     * Replaces the users. The leader then cancels the queries that their owners may no longer read. It throws
-     * SERIALIZATION_FAILURE unless the users are at expectedVersion, if that is given, or already are the requested ones.
+     * Replaces the users, and revokes what they lose. The leader then cancels the queries that their owners may no longer
+     * read. It throws INVALID_PARAMETER_VALUE for a revoked secret, and SERIALIZATION_FAILURE unless the users are at
+     * expectedVersion, if that is given, or already are the requested ones.
      */
     public void replaceUsers(@Nullable Long expectedVersion, List<User> requested) {
-        UserState state = commit(new Command.Barrier());
-        // After a restore, equal users revoke what only the sites grant. Otherwise they keep their version,
-        // since a new one voids the revocations that sites have not reported yet.
-        boolean needsNewVersion = replies.values().stream()
-                        .anyMatch(reply ->
-                                reply.grantingSiteVersion() > users.get().version())
-                && findRestrictedUsers(users.get()).isEmpty()
-                && (expectedVersion == null || expectedVersion == state.version());
-        while (needsNewVersion || !state.toUserList().users().equals(requested)) {
-            needsNewVersion = false;
-            long version = Math.max(state.version(), users.get().version());
-            if (expectedVersion != null && expectedVersion != version) {
-                throw new CarpoolException(
-                        ErrorCode.SERIALIZATION_FAILURE,
-                        "The users have changed meanwhile: expected_version=%d, version=%d"
-                                .formatted(expectedVersion, version));
-            }
-            long minVersion = Math.max(ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()), version + 1);
-            state = commit(createChange(state, minVersion, requested));
-        }
+        commitUsers(expectedVersion, getMaxSiteVersion() + 1, requested);
+    }
+
+    /** Replaces the users after a restore, at a new version, which it returns. It also ends the restored console sessions. */
+    public long confirmUsers(List<User> requested) {
+        commitUsers(null, Math.max(getUsers().version(), getMaxSiteVersion()) + 1, requested);
+        sessions.endAllSessions();
+        return users.get().version();
+    }
+
+    public ConsoleSessions getSessions() {
+        return sessions;
     }
 
     /** Returns whether a hub has reported its users, and the log has every change that a node has reported. */
     public boolean isReconciled() {
         Set<String> hubNames = Topology.getNames(topology.get().hubs());
         return (hubNames.isEmpty() || hubNames.stream().anyMatch(replies::containsKey))
-                && users.get().version() <= log.getTable().getUsers().version()
-                && findRestrictedUsers(users.get()).isEmpty();
+                && isLogged(users.get(), log.getTable().getUsers());
     }
 
     /** Returns the nodes that have not confirmed {@code version} since they last connected. */
     public List<String> findPendingNodes(long version) {
         Set<String> pending = new TreeSet<>(peers.getPeerNames());
         pending.addAll(Topology.getNames(topology.get().hubs()));
-        if (users.getStoredVersion() < version) {
+        if (users.getStored().version() < version) {
             pending.add(config.name());
         }
         IntRanges pendingSites = topology.get().getSiteIds();
         for (Map.Entry<String, PublishUsers.Reply> entry : replies.entrySet()) {
-            if (entry.getValue().version() == version) {
+            if (entry.getValue().version() == version
+                    && entry.getValue()
+                            .fingerprint()
+                            .equals(users.get().revocations().getFingerprint())) {
                 pending.remove(entry.getKey());
-                pendingSites = pendingSites.subtract(entry.getValue().confirmedSites());
+                pendingSites = pendingSites.subtract(entry.getValue().sites().confirmedIds());
             }
         }
         return version == 0
@@ -135,6 +131,50 @@ public final class UserService implements AutoCloseable {
         timer.close();
     }
 
+    /** Returns the highest version that a site has kept across a restore, or 0. That site ignores the users of lower ones. */
+    private long getMaxSiteVersion() {
+        return replies.values().stream()
+                .mapToLong(reply -> reply.sites().maxSignedVersion())
+                .max()
+                .orElse(0);
+    }
+
+    /** Commits until the log has the requested users at minVersion or above. */
+    private void commitUsers(@Nullable Long expectedVersion, long minVersion, List<User> requested) {
+        UserState logged = commit(new Command.Barrier());
+        UserList current = users.get();
+        while (logged.version() < minVersion
+                || !isLogged(current, logged)
+                || !current.users().equals(requested)) {
+            if (expectedVersion != null
+                    && expectedVersion != current.version()
+                    && !current.users().equals(requested)) {
+                throw new CarpoolException(
+                        ErrorCode.SERIALIZATION_FAILURE,
+                        "The users have changed meanwhile: expected_version=%d, version=%d"
+                                .formatted(expectedVersion, current.version()));
+            }
+            checkSecrets(requested, current.revocations());
+            long nowMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+            long version = Math.max(nowMicros, Math.max(minVersion, current.version() + 1));
+            logged = commit(createChange(logged, current.replaceUsers(version, requested)));
+            current = users.get();
+        }
+    }
+
+    private static void checkSecrets(List<User> requested, Revocations revocations) {
+        List<String> names = requested.stream()
+                .filter(revocations::containsSecretOf)
+                .map(User::name)
+                .toList();
+        if (!names.isEmpty()) {
+            throw new CarpoolException(
+                    ErrorCode.INVALID_PARAMETER_VALUE,
+                    "Users %s have a token_sha256 or scram_verifier that has been revoked; give them new secrets"
+                            .formatted(names));
+        }
+    }
+
     private UserState commit(Command command) {
         log.commit(command);
         return applyLoggedUsers();
@@ -142,42 +182,34 @@ public final class UserService implements AutoCloseable {
 
     private UserState applyLoggedUsers() {
         UserState state = log.getTable().getUsers();
-        if (state.version() > users.getStoredVersion()) {
-            users.update(state.toUserList());
-        }
+        users.update(state.toUserList());
         return state;
     }
 
-    /** A node has newer users than the log if the log was lost or restored. Those users remain in force. */
+    /** Logs the newer users and the revocations that other nodes have reported, as they do if the log was lost or restored. */
     private void adoptNewerUsers(UserState logged) {
         UserList newest = users.get();
-        if (newest.version() > logged.version() && pendingAdoption.isDone()) {
-            pendingAdoption = log.append(createChange(logged, newest.version(), newest.users()));
-        } else if (newest.version() == logged.version() && pendingAdoption.isDone()) {
-            // The version advances by 1 only, so that it stays below that of the sites which have not connected yet.
-            findRestrictedUsers(newest).ifPresent(restricted -> {
+        if (!isLogged(newest, logged) && pendingAdoption.isDone()) {
+            pendingAdoption = log.append(createChange(logged, newest));
+            if (newest.version() == logged.version()) {
                 LOG.warn(
                         "Revoking access that the restored query log still grants. Run cluster apply to restore the current users");
-                pendingAdoption = log.append(createChange(logged, 0, restricted.users()));
-            });
+            }
         }
     }
 
-    /** Returns what remains of current under the sites' newer views, if that differs from current. */
-    private Optional<UserList> findRestrictedUsers(UserList current) {
-        revokingViewsBySite.values().removeIf(view -> view.version() <= current.version());
-        UserList restricted = current;
-        for (Map.Entry<Integer, UserList> entry : revokingViewsBySite.entrySet().stream()
-                .sorted(Map.Entry.comparingByValue(Comparator.comparingLong(UserList::version)))
-                .toList()) {
-            restricted = restricted.applyRevocations(entry.getKey(), entry.getValue());
-        }
-        return restricted.equals(current) ? Optional.empty() : Optional.of(restricted);
+    private static boolean isLogged(UserList current, UserState logged) {
+        return current.version() <= logged.version() && logged.revocations().containsAll(current.revocations());
     }
 
-    private Command createChange(UserState logged, long minVersion, List<User> requested) {
+    private Command createChange(UserState logged, UserList next) {
         return new Command.ChangeUsers(
-                logged.version(), minVersion, requested, logged.version() == 0 ? config.users() : List.of());
+                logged.version(),
+                next.version(),
+                next.users(),
+                logged.version() == 0 ? config.users() : List.of(),
+                next.grantVersionsByName(),
+                next.revocations().subtract(logged.revocations()));
     }
 
     private void cancelQueriesWithoutOwner() {
@@ -211,14 +243,12 @@ public final class UserService implements AutoCloseable {
     private void sendUsers(String nodeName, PublishUsers.Caller caller) {
         UserList current = users.get();
         if (!calledNames.contains(nodeName)) {
-            CompletableFuture<PublishUsers.Reply> publication =
-                    PublishUsers.send(caller, current.version(), () -> current);
+            CompletableFuture<PublishUsers.Reply> publication = PublishUsers.send(caller, current);
             calledNames.add(nodeName);
             var _ = publication.whenCompleteAsync(
                     (reply, _) -> {
                         if (reply != null) {
-                            Optional.ofNullable(reply.newerUsers()).ifPresent(users::update);
-                            revokingViewsBySite.putAll(reply.revokingViewsBySite());
+                            Optional.ofNullable(reply.users()).ifPresent(users::update);
                         }
                         replies.compute(nodeName, (_, _) -> reply);
                         calledNames.remove(nodeName);

@@ -5,10 +5,13 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.config.NodeAddress;
+import dev.carpool.core.config.Revocations;
 import dev.carpool.core.config.Topology;
 import dev.carpool.core.config.User;
+import dev.carpool.core.config.UserList;
 import dev.carpool.core.query.View;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A change to the {@link QueryTable}. Every command is idempotent, so an unknown outcome is retried. */
@@ -18,6 +21,8 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Command.Finish.class),
     @JsonSubTypes.Type(Command.Cancel.class),
     @JsonSubTypes.Type(Command.ChangeUsers.class),
+    @JsonSubTypes.Type(Command.StartSession.class),
+    @JsonSubTypes.Type(Command.EndSessions.class),
     @JsonSubTypes.Type(Command.ChangeViews.class),
     @JsonSubTypes.Type(Command.Expire.class),
     @JsonSubTypes.Type(Command.ChangeMembership.class),
@@ -66,12 +71,23 @@ public sealed interface Command {
      *
      * @param configuredUsers the users of node.json if expectedVersion is 0, and otherwise empty. It is null in entries
      *     that predate it, which leave the views unchanged.
+     * @param grantVersionsByName as in {@link UserList}; null in entries that predate it
+     * @param addedRevocations null in entries that predate it
      */
     record ChangeUsers(
             long expectedVersion,
             long minVersion,
             List<User> users,
-            @Nullable List<User> configuredUsers) implements Command {}
+            @Nullable List<User> configuredUsers,
+            @Nullable Map<String, Long> grantVersionsByName,
+            @Nullable Revocations addedRevocations)
+            implements Command {}
+
+    /** Adds a console session, and drops those that have expired at nowMs. */
+    record StartSession(SessionState.Session session, long nowMs) implements Command {}
+
+    /** Ends the console sessions of a user whose generation is at most the given one. */
+    record EndSessions(String userName, long generation) implements Command {}
 
     /** Drops and stores views if they are at expectedVersion. */
     record ChangeViews(long expectedVersion, List<String> droppedNames, List<View> storedViews) implements Command {}

@@ -32,6 +32,7 @@ public final class QueryTable {
     private final OutcomeMemory outcomeMemory = new OutcomeMemory();
     private long nextQueryId = 1;
     private UserState users = UserState.INITIAL;
+    private volatile SessionState sessions = SessionState.INITIAL;
     private ViewState views = ViewState.INITIAL;
     private long expiredCount;
     private long latestAnsweredVersion;
@@ -48,6 +49,7 @@ public final class QueryTable {
             List<Finished> finished,
             long latestAnsweredVersion,
             @Nullable UserState users,
+            @Nullable SessionState sessions,
             @Nullable ViewState views,
             @Nullable Membership membership,
             @Nullable CatalogSnapshot catalog) {}
@@ -63,6 +65,14 @@ public final class QueryTable {
             case Command.Cancel cancel -> finishQuery(cancel.queryId(), new Outcome.Cancelled(cancel.cancelledAtMs()));
             case Command.ChangeUsers change -> {
                 changeUsers(change);
+                yield Optional.empty();
+            }
+            case Command.StartSession start -> {
+                sessions = sessions.addSession(start.session(), start.nowMs());
+                yield Optional.empty();
+            }
+            case Command.EndSessions end -> {
+                sessions = sessions.endSessions(end.userName(), end.generation());
                 yield Optional.empty();
             }
             case Command.ChangeViews change -> {
@@ -129,6 +139,11 @@ public final class QueryTable {
         return users;
     }
 
+    /** Returns the console sessions without blocking, so an event loop may call it. */
+    public SessionState getSessions() {
+        return sessions;
+    }
+
     public synchronized ViewState getViews() {
         return views;
     }
@@ -159,6 +174,7 @@ public final class QueryTable {
                 List.copyOf(finishedQueries.values()),
                 latestAnsweredVersion,
                 users,
+                sessions,
                 views,
                 membership,
                 catalog);
@@ -172,6 +188,7 @@ public final class QueryTable {
         outcomeMemory.clear();
         nextQueryId = snapshot.nextQueryId();
         users = Objects.requireNonNullElse(snapshot.users(), UserState.INITIAL);
+        sessions = Objects.requireNonNullElse(snapshot.sessions(), SessionState.INITIAL);
         views = Objects.requireNonNullElse(snapshot.views(), ViewState.INITIAL);
         expiredCount = snapshot.expiredCount();
         latestAnsweredVersion = snapshot.latestAnsweredVersion();

@@ -1,11 +1,15 @@
 package dev.carpool.coordinator.log;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.carpool.core.config.Privileges;
+import dev.carpool.core.config.Revocations;
 import dev.carpool.core.config.User;
 import dev.carpool.core.config.UserList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 
 /**
@@ -13,8 +17,16 @@ import java.util.stream.Collectors;
  *
  * @param version 0 until the first change, while each node has the users of its node.json
  */
-public record UserState(long version, Map<String, Entry> entriesByName) {
-    static final UserState INITIAL = new UserState(0, Map.of());
+public record UserState(
+        long version,
+        Map<String, Entry> entriesByName,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Long> grantVersionsByName,
+        Revocations revocations) {
+    static final UserState INITIAL = ofConfigured(List.of());
+
+    public UserState {
+        revocations = Objects.requireNonNullElse(revocations, Revocations.NONE);
+    }
 
     /**
      * A user, and the first query that it may read. Earlier queries under its name were those of a removed user, or
@@ -24,12 +36,16 @@ public record UserState(long version, Map<String, Entry> entriesByName) {
 
     /** Returns the state before the first change, in which each user owns every query under its name. */
     static UserState ofConfigured(List<User> users) {
-        return new UserState(0, users.stream().collect(Collectors.toMap(User::name, user -> new Entry(user, 0))));
+        return new UserState(
+                0,
+                users.stream().collect(Collectors.toMap(User::name, user -> new Entry(user, 0))),
+                Map.of(),
+                Revocations.NONE);
     }
 
     public UserList toUserList() {
         return new UserList(
-                version, entriesByName.values().stream().map(Entry::user).toList());
+                version, entriesByName.values().stream().map(Entry::user).toList(), grantVersionsByName, revocations);
     }
 
     /** Returns whether a query that was submitted under {@code userName} belongs to the current user of that name. */
@@ -70,6 +86,10 @@ public record UserState(long version, Map<String, Entry> entriesByName) {
             long firstQueryId = !keepsQueries ? nextQueryId : old == null ? 0 : old.firstQueryId();
             entries.put(user.name(), new Entry(user, firstQueryId));
         }
-        return new UserState(Math.max(change.minVersion(), version + 1), entries);
+        return new UserState(
+                Math.max(change.minVersion(), version + 1),
+                entries,
+                Objects.requireNonNullElse(change.grantVersionsByName(), Map.of()),
+                revocations.union(Objects.requireNonNullElse(change.addedRevocations(), Revocations.NONE)));
     }
 }

@@ -2,61 +2,93 @@ package dev.carpool.core.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.carpool.core.Json;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class UserListTest {
+    private static final Privileges PRODUCTS = new Privileges(null, Map.of("products", Set.of("*")));
 
     @Test
-    void newerSiteViewRemovesOnlyUsersWhoseTablesWereReduced() {
-        Privileges products = new Privileges(null, Map.of("products", Set.of("*")));
-        UserList restored = new UserList(
-                1,
-                List.of(
-                        createUser("ana", User.UserRole.ANALYST, "a", Privileges.ALL),
-                        createUser("bob", User.UserRole.ANALYST, "b", products)));
-        UserList newer = new UserList(
+    void restoredListLosesOnlyUsersWhoseRightsWereReduced() {
+        User bob = createAnalyst("bob", "b", PRODUCTS);
+        UserList restored = createList(
+                createAnalyst("ana", "a", Privileges.ALL),
+                bob,
+                createUser("root", User.UserRole.OPERATOR, 0),
+                createUser("till", User.UserRole.SOURCE, 1));
+        UserList newer = restored.replaceUsers(
                 9,
                 List.of(
-                        createUser("ana", User.UserRole.ANALYST, "a", products),
-                        createUser("bob", User.UserRole.ANALYST, "b", Privileges.ALL)));
+                        createAnalyst("ana", "a", PRODUCTS), createAnalyst("bob", "b", Privileges.ALL),
+                        createUser("root", User.UserRole.ANALYST, 0), createUser("till", User.UserRole.SOURCE, 2)));
+        UserList changedAfterRestore = restored.replaceUsers(20, restored.users());
 
-        assertThat(restored.applyRevocations(1, newer.getSiteView(1)).users())
-                .containsExactly(restored.users().getLast());
+        assertThat(changedAfterRestore
+                        .addRevocations(newer.getSiteView(1).revocations())
+                        .users())
+                .containsExactly(bob);
     }
 
     @Test
-    void newerSiteViewFinishesARotation() {
-        User finished = createUser("ana", User.UserRole.ANALYST, "new", Privileges.ALL);
-        User rotating =
-                finished.withVerifiers(finished.listVerifiers().getFirst(), new User.Verifiers("old", "old password"));
+    void rightsThatAreGrantedAgainSurviveTheirEarlierRevocation() {
+        User ana = createAnalyst("ana", "a", Privileges.ALL);
+        UserList reduced = createList(ana).replaceUsers(2, List.of(createAnalyst("ana", "a", PRODUCTS)));
 
-        assertThat(applyRevocations(rotating, finished)).containsExactly(finished);
+        assertThat(reduced.merge(reduced.replaceUsers(3, List.of(ana))).users()).containsExactly(ana);
     }
 
     @Test
-    void firstOperatorGetsItsCurrentTokenAndLosesItsOldPassword() {
-        User old = createUser("carpool", User.UserRole.OPERATOR, "old", Privileges.ALL);
-        User current = createUser("carpool", User.UserRole.OPERATOR, "new", Privileges.ALL);
+    void revocationsOfASiteFinishARotation() {
+        User finished = createAnalyst("ana", "new", Privileges.ALL);
+        UserList rotating = createList(
+                finished.withVerifiers(finished.listVerifiers().getFirst(), new User.Verifiers("old", "old password")));
+        Revocations revocations =
+                rotating.replaceUsers(2, List.of(finished)).getSiteView(1).revocations();
 
-        User result = applyRevocations(old, current).getFirst();
-
-        assertThat(result.listVerifiers())
-                .extracting(User.Verifiers::tokenSha256)
-                .containsExactly("new");
-        assertThat(result.scramVerifier()).isNotEqualTo(old.scramVerifier());
-        assertThat(applyRevocations(result, current)).containsExactly(result);
+        assertThat(rotating.addRevocations(revocations).users()).containsExactly(finished);
     }
 
-    private static List<User> applyRevocations(User restored, User newer) {
-        return new UserList(1, List.of(restored))
-                .applyRevocations(1, new UserList(9, List.of(newer)).getSiteView(1))
-                .users();
+    @Test
+    void revocationsOfASiteIncludeAPasswordThatItNeverHad() {
+        User ana = createAnalyst("ana", "a", Privileges.ALL);
+        UserList restored = createList(ana);
+        UserList newer =
+                restored.replaceUsers(2, List.of(ana.withVerifiers(new User.Verifiers("a", "new password"), null)));
+
+        assertThat(restored.addRevocations(newer.getSiteView(1).revocations()).users())
+                .isEmpty();
     }
 
-    private static User createUser(String name, User.UserRole role, String token, Privileges privileges) {
-        return new User(name, role, 0, token, token + " password", null, Map.of(), privileges);
+    @Test
+    void siteViewOmitsTheRevocationsOfOtherSitesSources() {
+        UserList users = createList(createUser("till", User.UserRole.SOURCE, 1)).replaceUsers(2, List.of());
+
+        assertThat(users.getSiteView(1).revocations().findTokenVersion("till")).contains(2L);
+        assertThat(users.getSiteView(2).revocations().getEntries()).isEmpty();
+    }
+
+    @Test
+    void jsonHasTheRevocationsAndThatOfEarlierReleasesHasNone() {
+        UserList users = createList(createAnalyst("ana", "a", PRODUCTS))
+                .replaceUsers(2, List.of(createAnalyst("bob", "b", PRODUCTS)));
+
+        assertThat(Json.fromText(Json.toText(users), UserList.class)).isEqualTo(users);
+        assertThat(Json.fromText("{\"version\": 7, \"users\": []}", UserList.class))
+                .isEqualTo(new UserList(7, List.of()));
+    }
+
+    private static UserList createList(User... users) {
+        return new UserList(1, List.of(users));
+    }
+
+    private static User createAnalyst(String name, String token, Privileges privileges) {
+        return new User(name, User.UserRole.ANALYST, 0, token, token + " password", null, Map.of(), privileges);
+    }
+
+    private static User createUser(String name, User.UserRole role, int siteId) {
+        return new User(name, role, siteId, name, name + " password", null, Map.of(), Privileges.ALL);
     }
 }

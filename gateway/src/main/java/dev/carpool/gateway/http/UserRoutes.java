@@ -10,6 +10,7 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
 import dev.carpool.core.config.Privileges;
+import dev.carpool.core.config.Revocations;
 import dev.carpool.core.config.User;
 import dev.carpool.core.config.UserList;
 import dev.carpool.gateway.session.Session;
@@ -44,7 +45,11 @@ public final class UserRoutes {
 
     /** The users, and the nodes that may still have other ones. */
     public record UserListStatus(
-            long version, List<String> userNames, List<UserDefinition> users, List<String> pendingNodes) {}
+            long version,
+            List<String> userNames,
+            List<UserDefinition> users,
+            Revocations revocations,
+            List<String> pendingNodes) {}
 
     public UserRoutes(UserService service, AuditLog audit) {
         this.audit = audit;
@@ -79,6 +84,7 @@ public final class UserRoutes {
                         current.version(),
                         current.users().stream().map(User::name).toList(),
                         current.users().stream().map(UserDefinition::of).toList(),
+                        current.revocations(),
                         service.findPendingNodes(current.version())));
     }
 

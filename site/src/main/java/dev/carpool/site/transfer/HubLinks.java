@@ -2,7 +2,6 @@ package dev.carpool.site.transfer;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
-import dev.carpool.core.IntRanges;
 import dev.carpool.core.SourceHealth;
 import dev.carpool.core.WriteTracker;
 import dev.carpool.core.catalog.LiveCatalog;
@@ -33,8 +32,8 @@ import dev.carpool.transport.rpc.RpcHandlers;
 import dev.carpool.transport.rpc.RpcOptions;
 import dev.carpool.transport.rpc.ValueReporter;
 import dev.carpool.transport.security.LiveUsers;
-import dev.carpool.transport.security.PublishUsers;
 import dev.carpool.transport.security.SignedState;
+import dev.carpool.transport.security.SiteUsers;
 import io.micrometer.core.instrument.Metrics;
 import io.micrometer.core.instrument.Tags;
 import java.time.Duration;
@@ -108,7 +107,7 @@ public final class HubLinks implements AutoCloseable {
         RpcHandlers handlers = createHandlers();
         catalog = LiveCatalog.from(config.catalog());
         PublishCatalog.register(handlers, catalog);
-        PublishUsers.register(handlers, users, _ -> IntRanges.EMPTY);
+        SiteUsers.register(handlers, config, users);
         SignedState.register(handlers, config);
         RpcOptions options = RpcOptions.of(config).withByteListener(new LedgerListener());
         dialer = new HubDialer(

@@ -66,7 +66,7 @@ public final class HttpServer implements AutoCloseable {
         }
         boolean exists = users.getAuthenticator().findUser(name).isPresent();
         // A repeated request also repeats a write that has failed.
-        users.removeUser(name);
+        users.lockOutUser(name);
         return exists
                 ? HttpResponse.json(200, Map.of("removed", name))
                 : HttpResponse.error(

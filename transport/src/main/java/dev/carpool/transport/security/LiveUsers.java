@@ -4,9 +4,11 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.NodeStateFile;
-import dev.carpool.core.config.User;
+import dev.carpool.core.config.Revocations;
 import dev.carpool.core.config.UserList;
 import java.io.IOException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.slf4j.Logger;
@@ -14,7 +16,8 @@ import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 
 /**
- * The newest users that a node has received. Its file lies beside the bootstrap marker, so neither a restart nor a lost
+ * The newest users that a node has received, less everything that it has ever seen revoked.
+ * Its file lies beside the bootstrap marker, so neither a restart nor a lost
  * data directory brings back a removed user from node.json.
  */
 public final class LiveUsers {
@@ -24,7 +27,7 @@ public final class LiveUsers {
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private volatile UserList current;
     private volatile Authenticator authenticator;
-    private volatile long storedVersion;
+    private volatile UserList stored;
 
     record Content(UserList received) {}
 
@@ -34,7 +37,7 @@ public final class LiveUsers {
         current = file.readIfIntact()
                 .map(Content::received)
                 .orElseGet(() -> new UserList(0, file.exists() ? List.of() : config.users()));
-        storedVersion = current.version();
+        stored = current;
         authenticator = new Authenticator(current.users());
     }
 
@@ -42,9 +45,9 @@ public final class LiveUsers {
         return current;
     }
 
-    /** Returns the version with which a restart would begin. It is below that of {@link #get} after a failed write. */
-    public long getStoredVersion() {
-        return storedVersion;
+    /** Returns the users with which a restart would begin. They are older than those of {@link #get} after a failed write. */
+    public UserList getStored() {
+        return stored;
     }
 
     public Authenticator getAuthenticator() {
@@ -56,42 +59,48 @@ public final class LiveUsers {
         listeners.add(listener);
     }
 
-    /**
-     * Switches to the users if they are newer, and stores the current ones unless that has been done. {@link #get} returns
-     * them only once they are in force.
-     */
+    /** Switches to the received users if they are newer, and adds their revocations in any case. It repeats a failed write. */
     public synchronized void update(UserList received) {
-        boolean isNewer = received.version() > current.version();
-        if (isNewer) {
-            switchUsers(received);
-        }
-        if (storedVersion < current.version()) {
-            try {
-                file.write(new Content(current));
-                storedVersion = current.version();
-            } catch (IOException e) {
-                LOG.atLevel(isNewer ? Level.WARN : Level.DEBUG)
-                        .log("Cannot write {}; retrying: {}", file, e.toString());
-            }
+        boolean hasChanged = switchUsers(current.merge(received));
+        try {
+            storeUsers();
+        } catch (IOException e) {
+            LOG.atLevel(hasChanged ? Level.WARN : Level.DEBUG).log("Cannot write {}; retrying: {}", file, e.toString());
         }
     }
 
-    /** Removes a user from this node alone, until it receives the next version. Throws IO_ERROR if that is not durable. */
-    public synchronized void removeUser(String name) {
-        List<User> remaining = current.users().stream()
-                .filter(user -> !user.name().equals(name))
-                .toList();
-        switchUsers(new UserList(current.version(), remaining));
+    public synchronized void addRevocations(Revocations revocations) {
+        update(current.addRevocations(revocations));
+    }
+
+    /** Revokes a user's tokens at this site alone, permanently. Throws IO_ERROR if that is not durable. */
+    public synchronized void lockOutUser(String name) {
+        long nowMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+        authenticator
+                .findUser(name)
+                .ifPresent(user -> switchUsers(current.addRevocations(Revocations.ofSecrets(user, nowMicros))));
         try {
-            file.write(new Content(current));
+            storeUsers();
         } catch (IOException e) {
             throw new CarpoolException(ErrorCode.IO_ERROR, "Cannot write %s: %s".formatted(file, e), e);
         }
     }
 
-    private void switchUsers(UserList next) {
+    private void storeUsers() throws IOException {
+        if (!stored.equals(current)) {
+            file.write(new Content(current));
+            stored = current;
+        }
+    }
+
+    /** Returns whether next differs from the current users. */
+    private boolean switchUsers(UserList next) {
+        if (next.equals(current)) {
+            return false;
+        }
         authenticator = new Authenticator(next.users());
-        listeners.forEach(Runnable::run);
         current = next;
+        listeners.forEach(Runnable::run);
+        return true;
     }
 }

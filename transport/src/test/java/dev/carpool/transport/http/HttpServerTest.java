@@ -209,11 +209,11 @@ final class HttpServerTest {
 
         users.update(remaining);
         assertThat(users.getAuthenticator().findUser("source-7")).isEmpty();
-        assertThat(users.getStoredVersion()).isZero();
+        assertThat(users.getStored().version()).isZero();
         Files.delete(file.resolve("obstacle"));
         Files.delete(file);
         users.update(remaining);
-        assertThat(users.getStoredVersion()).isEqualTo(5);
+        assertThat(users.getStored().version()).isEqualTo(5);
 
         Files.writeString(file, Files.readString(file).replace("\"version\":5", "\"version\":7"));
         startServer("127.0.0.1").close();
@@ -235,6 +235,12 @@ final class HttpServerTest {
         }
         try (HttpServer server = startServer("127.0.0.1")) {
             assertThat(exchange(server, "POST /write", "source-7", "{}")).contains(" 401 ");
+
+            users.update(
+                    new UserList(2, List.of(Credentials.rotateSecrets(USERS.get(1), "new", "new"))).getSiteView(7));
+
+            assertThat(exchange(server, "POST /write", "source-7", "{}")).contains(" 401 ");
+            assertThat(exchange(server, "POST /write", "new", "{}")).contains(" 200 ");
         }
     }
 

@@ -1,0 +1,149 @@
+package dev.carpool.core.config;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
+import dev.carpool.core.Checksums;
+import dev.carpool.core.Json;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** An immutable set of revoked tokens, passwords and grants. Nodes merge their sets by union, so none ever shrinks. */
+public final class Revocations {
+    public static final Revocations NONE = new Revocations(List.of());
+
+    private static final int ALL_SITES = -1;
+    private static final int DIGEST_BYTES = 16;
+
+    private final List<Entry> entries;
+    private final Map<String, Long> versionsByDigest;
+    private final UUID fingerprint;
+
+    /**
+     * One revocation.
+     *
+     * @param siteId the site of a source, which no other site needs to know; -1 for the other roles
+     * @param version the version of the users that made the revocation, which is its time in microseconds
+     */
+    public record Entry(String digest, int siteId, long version) {
+        static Entry of(String digest, User user, long version) {
+            return new Entry(digest, user.role() == User.UserRole.SOURCE ? user.siteId() : ALL_SITES, version);
+        }
+    }
+
+    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+    Revocations(List<Entry> entries) {
+        this.entries = entries.stream()
+                .distinct()
+                .sorted(Comparator.comparingLong(Entry::version)
+                        .thenComparing(Entry::digest)
+                        .thenComparingInt(Entry::siteId))
+                .toList();
+        versionsByDigest = entries.stream().collect(Collectors.toMap(Entry::digest, Entry::version, Math::min));
+        fingerprint = Json.computeDigest(this.entries);
+    }
+
+    /** Returns the revocations of all tokens and passwords of a user. */
+    public static Revocations ofSecrets(User user, long version) {
+        return new Revocations(digestSecrets(user)
+                .map(digest -> Entry.of(digest, user, version))
+                .toList());
+    }
+
+    @JsonValue
+    public List<Entry> getEntries() {
+        return entries;
+    }
+
+    /** Returns a digest of the set, with which two nodes compare their sets without sending them. */
+    public UUID getFingerprint() {
+        return fingerprint;
+    }
+
+    public Revocations union(Revocations other) {
+        return containsAll(other)
+                ? this
+                : new Revocations(
+                        Stream.concat(entries.stream(), other.entries.stream()).toList());
+    }
+
+    public Revocations subtract(Revocations other) {
+        Set<Entry> remaining = new HashSet<>(entries);
+        other.entries.forEach(remaining::remove);
+        return new Revocations(List.copyOf(remaining));
+    }
+
+    public boolean containsAll(Revocations other) {
+        return equals(other) || new HashSet<>(entries).containsAll(other.entries);
+    }
+
+    /** Returns the version at which a token was revoked, if it was. */
+    public Optional<Long> findTokenVersion(String tokenSha256) {
+        return Optional.ofNullable(versionsByDigest.get(computeDigest(tokenSha256)));
+    }
+
+    public boolean containsSecretOf(User user) {
+        return digestSecrets(user).anyMatch(this::containsDigest);
+    }
+
+    /** Returns the user without each pair of verifiers that has a revoked secret, or nothing if no pair remains. */
+    public Optional<User> removeSecrets(User user) {
+        List<User.Verifiers> valid = user.listVerifiers().stream()
+                .filter(verifiers -> digestSecrets(verifiers).noneMatch(this::containsDigest))
+                .toList();
+        return valid.stream()
+                .findFirst()
+                .map(first -> user.withVerifiers(first, valid.size() > 1 ? valid.getLast() : null));
+    }
+
+    boolean containsDigest(String digest) {
+        return versionsByDigest.containsKey(digest);
+    }
+
+    Revocations getSiteView(int siteId) {
+        return new Revocations(entries.stream()
+                .filter(entry -> entry.siteId() == ALL_SITES || entry.siteId() == siteId)
+                .toList());
+    }
+
+    static Stream<String> digestSecrets(User user) {
+        return user.listVerifiers().stream().flatMap(Revocations::digestSecrets);
+    }
+
+    /** Skips the empty password verifier that every user has at a site. */
+    private static Stream<String> digestSecrets(User.Verifiers verifiers) {
+        return Stream.of(verifiers.tokenSha256(), verifiers.scramVerifier())
+                .filter(verifier -> !verifier.isEmpty())
+                .map(Revocations::computeDigest);
+    }
+
+    static String computeDigest(String text) {
+        byte[] digest = Checksums.createSha256().digest(text.getBytes(StandardCharsets.UTF_8));
+        return Base64.getEncoder().withoutPadding().encodeToString(Arrays.copyOf(digest, DIGEST_BYTES));
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Revocations revocations && fingerprint.equals(revocations.fingerprint);
+    }
+
+    @Override
+    public int hashCode() {
+        return fingerprint.hashCode();
+    }
+
+    @Override
+    public String toString() {
+        return entries.toString();
+    }
+}
