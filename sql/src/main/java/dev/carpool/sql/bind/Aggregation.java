@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The GROUP BY of one SELECT. It maps the expressions of later clauses to grouping keys and aggregates. */
@@ -41,6 +42,12 @@ final class Aggregation {
     private final Map<Key, Integer> keyIndexes = new HashMap<>();
     private final boolean hasSeveralSets;
     private final List<Set<Integer>> groupingSets = new ArrayList<>();
+
+    /** The number of keys that GROUP BY names. The later keys are columns that a primary key determines. */
+    private final int explicitKeyCount;
+
+    /** The tables whose primary key determines a column only if no two sites share it. */
+    private final Set<String> unverifiedTableNames = new TreeSet<>();
 
     /**
      * The identity of a grouping key.
@@ -74,6 +81,7 @@ final class Aggregation {
                 groupingSets.add(indexes);
             }
         }
+        this.explicitKeyCount = keyIndexes.size();
     }
 
     private Key bindKey(Node node) {
@@ -120,9 +128,26 @@ final class Aggregation {
     }
 
     Relation attachTo(Relation input) {
-        return builder.build(
-                inputStage.attachTo(input),
-                groupingSets.stream().map(List::copyOf).toList());
+        List<List<Integer>> sets = groupingSets.stream().map(List::copyOf).toList();
+        if (unverifiedTableNames.isEmpty()) {
+            return builder.build(inputStage.attachTo(input), sets);
+        }
+        List<Expression> keys = new ArrayList<>();
+        for (Expression key : getKeyColumns(0, explicitKeyCount)) {
+            keys.addAll(hasSeveralSets ? List.of(key, addGrouping(List.of(key))) : List.of(key));
+        }
+        return SharedKeyCheck.attachTo(
+                queries.getContext(),
+                builder.build(inputStage.attachTo(input), sets),
+                keys,
+                getKeyColumns(explicitKeyCount, keyIndexes.size()),
+                unverifiedTableNames);
+    }
+
+    private List<Expression> getKeyColumns(int startIndex, int endIndex) {
+        return IntStream.range(startIndex, endIndex)
+                .<Expression>mapToObj(builder::getKeyColumn)
+                .toList();
     }
 
     /** Returns the grouped value of a compound expression that is a grouping key. */
@@ -188,17 +213,24 @@ final class Aggregation {
         if (!keyIndexes.containsKey(new Key(field.value())) && isDeterminedByKeys(field)) {
             int index = addKey(new Key(field.value()));
             groupingSets.forEach(set -> set.add(index));
+            queries.getTables()
+                    .findSiteLocalKey(field.primaryKey())
+                    .filter(key -> key.siteColumn() == null || !isExplicitKey(key.siteColumn()))
+                    .ifPresent(key -> unverifiedTableNames.add(key.tableName()));
         }
         return mapValue(field.value(), field);
     }
 
     private boolean isDeterminedByKeys(Field field) {
-        return !field.primaryKey().isEmpty()
-                && field.primaryKey().stream()
-                        .map(Key::new)
-                        .map(keyIndexes::get)
-                        .allMatch(
-                                index -> index != null && groupingSets.stream().allMatch(set -> set.contains(index)));
+        return !field.primaryKey().isEmpty() && field.primaryKey().stream().allMatch(this::isExplicitKey);
+    }
+
+    /** Returns whether GROUP BY names a value in every grouping set. */
+    private boolean isExplicitKey(Expression value) {
+        Integer index = keyIndexes.get(new Key(value));
+        return index != null
+                && index < explicitKeyCount
+                && groupingSets.stream().allMatch(set -> set.contains(index));
     }
 
     /** The value of a merged USING column can be an expression over other columns. */
@@ -278,6 +310,10 @@ final class Aggregation {
                                 GROUPING_ERROR,
                                 "arguments to GROUPING must be grouping expressions of the associated query level")))
                 .toList();
+        return addGrouping(keys);
+    }
+
+    private Expression addGrouping(List<Expression> keys) {
         return builder.addCall(
                 new AggregateCall(new Column("grouping", SqlType.INTEGER), "grouping", keys, false, null, List.of()));
     }

@@ -28,6 +28,7 @@ import dev.carpool.sql.value.Types;
 import dev.carpool.sql.value.Values;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -54,9 +55,13 @@ final class TableBinder {
     private final @Nullable View enclosingView;
 
     private final List<Reference> references = new ArrayList<>();
+    private final Map<List<Expression>, SiteLocalKey> siteLocalKeys = new HashMap<>();
 
     /** One occurrence of a relation's name. Its primary key is empty unless all of it is visible. */
     record Reference(String name, boolean isView, Plan plan, List<Expression> primaryKey) {}
+
+    /** A primary key without the site column. {@code siteColumn} is null if the user may not read it. */
+    record SiteLocalKey(String tableName, @Nullable Expression siteColumn) {}
 
     TableBinder(BindContext context, Namespace namespace, @Nullable View enclosingView) {
         this.context = context;
@@ -66,6 +71,10 @@ final class TableBinder {
 
     boolean isInView() {
         return enclosingView != null;
+    }
+
+    Optional<SiteLocalKey> findSiteLocalKey(List<Expression> primaryKey) {
+        return Optional.ofNullable(siteLocalKeys.get(primaryKey));
     }
 
     Reference bindName(List<String> parts) {
@@ -206,6 +215,14 @@ final class TableBinder {
         List<Expression> primaryKey = table.primaryKey().stream()
                 .<Expression>flatMap(name -> Relations.findScanColumn(scan, name).stream())
                 .toList();
+        String siteColumn = table.siteColumn();
+        if (siteColumn != null && !table.primaryKey().contains(siteColumn)) {
+            siteLocalKeys.put(
+                    primaryKey,
+                    new SiteLocalKey(
+                            table.declaredName(),
+                            Relations.findScanColumn(scan, siteColumn).orElse(null)));
+        }
         return new Reference(
                 table.declaredName(),
                 false,
