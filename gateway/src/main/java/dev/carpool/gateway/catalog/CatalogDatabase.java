@@ -5,7 +5,6 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.carpool.coordinator.access.VisibleSchema;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
-import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.ResultColumn;
@@ -78,7 +77,7 @@ public final class CatalogDatabase implements AutoCloseable {
             .maximumSize(MAX_DATABASE_COUNT)
             .<Contents, Database>removalListener((_, database, _) -> closeDatabase(Objects.requireNonNull(database)))
             .build(this::openDatabase);
-    private final SqlCompiler compiler = new SqlCompiler(Catalog.of(CatalogSchema.TABLES), CatalogSchema.OBJECTS);
+    private final SqlCompiler compiler = new SqlCompiler(CatalogSchema.CATALOG, CatalogSchema.OBJECTS);
     private final Duration timeout;
 
     /** The result of a catalog query, in PostgreSQL's text format. */
@@ -87,7 +86,11 @@ public final class CatalogDatabase implements AutoCloseable {
     /** The types of a catalog query's parameters and columns. */
     public record Description(List<WireType> parameterTypes, List<Field> fields) {}
 
-    private record Contents(VisibleSchema schema, boolean hasViewColumns) {}
+    /** {@code userName} is null unless the user owns a view, so that other users with one schema share a database. */
+    private record Contents(
+            VisibleSchema schema,
+            boolean hasViewColumns,
+            @Nullable String userName) {}
 
     public CatalogDatabase() {
         this(DEFAULT_TIMEOUT);
@@ -168,7 +171,10 @@ public final class CatalogDatabase implements AutoCloseable {
                     || COLUMN_RELATION.matcher(compiled.residualSql()).find();
             closeLock.readLock().lock();
             try {
-                Database database = databases.get(new Contents(query.schema(), hasViewColumns));
+                boolean ownsView = query.schema().views().stream()
+                        .anyMatch(view -> view.ownerName().equals(query.userName()));
+                Database database =
+                        databases.get(new Contents(query.schema(), hasViewColumns, ownsView ? query.userName() : null));
                 long deadlineNanos = System.nanoTime() + timeout.toNanos();
                 return new Answer(
                         createFields(query, compiled.columns()),
@@ -247,7 +253,7 @@ public final class CatalogDatabase implements AutoCloseable {
         Database database = Database.open(new Database.Options(null, 1, MEMORY_LIMIT_MIB, null));
         try {
             database.run(PostgresFunctions::install);
-            CatalogLoader.load(database, contents.schema(), contents.hasViewColumns());
+            CatalogLoader.load(database, contents.schema(), contents.hasViewColumns(), contents.userName());
             return database;
         } catch (RuntimeException e) {
             database.close();

@@ -10,7 +10,6 @@ import dev.carpool.core.query.View;
 import dev.carpool.gateway.types.ScalarType;
 import dev.carpool.gateway.types.WireType;
 import dev.carpool.sql.value.ObjectNames;
-import dev.carpool.sql.value.SystemTypes.ObjectId;
 import dev.carpool.sql.value.Types;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.value.ArrayText;
@@ -18,6 +17,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,28 +34,27 @@ final class CatalogLoader {
 
     private final CatalogRows rows;
     private final boolean hasViewColumns;
+    private final @Nullable String userName;
     private final Set<String> relationNames = new HashSet<>();
     private final Set<String> temporaryNames = new HashSet<>();
     private final Set<String> roleNames = new HashSet<>();
     private final Set<String> enumNames = new HashSet<>();
     private final Map<Integer, String> keysByOid = new HashMap<>();
 
-    private CatalogLoader(CatalogRows rows, boolean hasViewColumns) {
+    private CatalogLoader(CatalogRows rows, boolean hasViewColumns, @Nullable String userName) {
         this.rows = rows;
         this.hasViewColumns = hasViewColumns;
+        this.userName = userName;
     }
 
     /** Without {@code hasViewColumns}, pg_attribute has no rows for the views. */
-    static void load(Database database, VisibleSchema schema, boolean hasViewColumns) {
+    static void load(Database database, VisibleSchema schema, boolean hasViewColumns, @Nullable String userName) {
         database.execute(CatalogSchema.createTablesSql());
-        CatalogLoader loader = new CatalogLoader(new CatalogRows(database), hasViewColumns);
-        Arrays.stream(ScalarType.values())
-                .forEach(type -> loader.addType(
-                        new WireType(type, false),
-                        type.getArrayOid(),
-                        type.getInternalName(),
-                        type.getSqlName(),
-                        type.getCategory()));
+        CatalogLoader loader = new CatalogLoader(new CatalogRows(database), hasViewColumns, userName);
+        BuiltInRows.ROWS_BY_TABLE.forEach((table, rows) -> rows.forEach(row -> loader.addRow(table, row)));
+        for (ScalarType type : ScalarType.values()) {
+            loader.addTypeNames(type.getOid(), type.getArrayOid(), type.getInternalName(), type.getSqlName());
+        }
         schema.temporaryTables().forEach(table -> loader.temporaryNames.add(table.name()));
         schema.tables().forEach(table -> loader.addTable(table, 2200));
         schema.views().forEach(loader::addView);
@@ -67,54 +66,24 @@ final class CatalogLoader {
         database.execute(CatalogSchema.readResource("rows.sql"));
     }
 
-    private void addType(WireType type, int arrayOid, String name, String sqlName, char category) {
-        String columns = "oid, typname, typlen, typcategory, typelem, typarray, typinput, typreceive, typstorage,"
-                + " typnamespace, typowner, typtype, typisdefined, typdelim, typtypmod";
-        int namespaceOid = category == 'E' ? 2200 : 11;
-        addRow(
-                "pg_type",
-                columns,
-                type.oid(),
-                name,
-                type.getLength(),
-                category,
-                0,
-                arrayOid,
-                new ObjectId(46, "textin"),
-                new ObjectId(2414, "textrecv"),
-                getStorage(type),
-                namespaceOid,
-                10,
-                category == 'E' ? 'e' : 'b',
-                true,
-                ',',
-                -1);
-        addRow(
-                "pg_type",
-                columns,
-                arrayOid,
-                "_" + name,
-                -1,
-                'A',
-                type.oid(),
-                0,
-                new ObjectId(750, "array_in"),
-                new ObjectId(2400, "array_recv"),
-                'x',
-                namespaceOid,
-                10,
-                'b',
-                true,
-                ',',
-                -1);
-        addObject("regtype", type.oid(), sqlName, name);
+    private void addTypeNames(int oid, int arrayOid, String name, String sqlName) {
+        addObject("regtype", oid, sqlName, name);
         addObject("regtype", arrayOid, sqlName + "[]", "_" + name);
     }
 
     private void addEnum(SqlType type) {
         String name = type.getPostgresName();
         WireType wireType = WireType.of(type);
-        addType(wireType, WireType.of(type.toArrayType()).oid(), name, formatName(name), 'E');
+        WireType arrayType = WireType.of(type.toArrayType());
+        Map<String, String> row = createEnumRow(wireType, name);
+        row.putAll(Map.of("typtype", "e", "typcategory", "E", "typarray", Integer.toString(arrayType.oid())));
+        Map.of("typinput", "enum_in", "typoutput", "enum_out", "typreceive", "enum_recv", "typsend", "enum_send")
+                .forEach((column, function) -> row.put(column, BuiltInRows.formatFunction(function)));
+        addRow("pg_type", row);
+        Map<String, String> arrayRow = createEnumRow(arrayType, "_" + name);
+        arrayRow.put("typelem", Integer.toString(wireType.oid()));
+        addRow("pg_type", arrayRow);
+        addTypeNames(wireType.oid(), arrayType.oid(), name, formatName(name));
         List<String> labels = type.findEnumLabels().orElseThrow();
         for (int index = 0; index < labels.size(); index++) {
             addRow(
@@ -125,6 +94,12 @@ final class CatalogLoader {
                     index + 1,
                     labels.get(index));
         }
+    }
+
+    private static Map<String, String> createEnumRow(WireType type, String name) {
+        Map<String, String> row = new LinkedHashMap<>(BuiltInRows.getTypeRow(type));
+        row.putAll(Map.of("oid", Integer.toString(type.oid()), "typname", name, "typnamespace", "2200"));
+        return row;
     }
 
     private void addObject(String objectClass, int oid, String name, String definition) {
@@ -143,18 +118,24 @@ final class CatalogLoader {
         List<Integer> numbers = columns.stream()
                 .map(column -> table.columns().indexOf(column) + 1)
                 .toList();
+        List<WireType> types =
+                columns.stream().map(column -> WireType.of(column.type())).toList();
         int indexOid = addRelation(keyName, 'i', columns, false, namespaceOid, 10);
         int constraintOid =
                 assignOid("constraint " + keyName + (namespaceOid == TEMPORARY_SCHEMA_OID ? " temporary" : ""));
         addRow(
                 "pg_index",
-                "indexrelid, indrelid, indnatts, indnkeyatts, indkey, indoption, indisunique, indisprimary, indimmediate,"
-                        + " indisvalid, indisready, indislive",
+                "indexrelid, indrelid, indnatts, indnkeyatts, indkey, indcollation, indclass, indoption, indisunique,"
+                        + " indisprimary, indimmediate, indisvalid, indisready, indislive",
                 indexOid,
                 tableOid,
                 numbers.size(),
                 numbers.size(),
                 numbers,
+                types.stream()
+                        .map(type -> BuiltInRows.getTypeProperty(type, "typcollation"))
+                        .toList(),
+                types.stream().map(BuiltInRows::getOperatorClass).toList(),
                 Collections.nCopies(numbers.size(), 0),
                 true,
                 true,
@@ -164,7 +145,8 @@ final class CatalogLoader {
                 true);
         addRow(
                 "pg_constraint",
-                "oid, conname, connamespace, contype, convalidated, conrelid, conindid, conkey, conislocal",
+                "oid, conname, connamespace, contype, convalidated, conrelid, conindid, conkey, conislocal,"
+                        + " connoinherit, confupdtype, confdeltype, confmatchtype",
                 constraintOid,
                 keyName,
                 namespaceOid,
@@ -173,7 +155,11 @@ final class CatalogLoader {
                 tableOid,
                 indexOid,
                 numbers,
-                true);
+                true,
+                true,
+                ' ',
+                ' ',
+                ' ');
         String columnList =
                 table.primaryKey().stream().map(ObjectNames::formatName).collect(Collectors.joining(", ", "(", ")"));
         addObject("constraint", constraintOid, keyName, "PRIMARY KEY " + columnList);
@@ -193,7 +179,7 @@ final class CatalogLoader {
     }
 
     private void addView(View view) {
-        int ownerOid = assignOid("role " + view.ownerName());
+        int ownerOid = view.ownerName().equals(userName) ? 10 : assignOid("role " + view.ownerName());
         int oid = addRelation(view.name(), 'v', VisibleSchema.toColumns(view.columns()), false, 2200, ownerOid);
         if (roleNames.add(view.ownerName())) {
             addObject("regrole", ownerOid, view.ownerName(), view.ownerName());
@@ -219,7 +205,7 @@ final class CatalogLoader {
         addRow(
                 "pg_class",
                 "oid, relname, relkind, relnatts, relhasindex, relam, relreplident, relnamespace, relowner, reltuples,"
-                        + " relpersistence, relispopulated",
+                        + " relpersistence, relhasrules, relispopulated",
                 oid,
                 name,
                 kind,
@@ -231,6 +217,7 @@ final class CatalogLoader {
                 ownerOid,
                 -1,
                 namespaceOid == TEMPORARY_SCHEMA_OID ? 't' : 'p',
+                kind == 'v',
                 true);
         for (int index = 0; index < columns.size(); index++) {
             ColumnSchema column = columns.get(index);
@@ -244,19 +231,29 @@ final class CatalogLoader {
             }
             addRow(
                     "pg_attribute",
-                    "attrelid, attname, attnum, atttypid, attlen, atttypmod, attnotnull, attstorage, attstattarget, attislocal",
+                    "attrelid, attname, attnum, atttypid, attlen, attbyval, attalign, attstorage, attcollation, attndims,"
+                            + " atttypmod, attnotnull, attstattarget, attcacheoff, attislocal",
                     oid,
                     column.name(),
                     index + 1,
                     type.oid(),
-                    type.getLength(),
+                    BuiltInRows.getTypeProperty(type, "typlen"),
+                    BuiltInRows.getTypeProperty(type, "typbyval"),
+                    BuiltInRows.getTypeProperty(type, "typalign"),
+                    BuiltInRows.getTypeProperty(type, "typstorage"),
+                    BuiltInRows.getTypeProperty(type, "typcollation"),
+                    kind == 'r' && type.isArray() ? 1 : 0,
                     getModifier(element, column.timePrecision()),
-                    !column.isNullable(),
-                    getStorage(type),
+                    kind == 'r' && !column.isNullable(),
+                    -1,
                     -1,
                     true);
         }
         return oid;
+    }
+
+    private void addRow(String table, Map<String, String> row) {
+        rows.add(table, String.join(", ", row.keySet()), List.copyOf(row.values()));
     }
 
     private void addRow(String table, String columns, Object... values) {
@@ -279,10 +276,6 @@ final class CatalogLoader {
         }
         return VARIABLE_HEADER_SIZE
                 + (type.kind() == SqlType.Kind.NUMERIC ? (type.precision() << 16) | type.scale() : type.precision());
-    }
-
-    private static char getStorage(WireType type) {
-        return type.getLength() < 0 ? 'x' : 'p';
     }
 
     private static String qualifyName(String name, int namespaceOid) {

@@ -1,6 +1,7 @@
 package dev.carpool.gateway.catalog;
 
 import dev.carpool.core.SqlText;
+import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.TableSchema;
@@ -32,6 +33,8 @@ final class CatalogSchema {
                     List.of(),
                     null))
             .toList();
+
+    static final Catalog CATALOG = Catalog.of(TABLES);
 
     private CatalogSchema() {}
 

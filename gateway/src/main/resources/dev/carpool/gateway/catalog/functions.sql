@@ -20,15 +20,20 @@ CREATE FUNCTION current_setting(setting_name, is_optional DEFAULT false) RETURN 
     (SELECT setting FROM pg_session_settings WHERE lower(name) = lower(setting_name)),
     CASE WHEN NOT is_optional THEN pg_raise_error('UNDEFINED_OBJECT', 'unrecognized configuration parameter "' || setting_name || '"') END);
 CREATE VIEW pg_settings AS
-SELECT name, setting, NULL AS unit, '' AS category, '' AS short_desc, 'user' AS context, 'string' AS vartype,
-    'default' AS source, setting AS boot_val, setting AS reset_val
+SELECT name, setting, NULL AS unit, '' AS category, '' AS short_desc, NULL AS extra_desc, 'user' AS context, 'string' AS vartype,
+    'default' AS source, NULL AS min_val, NULL AS max_val, NULL::text[] AS enumvals, setting AS boot_val, setting AS reset_val,
+    NULL AS sourcefile, NULL::int4 AS sourceline, false AS pending_restart
 FROM pg_session_settings;
+-- The roles are the session's user and the owners of the views that it sees.
 CREATE VIEW pg_roles AS
-SELECT 10 AS oid, user_name AS rolname, false AS rolsuper, true AS rolinherit,
+SELECT rolname, false AS rolsuper, true AS rolinherit,
     false AS rolcreaterole, false AS rolcreatedb, true AS rolcanlogin, false AS rolreplication, -1 AS rolconnlimit,
-    '********' AS rolpassword, NULL::timestamptz AS rolvaliduntil, false AS rolbypassrls, NULL::text[] AS rolconfig
-FROM pg_session;
-CREATE VIEW pg_authid AS SELECT * FROM pg_roles;
+    '********' AS rolpassword, NULL::timestamptz AS rolvaliduntil, false AS rolbypassrls, NULL::text[] AS rolconfig, oid
+FROM (SELECT 10 AS oid, user_name AS rolname FROM pg_session UNION SELECT oid, name FROM pg_object WHERE class = 'regrole') r;
+CREATE VIEW pg_authid AS
+SELECT oid, rolname, rolsuper, rolinherit, rolcreaterole, rolcreatedb, rolcanlogin, rolreplication, rolbypassrls, rolconnlimit,
+    NULL AS rolpassword, rolvaliduntil
+FROM pg_roles;
 CREATE VIEW pg_user AS
 SELECT rolname AS usename, oid AS usesysid, false AS usecreatedb, false AS usesuper, false AS userepl,
     false AS usebypassrls, rolpassword AS passwd, rolvaliduntil AS valuntil, rolconfig AS useconfig
@@ -165,11 +170,16 @@ SELECT pg_get_name('regnamespace', relnamespace) AS schemaname, relname AS table
     relhasindex AS hasindexes, false AS hasrules, false AS hastriggers, false AS rowsecurity
 FROM pg_class WHERE relkind = 'r';
 CREATE VIEW pg_indexes AS
-SELECT 'public' AS schemaname, t.relname AS tablename, i.relname AS indexname, NULL AS tablespace, pg_get_indexdef(i.oid) AS indexdef
+SELECT pg_get_name('regnamespace', t.relnamespace) AS schemaname, t.relname AS tablename, i.relname AS indexname, NULL AS tablespace,
+    pg_get_indexdef(i.oid) AS indexdef
 FROM pg_index JOIN pg_class t ON t.oid = indrelid JOIN pg_class i ON i.oid = indexrelid;
 CREATE VIEW pg_views AS
 SELECT 'public' AS schemaname, relname AS viewname, pg_get_userbyid(relowner) AS viewowner, pg_get_viewdef(oid) AS definition
 FROM pg_class WHERE relkind = 'v';
+CREATE VIEW "information_schema.schemata" AS
+SELECT 'carpool' AS catalog_name, nspname AS schema_name, current_user AS schema_owner, NULL AS default_character_set_catalog,
+    NULL AS default_character_set_schema, NULL AS default_character_set_name, NULL AS sql_path
+FROM pg_namespace;
 CREATE VIEW "information_schema.views" AS
 SELECT 'carpool' AS table_catalog, schemaname AS table_schema, viewname AS table_name, definition AS view_definition,
     'NONE' AS check_option, 'NO' AS is_updatable, 'NO' AS is_insertable_into, 'NO' AS is_trigger_updatable,

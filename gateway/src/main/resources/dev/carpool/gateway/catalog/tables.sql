@@ -2,10 +2,10 @@
 -- CatalogSchema gives each NOT NULL column the zero value of its type as a default.
 
 CREATE TABLE pg_aggregate (
-    aggfnoid regproc NOT NULL, aggkind text NOT NULL, aggnumdirectargs int2 NOT NULL, aggtransfn oid NOT NULL,
-    aggfinalfn oid NOT NULL, aggcombinefn oid NOT NULL, aggserialfn oid NOT NULL,
-    aggdeserialfn oid NOT NULL, aggmtransfn oid NOT NULL, aggminvtransfn oid NOT NULL,
-    aggmfinalfn oid NOT NULL, aggfinalextra bool NOT NULL, aggmfinalextra bool NOT NULL,
+    aggfnoid regproc NOT NULL, aggkind text NOT NULL, aggnumdirectargs int2 NOT NULL, aggtransfn regproc NOT NULL,
+    aggfinalfn regproc NOT NULL, aggcombinefn regproc NOT NULL, aggserialfn regproc NOT NULL,
+    aggdeserialfn regproc NOT NULL, aggmtransfn regproc NOT NULL, aggminvtransfn regproc NOT NULL,
+    aggmfinalfn regproc NOT NULL, aggfinalextra bool NOT NULL, aggmfinalextra bool NOT NULL,
     aggfinalmodify text NOT NULL, aggmfinalmodify text NOT NULL, aggsortop oid NOT NULL,
     aggtranstype oid NOT NULL, aggtransspace int4 NOT NULL, aggmtranstype oid NOT NULL,
     aggmtransspace int4 NOT NULL, agginitval text, aggminitval text);
@@ -136,7 +136,7 @@ CREATE TABLE pg_policy (
 CREATE TABLE pg_proc (
     oid oid NOT NULL, proname text NOT NULL, pronamespace oid NOT NULL, proowner oid NOT NULL,
     prolang oid NOT NULL, procost float4 NOT NULL, prorows float4 NOT NULL, provariadic oid NOT NULL,
-    prosupport oid NOT NULL, prokind text NOT NULL, prosecdef bool NOT NULL, proleakproof bool NOT NULL,
+    prosupport regproc NOT NULL, prokind text NOT NULL, prosecdef bool NOT NULL, proleakproof bool NOT NULL,
     proisstrict bool NOT NULL, proretset bool NOT NULL, provolatile text NOT NULL, proparallel text NOT NULL,
     pronargs int2 NOT NULL, pronargdefaults int2 NOT NULL, prorettype oid NOT NULL, proargtypes oidvector NOT NULL,
     proallargtypes oid[], proargmodes text[], proargnames text[], proargdefaults text, protrftypes oid[],
@@ -155,7 +155,7 @@ CREATE TABLE pg_publication_rel (
 
 CREATE TABLE pg_range (
     rngtypid oid NOT NULL, rngsubtype oid NOT NULL, rngmultitypid oid NOT NULL, rngcollation oid NOT NULL,
-    rngsubopc oid NOT NULL, rngcanonical oid NOT NULL, rngsubdiff oid NOT NULL);
+    rngsubopc oid NOT NULL, rngcanonical regproc NOT NULL, rngsubdiff regproc NOT NULL);
 
 CREATE TABLE pg_rewrite (
     oid oid NOT NULL, rulename text NOT NULL, ev_class oid NOT NULL, ev_type text NOT NULL,
@@ -171,8 +171,8 @@ CREATE TABLE pg_shdescription (
 CREATE TABLE pg_stat_user_tables (
     relid oid, schemaname text, relname text, seq_scan int8, seq_tup_read int8, idx_scan int8, idx_tup_fetch int8,
     n_tup_ins int8, n_tup_upd int8, n_tup_del int8, n_tup_hot_upd int8, n_live_tup int8, n_dead_tup int8,
-    n_mod_since_analyze int8, n_ins_since_vacuum int8, last_vacuum timestamp, last_autovacuum timestamp,
-    last_analyze timestamp, last_autoanalyze timestamp, vacuum_count int8, autovacuum_count int8, analyze_count int8,
+    n_mod_since_analyze int8, n_ins_since_vacuum int8, last_vacuum timestamptz, last_autovacuum timestamptz,
+    last_analyze timestamptz, last_autoanalyze timestamptz, vacuum_count int8, autovacuum_count int8, analyze_count int8,
     autoanalyze_count int8);
 
 CREATE TABLE pg_statistic_ext (
@@ -188,7 +188,7 @@ CREATE TABLE pg_trigger (
     tgfoid oid NOT NULL, tgtype int2 NOT NULL, tgenabled text NOT NULL, tgisinternal bool NOT NULL,
     tgconstrrelid oid NOT NULL, tgconstrindid oid NOT NULL, tgconstraint oid NOT NULL,
     tgdeferrable bool NOT NULL, tginitdeferred bool NOT NULL, tgnargs int2 NOT NULL, tgattr int2vector NOT NULL,
-    tgargs text NOT NULL, tgqual text, tgoldtable text, tgnewtable text);
+    tgargs bytea NOT NULL, tgqual text, tgoldtable text, tgnewtable text);
 
 CREATE TABLE pg_type (
     oid oid NOT NULL, typname text NOT NULL, typnamespace oid NOT NULL, typowner oid NOT NULL,
@@ -230,10 +230,6 @@ CREATE TABLE information_schema.referential_constraints (
     constraint_catalog text, constraint_schema text, constraint_name text, unique_constraint_catalog text,
     unique_constraint_schema text, unique_constraint_name text, match_option text, update_rule text, delete_rule text);
 
-CREATE TABLE information_schema.schemata (
-    catalog_name text, schema_name text, schema_owner text, default_character_set_catalog text,
-    default_character_set_schema text, default_character_set_name text, sql_path text);
-
 CREATE TABLE information_schema.sequences (
     sequence_catalog text, sequence_schema text, sequence_name text, data_type text, numeric_precision int4,
     numeric_precision_radix int4, numeric_scale int4, start_value text, minimum_value text, maximum_value text,
@@ -257,7 +253,7 @@ CREATE TABLE information_schema.triggers (
     trigger_catalog text, trigger_schema text, trigger_name text, event_manipulation text, event_object_catalog text,
     event_object_schema text, event_object_table text, action_order int4, action_condition text, action_statement text,
     action_orientation text, action_timing text, action_reference_old_table text, action_reference_new_table text,
-    action_reference_old_row text, action_reference_new_row text, created timestamp);
+    action_reference_old_row text, action_reference_new_row text, created timestamptz);
 
 -- Not in PostgreSQL. The functions find names and definitions here. The class is a type such as regclass, or a column number.
 CREATE TABLE pg_object (class text NOT NULL, oid oid NOT NULL, name text NOT NULL, definition text);
