@@ -25,7 +25,12 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "cluster",
         description = "Creates, starts and stops a cluster.",
-        subcommands = {UserCommands.SetUser.class, UserCommands.RemoveUser.class, UserCommands.RotateSecrets.class})
+        subcommands = {
+            DeclareAbsentCommand.class,
+            UserCommands.SetUser.class,
+            UserCommands.RemoveUser.class,
+            UserCommands.RotateSecrets.class
+        })
 final class ClusterCommand {
     private static final String ALLOW_DROP_DESCRIPTION =
             "Lets sites with the embedded source delete the tables and columns that the schema omits.";
@@ -86,10 +91,17 @@ final class ClusterCommand {
                     Path importDirectory,
             @Option(names = "--source", paramLabel = "URL", description = "A postgresql:// database to follow.")
                     @Nullable
-                    String sourceUrl)
+                    String sourceUrl,
+            @Option(
+                            names = "--absent-tables",
+                            paramLabel = "NAMES",
+                            description = "The tables and table.column names that --source lacks.")
+                    @Nullable
+                    String absentNames)
             throws IOException, InterruptedException {
         System.out.println("Added "
-                + new LocalMembership(directory, System.err::println).addSite(siteId, importDirectory, sourceUrl));
+                + new LocalMembership(directory, System.err::println)
+                        .addSite(siteId, importDirectory, sourceUrl, absentNames));
     }
 
     @Command(name = "add-hub", description = "Starts a new hub in a running cluster.")

@@ -1,5 +1,6 @@
 package dev.carpool.cli;
 
+import dev.carpool.cli.cluster.JsonFiles;
 import dev.carpool.cli.cluster.NodeFile;
 import dev.carpool.coordinator.CoordinatorNode;
 import dev.carpool.core.Node;
@@ -9,6 +10,7 @@ import dev.carpool.core.config.Role;
 import dev.carpool.gateway.Gateway;
 import dev.carpool.hub.HubNode;
 import dev.carpool.site.SiteNode;
+import dev.carpool.site.source.SettingWriter;
 import dev.carpool.transport.http.HttpServer;
 import dev.carpool.transport.http.Routes;
 import dev.carpool.transport.security.LiveUsers;
@@ -21,8 +23,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -79,8 +83,13 @@ final class NodeCommand implements Callable<Integer> {
         // The launcher's umask covers new files. This also covers a directory that was created or restored otherwise.
         Files.setPosixFilePermissions(
                 Files.createDirectories(config.dataDirectory()), PosixFilePermissions.fromString("rwx------"));
+        AtomicReference<NodeConfig> latestConfig = new AtomicReference<>(config);
+        SettingWriter settingWriter = (key, value) -> {
+            JsonFiles.putSettings(configFile, Map.of(key, value));
+            latestConfig.set(NodeFile.read(configFile));
+        };
         NodeSupervisor supervisor = new NodeSupervisor(
-                () -> startNode(config),
+                () -> startNode(Objects.requireNonNull(latestConfig.get()), settingWriter),
                 reason -> startFailureServer(config, reason),
                 () -> config.dataDirectory().toFile().getUsableSpace() >= MIN_FREE_MIB << 20,
                 System.nanoTime());
@@ -96,7 +105,7 @@ final class NodeCommand implements Callable<Integer> {
         }
     }
 
-    private static Node startNode(NodeConfig config) {
+    private static Node startNode(NodeConfig config, SettingWriter settingWriter) {
         // A gauge stays bound to the first object that registers its name.
         Metrics.globalRegistry.getMeters().stream()
                 .filter(meter -> meter instanceof Gauge || meter instanceof FunctionCounter)
@@ -104,7 +113,7 @@ final class NodeCommand implements Callable<Integer> {
         Node node = switch (config.role()) {
             case COORDINATOR -> CoordinatorNode.start(config, Gateway::start);
             case HUB -> HubNode.start(config);
-            case SITE -> SiteNode.start(config);
+            case SITE -> SiteNode.start(config, settingWriter);
         };
         NodeMetrics.register(config.dataDirectory());
         LOG.info(

@@ -20,8 +20,9 @@ import picocli.CommandLine.Option;
 /** Prints the leader's view of the cluster. */
 @Command(
         name = "status",
-        description = "Prints the leader, the hubs and each site's lag, link use and bytes."
-                + " Exits with 3 if there is no leader, a hub is unreachable, or a site is disconnected or stalled.")
+        description =
+                "Prints the leader, the hubs and each site's lag, link use and bytes."
+                        + " Exits with 3 if there is no leader, a hub is unreachable, or a site is disconnected, stalled or has an undeclared absence.")
 final class StatusCommand implements Callable<Integer> {
     private static final int DEGRADED_EXIT_CODE = 3;
     private static final double BYTES_PER_MEGABIT = 125_000;
@@ -73,7 +74,9 @@ final class StatusCommand implements Callable<Integer> {
                         .allMatch(hub -> hub.path("live").asBoolean())
                 && status.path("sites")
                         .valueStream()
-                        .allMatch(site -> site.path("connected").asBoolean() && !site.hasNonNull("stall_cause"));
+                        .allMatch(site -> site.path("connected").asBoolean()
+                                && !site.hasNonNull("stall_cause")
+                                && site.path("undeclared_absences").isEmpty());
         return isHealthy ? 0 : DEGRADED_EXIT_CODE;
     }
 

@@ -9,12 +9,22 @@ import org.jspecify.annotations.Nullable;
  * @param stallCause why the site cannot serve current data, or null if it can
  * @param absentTables the declared tables that the source does not have
  * @param warnings the settings of the source that an operator should change
+ * @param undeclaredAbsences the tables and columns whose queries fail until they exist or absent_tables names them
  */
-public record SourceHealth(@Nullable String stallCause, List<String> absentTables, List<String> warnings) {
-    public static final SourceHealth NORMAL = new SourceHealth(null, List.of(), List.of());
+public record SourceHealth(
+        @Nullable String stallCause,
+        List<String> absentTables,
+        List<String> warnings,
+        List<String> undeclaredAbsences) {
+    public static final SourceHealth NORMAL = new SourceHealth(null, List.of(), List.of(), List.of());
 
     public SourceHealth {
         absentTables = List.copyOf(absentTables);
         warnings = List.copyOf(warnings);
+        undeclaredAbsences = List.copyOf(undeclaredAbsences);
+    }
+
+    public SourceHealth withStallCause(String cause) {
+        return new SourceHealth(cause, absentTables, warnings, undeclaredAbsences);
     }
 }

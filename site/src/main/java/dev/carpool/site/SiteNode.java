@@ -10,6 +10,7 @@ import dev.carpool.core.config.Settings;
 import dev.carpool.site.postgres.PostgresSource;
 import dev.carpool.site.source.EmbeddedSource;
 import dev.carpool.site.source.SchemaStatus;
+import dev.carpool.site.source.SettingWriter;
 import dev.carpool.site.source.SiteSource;
 import dev.carpool.site.transfer.HubLinks;
 import dev.carpool.sql.function.PostgresFunctions;
@@ -45,15 +46,22 @@ public final class SiteNode implements Node {
     /** Closed from first to last, the reverse of the order in which they were opened. */
     private final ComponentStack components = new ComponentStack();
 
+    private final SettingWriter settingWriter;
     private final AtomicLong historyRowCount = new AtomicLong();
     private Supplier<Optional<String>> failureCheck = Optional::empty;
     private int httpPort;
 
-    private SiteNode() {}
+    private SiteNode(SettingWriter settingWriter) {
+        this.settingWriter = settingWriter;
+    }
+
+    public static SiteNode start(NodeConfig config) {
+        return start(config, SettingWriter.NONE);
+    }
 
     /** Returns once the site listens. The embedded source has finished its import by then. */
-    public static SiteNode start(NodeConfig config) {
-        SiteNode node = new SiteNode();
+    public static SiteNode start(NodeConfig config, SettingWriter settingWriter) {
+        SiteNode node = new SiteNode(settingWriter);
         try {
             node.openResources(config.withCatalog(LiveCatalog.open(config)));
             return node;
@@ -88,7 +96,7 @@ public final class SiteNode implements Node {
         database.run(PostgresFunctions::install);
         SiteSource source = components.push(config.settings()
                 .findQualified(ClusterSettings.SOURCE, config.siteId())
-                .<SiteSource>map(url -> PostgresSource.start(config, database, url))
+                .<SiteSource>map(url -> PostgresSource.start(config, settingWriter, database, url))
                 .orElseGet(() -> EmbeddedSource.open(config, database)));
         VersionedStore store = source.getStore();
         LiveCatalog catalog = LiveCatalog.from(config.catalog());
@@ -113,7 +121,8 @@ public final class SiteNode implements Node {
                         .orElse(null),
                 source.getAbsentTables(),
                 Stream.concat(source.getWarnings().stream(), links.getLedger().findDamage().stream())
-                        .toList());
+                        .toList(),
+                source.getUndeclaredAbsences());
         links.reportSourceHealth(healthSupplier);
         routes.add("GET", "/v1/source_health", Access.OPERATOR, _ -> HttpResponse.json(200, healthSupplier.get()));
         failureCheck = store::findDiskFailure;

@@ -145,6 +145,31 @@ final class ClusterClient implements AutoCloseable {
                 CatalogSnapshot.class);
     }
 
+    /** Returns the leader's view of each site. */
+    JsonNode getSiteStatuses() throws IOException, InterruptedException {
+        JsonNode status = callCoordinator("/v1/status", HttpRequest.newBuilder(), JsonNode.class);
+        if (!status.has("sites")) {
+            throw new CarpoolException(
+                    ErrorCode.CANNOT_CONNECT_NOW,
+                    status.path("unavailable_reason").asText());
+        }
+        return status.path("sites");
+    }
+
+    /** Throws IOException unless the node accepts {@code body}. */
+    void putResource(ClusterFile.Node node, String path, Object body) throws IOException, InterruptedException {
+        HttpResponse<byte[]> response = send(
+                node,
+                path,
+                HttpRequest.newBuilder()
+                        .timeout(REQUEST_TIMEOUT)
+                        .header("Authorization", "Bearer " + cluster.token())
+                        .PUT(HttpRequest.BodyPublishers.ofByteArray(Json.MAPPER.writeValueAsBytes(body))));
+        if (response.statusCode() != 200) {
+            throw new IOException(readErrorMessage(response));
+        }
+    }
+
     /** Returns nothing if the node does not answer with the resource. */
     <T> Optional<T> findResource(ClusterFile.Node node, String path, Class<T> type) throws InterruptedException {
         try {

@@ -8,6 +8,7 @@ import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.catalog.SchemaChange;
 import dev.carpool.core.catalog.SchemaNames;
+import dev.carpool.core.config.AbsentTables;
 import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
@@ -114,6 +115,7 @@ public final class ClusterDirectory {
         referenceTables.addAll(settings.get(ClusterSettings.REFERENCE_TABLES));
         Catalog catalog = SchemaParser.parse(Files.readString(spec.schema()), referenceTables, settings);
         spec.users().forEach(account -> account.checkTables(catalog));
+        AbsentTables.checkSettings(settings, catalog);
         return catalog;
     }
 

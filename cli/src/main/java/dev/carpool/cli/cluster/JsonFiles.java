@@ -1,6 +1,7 @@
 package dev.carpool.cli.cluster;
 
 import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.DurableFiles;
 import dev.carpool.core.ErrorCode;
@@ -8,6 +9,7 @@ import dev.carpool.core.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 
 /** Configuration files: private to their owner, and replaced atomically. */
 public final class JsonFiles {
@@ -28,6 +30,13 @@ public final class JsonFiles {
     public static void write(Path file, Object value) throws IOException {
         DurableFiles.replacePrivateFile(
                 file, Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(value));
+    }
+
+    /** Adds or replaces entries of the field {@code settings} in a node.json or a topology file. */
+    public static void putSettings(Path file, Map<String, String> settings) throws IOException {
+        ObjectNode fields = read(file, ObjectNode.class);
+        settings.forEach(fields.withObjectProperty("settings")::put);
+        write(file, fields);
     }
 
     static void checkFormatVersion(int actualVersion, int expectedVersion) {

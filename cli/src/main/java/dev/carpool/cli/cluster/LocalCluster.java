@@ -8,7 +8,9 @@ import dev.carpool.core.DurableFiles;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.SchemaNames;
+import dev.carpool.core.config.AbsentTables;
 import dev.carpool.core.config.Role;
+import dev.carpool.core.config.Settings;
 import dev.carpool.core.config.SiteLink;
 import dev.carpool.site.postgres.PostgresSource;
 import dev.carpool.site.preaggregate.PreaggregateMaintenance;
@@ -86,6 +88,8 @@ public final class LocalCluster {
             ClusterSpec.require(
                     findProcesses().isEmpty(), "Stop the cluster with cluster down before changing its settings");
             spec = existing.with(schemaCopy, settings);
+            AbsentTables.checkSettings(
+                    new Settings(settings), directory.findWrittenCatalog().orElseThrow());
         } else if (Files.exists(specFile) && isResumable(directory.readSpec(), options)) {
             // The nodes of an unfinished start have stored each other's ports, and may have imported their files.
             spec = directory.readSpec().with(schemaCopy, options.settings());

@@ -5,7 +5,9 @@ import dev.carpool.cli.cluster.ClusterSpec.Site;
 import dev.carpool.cli.wan.LinkProfile;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.config.AbsentTables;
 import dev.carpool.core.config.Role;
+import dev.carpool.core.config.Settings;
 import dev.carpool.core.config.SiteLink;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -31,8 +33,14 @@ public final class LocalMembership {
         cluster = new LocalCluster(directory, progress);
     }
 
-    /** Adds a site that imports a directory, follows a PostgreSQL database, or starts empty. */
-    public String addSite(int siteId, @Nullable Path importDirectory, @Nullable String sourceUrl)
+    String addSite(int siteId, @Nullable Path importDirectory, @Nullable String sourceUrl)
+            throws IOException, InterruptedException {
+        return addSite(siteId, importDirectory, sourceUrl, null);
+    }
+
+    /** Adds a site that imports a directory, follows a PostgreSQL database that lacks {@code absentNames}, or starts empty. */
+    public String addSite(
+            int siteId, @Nullable Path importDirectory, @Nullable String sourceUrl, @Nullable String absentNames)
             throws IOException, InterruptedException {
         String name = SiteLink.getNodeName(siteId);
         ClusterSpec.require(importDirectory == null || sourceUrl == null, "--data and --source exclude each other");
@@ -54,6 +62,11 @@ public final class LocalMembership {
             Map<String, String> settings = new TreeMap<>(spec.settings());
             if (sourceUrl != null) {
                 settings.put("source." + siteId, sourceUrl);
+            }
+            if (absentNames != null) {
+                settings.put(AbsentTables.getKey(siteId), absentNames);
+                AbsentTables.checkSettings(
+                        new Settings(settings), directory.findWrittenCatalog().orElseThrow());
             }
             Site site = new Site(
                     siteId,
@@ -112,6 +125,7 @@ public final class LocalMembership {
             ClusterFile.Node node = directory.readClusterFile().getNode(name);
             Map<String, String> settings = new TreeMap<>(spec.settings());
             settings.remove("source." + node.siteId());
+            settings.remove("absent_tables." + node.siteId());
             removeNode(
                     name,
                     spec.with(spec.schema(), settings)

@@ -5,6 +5,7 @@ import dev.carpool.cli.cluster.ClusterSpec.Site;
 import dev.carpool.cli.wan.LinkProfile;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.core.config.AbsentTables;
 import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.Settings;
 import dev.carpool.core.config.SiteLink;
@@ -143,6 +144,11 @@ final class LocalSpecBuilder {
                 .map(TableSchema::declaredName)
                 .filter(name -> declared.findTable(name).isEmpty())
                 .forEach(name -> values.remove("site_column." + name));
+        for (Site site : spec.sites()) {
+            Set<String> absentNames = AbsentTables.getNames(settings, site.siteId());
+            absentNames.removeAll(AbsentTables.findUnknownNames(absentNames, declared.tables()));
+            values.replace(AbsentTables.getKey(site.siteId()), String.join(",", absentNames));
+        }
         return spec.with(spec.schema(), values).withReferenceTables(List.copyOf(referenceTables));
     }
 

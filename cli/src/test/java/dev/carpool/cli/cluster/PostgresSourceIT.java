@@ -76,6 +76,8 @@ class PostgresSourceIT {
                             .isEqualTo(Database.query(store, sql, row -> Database.getTexts(row, 1)));
                 }
 
+                declareAbsentTable(testing, carpool);
+
                 Database.execute(store, "UPDATE pos.sales SET day = 'infinity'");
                 requireCurrentVersion(carpool);
                 Database.execute(carpool, "SET statement_timeout = '5s'");
@@ -97,6 +99,25 @@ class PostgresSourceIT {
             assertThat(TestingCluster.queryLong(store, "SELECT count(*) FROM pg_replication_slots"))
                     .isZero();
         }
+    }
+
+    private static void declareAbsentTable(TestingCluster testing, Connection carpool) throws Exception {
+        String sql = "SELECT count(*) FROM coupons";
+        List<String> lines = new ArrayList<>();
+        ClusterAbsences absences = new ClusterAbsences(testing.clusterDirectory, lines::add);
+        assertThat(absences.declareAbsences(null, false)).isFalse();
+        assertThat(lines).contains("site 1 lacks coupons");
+        assertThatThrownBy(() -> TestingCluster.queryLong(carpool, sql))
+                .hasMessageContainingAll("site 1", "coupons", "absent_tables.1");
+
+        absences.declareAbsences(null, true);
+
+        assertThat(TestingCluster.queryLong(carpool, sql)).isZero();
+        assertThat(testing.clusterDirectory.readSpec().settings()).containsEntry("absent_tables.1", "coupons");
+        assertThat(NodeFile.read(testing.clusterDirectory.getNodeFile("site-1"))
+                        .settings()
+                        .values())
+                .containsEntry("absent_tables.1", "coupons");
     }
 
     private static void requireCurrentVersion(Connection carpool) throws SQLException {

@@ -425,10 +425,7 @@ final class HubMonitor {
         Map<Integer, SourceHealth> health = new HashMap<>(reports);
         getImplausibleCommits().forEach((siteId, version) -> {
             SourceHealth reported = reports.getOrDefault(siteId, SourceHealth.NORMAL);
-            health.put(
-                    siteId,
-                    new SourceHealth(
-                            clock.describeFutureCommit(version), reported.absentTables(), reported.warnings()));
+            health.put(siteId, reported.withStallCause(clock.describeFutureCommit(version)));
         });
         return health;
     }

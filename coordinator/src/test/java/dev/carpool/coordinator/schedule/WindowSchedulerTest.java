@@ -480,7 +480,8 @@ class WindowSchedulerTest {
     @Test
     void namesTheCauseOfAStalledSourceInTheErrorAndTheStatus() {
         simulation.hubs.setSiteOffline(4, true);
-        simulation.hubs.setSourceHealth(4, new SourceHealth("sales has no column", List.of("stock"), List.of()));
+        simulation.hubs.setSourceHealth(
+                4, new SourceHealth("sales has no column", List.of("stock"), List.of(), List.of()));
         Submission failed = simulation.submit("SELECT 1", Sites.ALL);
         simulation.runFor(TestingSimulation.TIMEOUT.plus(SECOND));
 

@@ -45,13 +45,15 @@ public record ColumnStates(List<State> states) {
             if (status == Status.MISSING && column.equals(ROWS)) {
                 throw new CarpoolException(
                         ErrorCode.UNDEFINED_COLUMN,
-                        "site %d cannot read table %s from its database; carpool status shows the cause"
+                        ("site %d cannot read table %s from its database; carpool status shows the cause."
+                                        + " If a PostgreSQL site has no such table, declare that in absent_tables.%1$d with carpool cluster declare-absent")
                                 .formatted(siteId, describe(catalog)));
             }
             if (status == Status.MISSING) {
                 throw new CarpoolException(
                         ErrorCode.UNDEFINED_COLUMN,
-                        "column %s does not exist at site %d; add it to that site's database, or leave the site out of the query"
+                        ("column %s does not exist at site %d; add it to that site's database, or leave the site out of the query."
+                                        + " If it is nullable or has a constant default, absent_tables.%2$d can declare it absent")
                                 .formatted(describe(catalog), siteId));
             }
             if (status == Status.PENDING) {

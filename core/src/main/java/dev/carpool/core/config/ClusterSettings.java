@@ -39,6 +39,10 @@ public final class ClusterSettings {
             define("schema.exclude", SettingType.NAMES, "none", _ -> List.of());
     public static final Setting<String> SOURCE =
             defineOptional("source.<site_id>", new SettingType<>("a URL", text -> text), "embedded");
+    public static final Setting<List<String>> ABSENT_TABLES =
+            defineOptional("absent_tables.<site_id>", SettingType.NAMES, "none");
+    public static final Setting<Duration> SCHEMA_ROLLOUT_TIMEOUT =
+            define("schema.rollout_timeout_s", ofSeconds(0), "2592000");
     public static final Setting<Charset> IMPORT_ENCODING = define(
             "import.encoding[.<site_id>]",
             new SettingType<>("an encoding such as windows-1252", Charset::forName),

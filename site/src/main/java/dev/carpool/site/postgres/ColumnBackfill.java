@@ -5,6 +5,7 @@ import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.ColumnStates;
 import dev.carpool.core.catalog.ColumnStates.Status;
 import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.core.config.AbsentTables;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.value.RowParser;
 import dev.carpool.storage.version.ColumnFiller;
@@ -34,6 +35,7 @@ final class ColumnBackfill {
     private final VersionedStore store;
     private final ColumnFiller filler;
     private final SourceState sourceState;
+    private final Absences absences;
     private final SourceCatalog catalog;
     private final int siteId;
     private final BooleanSupplier isSessionEnded;
@@ -41,12 +43,14 @@ final class ColumnBackfill {
     ColumnBackfill(
             VersionedStore store,
             SourceState sourceState,
+            Absences absences,
             SourceCatalog catalog,
             int siteId,
             BooleanSupplier isSessionEnded) {
         this.store = store;
         this.filler = store.createColumnFiller();
         this.sourceState = sourceState;
+        this.absences = absences;
         this.catalog = catalog;
         this.siteId = siteId;
         this.isSessionEnded = isSessionEnded;
@@ -109,10 +113,12 @@ final class ColumnBackfill {
         }
     }
 
-    /** A column that the table was created with may have been renamed, so its default must not replace its values. */
+    /** A missing column may have another name at the source, so it gets its default only if its absence is allowed. */
     private void updateMissingColumn(TableSchema table, ColumnSchema column, Status status) {
-        boolean isLost = column.addedVersion() == 0 && (status == Status.FILLED || status == Status.MISSING);
-        if (column.defaultValue() == null || isLost) {
+        String name = AbsentTables.getName(table, column);
+        boolean hasValue = column.defaultValue() != null
+                || (absences.isDeclared(name) && column.isNullable() && column.defaultError() == null);
+        if (!hasValue || !absences.isAllowed(name)) {
             filler.setStatus(table.name(), column.name(), Status.MISSING);
         } else if (status != Status.DEFAULTED) {
             filler.setStatus(table.name(), column.name(), Status.PENDING);

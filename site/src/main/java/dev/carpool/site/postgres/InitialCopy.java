@@ -4,9 +4,6 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.DurableFiles;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.SqlText;
-import dev.carpool.core.catalog.ColumnSchema;
-import dev.carpool.core.catalog.ColumnStates;
-import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.version.StagingTable;
 import dev.carpool.storage.version.StoreOptions;
@@ -18,19 +15,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.duckdb.DuckDBConnection;
 import org.postgresql.replication.ReplicationSlotInfo;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Copies the source's tables in the snapshot at which a new replication slot starts. */
 final class InitialCopy implements TableLoader {
-    private static final Logger LOGGER = LoggerFactory.getLogger(InitialCopy.class);
 
     private final Connection source;
     private final SourceCatalog catalog;
@@ -84,27 +77,12 @@ final class InitialCopy implements TableLoader {
         }
     }
 
-    /** After an earlier copy, only a column that had its default keeps it. {@link ColumnBackfill} decides on the others. */
-    @Override
-    public List<ColumnSchema> getMissingColumns(TableSchema table) {
-        return catalog.findTable(candidate -> candidate.schema().equals(table)).stream()
-                .flatMap(found -> found.getMissingColumns().stream())
-                .filter(column -> isFirstCopy
-                        || store.getColumnStates()
-                                        .getState(table.name(), column.name())
-                                        .status()
-                                == ColumnStates.Status.DEFAULTED)
-                .toList();
-    }
-
     @Override
     public void load(DuckDBConnection connection, VersionedTable table) throws SQLException {
         Optional<SourceTable> sourceTable =
                 catalog.findTable(candidate -> candidate.schema().equals(table.getSchema()));
         if (sourceTable.isEmpty()) {
-            LOGGER.info(
-                    "PostgreSQL has no table \"{}\", so this site has no rows of it",
-                    table.getSchema().name());
+
             return;
         }
         StagingTable staging = new StagingTable(connection, table.getSchema().columns());

@@ -1,10 +1,16 @@
 package dev.carpool.site.postgres;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.catalog.ColumnStates;
+import dev.carpool.core.config.AbsentTables;
 import dev.carpool.core.config.NodeConfig;
+import dev.carpool.core.config.Settings;
+import dev.carpool.site.source.SettingWriter;
 import dev.carpool.site.source.SiteSource;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.version.StoreOptions;
@@ -12,16 +18,20 @@ import dev.carpool.storage.version.VersionedStore;
 import dev.carpool.transport.http.Access;
 import dev.carpool.transport.http.HttpResponse;
 import dev.carpool.transport.http.Routes;
+import io.micrometer.core.instrument.Metrics;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
@@ -58,6 +68,8 @@ public final class PostgresSource implements SiteSource {
     private final Heartbeats heartbeats = state.heartbeats;
     private final VersionedStore store;
     private final Database database;
+    private final Absences absences;
+    private final SettingWriter settingWriter;
     /** Held during a session, all of whose changes have the columns of one catalog. */
     private final ReentrantLock sessionLock = new ReentrantLock(true);
 
@@ -68,20 +80,39 @@ public final class PostgresSource implements SiteSource {
 
     record CommitVersionResponse(long commitVersion) {}
 
-    private PostgresSource(SourceAddress address, StoreOptions options, Path dataDirectory, Database database) {
+    /** The body of PUT /v1/absent_tables. {@code names} has the format of the setting. */
+    public record AbsenceDeclaration(
+            @JsonProperty(required = true) @JsonSetter(nulls = Nulls.FAIL)
+            String names) {}
+
+    private PostgresSource(
+            SourceAddress address,
+            StoreOptions options,
+            Settings settings,
+            SettingWriter settingWriter,
+            Path dataDirectory,
+            Database database) {
         this.address = address;
         this.options = options;
         this.dataDirectory = dataDirectory;
         this.database = database;
         this.store = VersionedStore.openReplica(database, options, heartbeats);
+        this.absences = new Absences(options, store, settings);
+        this.settingWriter = settingWriter;
     }
 
-    public static PostgresSource start(NodeConfig config, Database database, String url) {
-        return start(StoreOptions.of(config), config.dataDirectory(), database, url);
+    public static PostgresSource start(NodeConfig config, SettingWriter settingWriter, Database database, String url) {
+        return start(StoreOptions.of(config), config.settings(), settingWriter, config.dataDirectory(), database, url);
     }
 
     /** Starts to follow in the background. A site's first start fails at once if the preflight check does. */
-    static PostgresSource start(StoreOptions options, Path dataDirectory, Database database, String url) {
+    static PostgresSource start(
+            StoreOptions options,
+            Settings settings,
+            SettingWriter settingWriter,
+            Path dataDirectory,
+            Database database,
+            String url) {
         SourceAddress address = new SourceAddress(url, options.siteId());
         if (!Files.exists(options.markerFile())) {
             try (Connection connection = address.connect()) {
@@ -94,7 +125,12 @@ public final class PostgresSource implements SiteSource {
                         e);
             }
         }
-        PostgresSource source = new PostgresSource(address, options, dataDirectory, database);
+        PostgresSource source = new PostgresSource(address, options, settings, settingWriter, dataDirectory, database);
+        source.absences.revokeDisallowedAbsences();
+        Metrics.gauge(
+                "carpool.site.undeclared_absences",
+                source.absences,
+                current -> current.getUndeclaredNames().size());
         source.thread.start();
         return source;
     }
@@ -115,8 +151,7 @@ public final class PostgresSource implements SiteSource {
                         store.findUnavailableReason(),
                         heartbeats.findOutageReason().map(outage -> "PostgreSQL at %s: %s".formatted(address, outage)),
                         Optional.ofNullable(state.copyError).map(error -> COPY_ERROR_PREFIX + error),
-                        Optional.ofNullable(state.additionError),
-                        describeColumns(ColumnStates.Status.MISSING, true, "PostgreSQL has no column %s any more"))
+                        Optional.ofNullable(state.additionError))
                 .flatMap(Optional::stream)
                 .collect(Collectors.joining(" "));
         return reason.isEmpty() ? Optional.empty() : Optional.of(reason);
@@ -128,48 +163,64 @@ public final class PostgresSource implements SiteSource {
     }
 
     @Override
-    public List<String> getWarnings() {
-        return Stream.concat(
-                        state.warnings.stream(),
-                        Stream.of(
-                                        describeColumns(
-                                                ColumnStates.Status.MISSING,
-                                                false,
-                                                "the site cannot read %s yet, so queries that need it fail"),
-                                        describeColumns(
-                                                ColumnStates.Status.DEFAULTED,
-                                                false,
-                                                "PostgreSQL has no column %s, so queries read its default"))
-                                .flatMap(Optional::stream))
-                .toList();
+    public List<String> getUndeclaredAbsences() {
+        return absences.getUndeclaredNames();
     }
 
-    /** A lost column is a fault. One that a schema change added may just await the store's upgrade. */
-    private Optional<String> describeColumns(ColumnStates.Status status, boolean isLostOnly, String format) {
-        CatalogSnapshot catalog = store.getCatalog();
+    @Override
+    public List<String> getWarnings() {
+        List<String> warnings = new ArrayList<>(state.warnings);
+        warnings.addAll(absences.getWarnings());
+        describeColumns(ColumnStates.Status.MISSING, "the site cannot read %s yet, so queries that need it fail")
+                .ifPresent(warnings::add);
+        describeColumns(ColumnStates.Status.DEFAULTED, "PostgreSQL has no column %s, so queries read its default")
+                .ifPresent(warnings::add);
+        return warnings;
+    }
+
+    /** Omits the undeclared absences, which have their own warning. */
+    private Optional<String> describeColumns(ColumnStates.Status status, String format) {
+        List<String> undeclaredNames = absences.getUndeclaredNames();
         String names = store.getColumnStates().getStates(status).stream()
-                .filter(column -> !isLostOnly
-                        || catalog.findTable(column.table())
-                                .flatMap(table -> table.findColumn(column.column()))
-                                .filter(found -> found.addedVersion() == 0)
-                                .isPresent())
-                .map(column -> column.describe(catalog))
+                .map(column -> column.describe(store.getCatalog()))
+                .filter(name -> !undeclaredNames.contains(name))
                 .collect(Collectors.joining(", "));
         return names.isEmpty() ? Optional.empty() : Optional.of(format.replace("%s", names));
     }
 
     @Override
     public void changeCatalog(CatalogSnapshot catalog) {
+        runBetweenSessions("the schema is changing", () -> store.changeCatalog(catalog));
+    }
+
+    /** Saves and applies a new value of the site's absent_tables setting. */
+    AbsenceDeclaration declareAbsences(AbsenceDeclaration declaration) {
+        String key = AbsentTables.getKey(options.siteId());
+        Set<String> names = AbsentTables.getNames(new Settings(Map.of(key, declaration.names)), options.siteId());
+        AbsentTables.checkNames(names, options.siteId(), store.getCatalog());
+        runBetweenSessions(key + " is changing", () -> {
+            try {
+                settingWriter.writeSetting(key, declaration.names);
+            } catch (IOException e) {
+                throw new CarpoolException(ErrorCode.IO_ERROR, "Cannot save setting %s: %s".formatted(key, e), e);
+            }
+            LOGGER.info("Changed setting {}={}", key, declaration.names);
+            absences.setDeclaredNames(names);
+        });
+        return declaration;
+    }
+
+    private void runBetweenSessions(String reason, Runnable action) {
         try {
             do {
-                Optional.ofNullable(session).ifPresent(current -> current.restart("the schema is changing"));
+                Optional.ofNullable(session).ifPresent(current -> current.restart(reason));
             } while (!sessionLock.tryLock(100, TimeUnit.MILLISECONDS));
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new CarpoolException(ErrorCode.QUERY_CANCELED, "Interrupted while stopping the replication", e);
         }
         try {
-            store.changeCatalog(catalog);
+            action.run();
         } finally {
             sessionLock.unlock();
         }
@@ -182,6 +233,11 @@ public final class PostgresSource implements SiteSource {
                 "/v1/commit_version",
                 Access.WRITE,
                 _ -> HttpResponse.json(200, new CommitVersionResponse(awaitCommitVersion())));
+        routes.add(
+                "PUT",
+                "/v1/absent_tables",
+                Access.OPERATOR,
+                request -> HttpResponse.json(200, declareAbsences(request.readJson(AbsenceDeclaration.class))));
         routes.add("POST", "/v1/transactions", Access.WRITE, _ -> {
             throw new CarpoolException(
                     ErrorCode.READ_ONLY_SQL_TRANSACTION,
@@ -307,7 +363,7 @@ public final class PostgresSource implements SiteSource {
 
     private Exception runSession(StoreOptions sessionOptions) {
         ReplicationSession current =
-                new ReplicationSession(address, sessionOptions, store, database, state, dataDirectory);
+                new ReplicationSession(address, sessionOptions, store, database, state, absences, dataDirectory);
         session = current;
         if (closed.getCount() == 0) {
             current.abort();

@@ -10,7 +10,6 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Checks that a database can be followed, and creates the publication if the user may. */
@@ -36,7 +35,7 @@ final class Preflight {
     /**
      * Returns the catalog of a database that is ready, or throws an error that lists every defect.
      *
-     * @param positionJson has the tables that the site has followed, whose absence must not be read as having no rows
+     * @param positionJson has the columns that the site follows already
      */
     static SourceCatalog prepare(
             Connection connection, List<TableSchema> schemas, String slotName, Optional<String> positionJson)
@@ -57,9 +56,6 @@ final class Preflight {
             Optional<String> positionJson,
             boolean requiresWalLimit)
             throws SQLException {
-        Predicate<TableSchema> isRequired = table -> positionJson
-                .filter(json -> SourcePosition.hasTable(json, table))
-                .isPresent();
         int majorVersion = connection.getMetaData().getDatabaseMajorVersion();
         if (majorVersion < MIN_MAJOR_VERSION) {
             throw createError(List.of(
@@ -79,9 +75,10 @@ final class Preflight {
             defects.addAll(table.findDefects());
             defects.addAll(ZoneConversions.findDefects(connection, table, positionJson));
             table.getMissingColumns().stream()
-                    .filter(column -> !mayBeMissing(table.schema(), column, isRequired.test(table.schema())))
-                    .forEach(column -> defects.add("%s has no column \"%s\", or it is generated"
-                            .formatted(table.getSqlName(), column.declaredName())));
+                    .filter(column -> isRequired(table.schema(), column))
+                    .forEach(column -> defects.add(
+                            "%s has no column \"%s\", or it is generated; a key or date column cannot be absent"
+                                    .formatted(table.getSqlName(), column.declaredName())));
         }
         if (catalog.tables().isEmpty() && !schemas.isEmpty()) {
             defects.add(
@@ -91,11 +88,6 @@ final class Preflight {
                                             + schema.declaredName())
                                     .toList()));
         }
-        schemas.stream()
-                .filter(schema -> !catalog.hasTable(schema) && isRequired.test(schema))
-                .forEach(schema -> defects.add(
-                        "table \"%s\" was dropped or renamed, or is unlogged; restore it, or delete the site's data directory to continue without it"
-                                .formatted(schema.declaredName())));
         if (!defects.isEmpty()) {
             throw createError(defects);
         }
@@ -122,10 +114,9 @@ final class Preflight {
         return SourceCatalog.read(connection, schemas, slotName);
     }
 
-    /** A store may get an added column later. For an original table's first copy, any other missing column is taken for a mistake. */
-    private static boolean mayBeMissing(TableSchema table, ColumnSchema column, boolean isFollowed) {
-        return (isFollowed || table.addedVersion() > 0 || column.addedVersion() > 0 || column.defaultValue() != null)
-                && !table.findDateColumn().equals(Optional.of(column));
+    private static boolean isRequired(TableSchema table, ColumnSchema column) {
+        return table.primaryKey().contains(column.name())
+                || table.findDateColumn().equals(Optional.of(column));
     }
 
     private static CarpoolException createError(List<String> defects) {

@@ -41,6 +41,7 @@ final class ReplicationSession {
     private final VersionedStore store;
     private final Database database;
     private final SourceState state;
+    private final Absences absences;
     private final Heartbeats heartbeats;
     private final Path dataDirectory;
     private final List<Connection> connections = new CopyOnWriteArrayList<>();
@@ -56,6 +57,7 @@ final class ReplicationSession {
             VersionedStore store,
             Database database,
             SourceState state,
+            Absences absences,
             Path dataDirectory) {
         this.database = database;
         this.address = address;
@@ -64,6 +66,7 @@ final class ReplicationSession {
         this.schemas = options.getTables();
         this.store = store;
         this.state = state;
+        this.absences = absences;
         this.heartbeats = state.heartbeats;
         this.dataDirectory = dataDirectory;
     }
@@ -89,6 +92,7 @@ final class ReplicationSession {
             schemas = catalog.schemas();
             state.additionError = selection.error();
             state.setCatalog(catalog, schemas);
+            absences.updateNames(catalog);
             // The server may have been promoted just before the preflight check. A primary keeps its timeline.
             SourceTimeline timeline = readVerifiedTimeline(replication, isFenced);
             Connection heartbeat = register(address.connect());
@@ -171,8 +175,13 @@ final class ReplicationSession {
     /** Makes the queries of the tables that the session does not follow fail. It runs before any version can be closed. */
     private void updateTableStatuses(SourceCatalog catalog) {
         for (TableSchema table : options.getTables()) {
-            if (!schemas.contains(table) || catalog.isUnlogged(table)) {
+            if (!schemas.contains(table)
+                    || catalog.isUnlogged(table)
+                    || !(catalog.hasTable(table) || absences.isAllowed(table.declaredName()))) {
                 store.createColumnFiller().setStatus(table.name(), ColumnStates.ROWS, ColumnStates.Status.MISSING);
+            } else if (!catalog.hasTable(table) && !store.findEmptyTables().contains(table)) {
+                throw new CopyRequiredException("Table \"%s\" is declared absent, but the site has its former rows."
+                        .formatted(table.declaredName()));
             } else if (store.getColumnStates()
                             .getState(table.name(), ColumnStates.ROWS)
                             .status()
@@ -258,7 +267,7 @@ final class ReplicationSession {
         SourcePosition position = SourcePosition.parse(store.getSourcePosition().orElseThrow());
         long confirmedLsn = slot.requireContinuation(source.control, position.lsn());
         ColumnBackfill backfill =
-                new ColumnBackfill(store, state, catalog, options.siteId(), () -> aborted.getCount() == 0);
+                new ColumnBackfill(store, state, absences, catalog, options.siteId(), () -> aborted.getCount() == 0);
         backfill.updateStatuses();
         Repair repair = Repair.begin(source.control, position, catalog, state.tablesToRepair, backfill, slot.name());
         repair.readRows(new TableReader(source.control, options.siteId(), this::reportProgress), buffer);
@@ -435,6 +444,9 @@ final class ReplicationSession {
         try {
             while (aborted.getCount() > 0) {
                 heartbeats.writeHeartbeatWhenDue(connection);
+                if (absences.hasPassedDeadline()) {
+                    throw new SessionRestartException("An added table or column has exceeded schema.rollout_timeout_s");
+                }
             }
         } catch (SQLException | RuntimeException e) {
             fail(e);

@@ -18,6 +18,11 @@ public interface SiteSource extends AutoCloseable {
         return List.of();
     }
 
+    /** Returns the tables and columns whose queries fail until they exist or absent_tables names them. */
+    default List<String> getUndeclaredAbsences() {
+        return List.of();
+    }
+
     /** Returns the settings of the source that an operator should change. */
     default List<String> getWarnings() {
         return List.of();

@@ -64,8 +64,6 @@ final class VersionCloser {
                 && System.nanoTime() - refusal.atNanos() < REFUSAL_EXPIRY.toNanos()
                 && refusal.version()
                         > ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now().plus(maxClockSkew));
-        return isBehind && health.stallCause() == null
-                ? new SourceHealth(STALL_CAUSE, health.absentTables(), health.warnings())
-                : health;
+        return isBehind && health.stallCause() == null ? health.withStallCause(STALL_CAUSE) : health;
     }
 }

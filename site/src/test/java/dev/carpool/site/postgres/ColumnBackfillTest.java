@@ -162,7 +162,7 @@ class ColumnBackfillTest extends TestingSourceBase {
         long incarnation = startItems();
         site.execute("ALTER TABLE items RENAME amount TO total; INSERT INTO items VALUES (0, 5)");
         assertFails(ErrorCode.UNDEFINED_COLUMN, "items.amount", () -> checkReadable("amount"));
-        assertThat(site.source.findUnavailableReason().orElseThrow()).contains("no column items.amount");
+        assertThat(site.source.getUndeclaredAbsences()).containsExactly("items.amount");
         assertThat(site.getIncarnation()).isGreaterThan(incarnation);
         site.assertEqualToSource("SELECT count(*) FROM %s", "items");
 

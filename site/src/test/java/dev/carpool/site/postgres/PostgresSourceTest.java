@@ -213,9 +213,10 @@ class PostgresSourceTest extends TestingSourceBase {
         site.startAndAwait();
         site.execute("ALTER TABLE accounts RENAME note TO remark");
         site.awaitVersion();
-        assertThat(site.source.findUnavailableReason().orElseThrow()).contains("no column accounts.note");
+        assertThat(site.source.getUndeclaredAbsences()).containsExactly("accounts.note");
         site.execute("ALTER TABLE accounts RENAME remark TO note; ALTER TABLE events RENAME TO old_events");
-        site.awaitUnavailableReason("table \"events\" was dropped or renamed");
+        site.awaitVersion();
+        assertThat(site.source.getUndeclaredAbsences()).containsExactly("events");
         site.execute("ALTER TABLE old_events RENAME TO events; UPDATE events SET day = 'infinity' WHERE id = 91");
         site.awaitUnavailableReason("column \"day\" of table \"events\" has a value");
         site.execute("DELETE FROM events WHERE id = 91");

@@ -166,6 +166,7 @@ class SourceDdlTest extends TestingSourceBase {
     void copiesNewTableAloneWithTheRowsOfAnOpenTransaction() throws Exception {
         String tableSql = "CREATE TABLE t (id int PRIMARY KEY, state text)";
         createSite("", PARTITIONED_SCHEMA, PARTITIONED_SCHEMA + ";" + tableSql);
+        site.settings.put("absent_tables.7", "t");
         long incarnation = site.startAndAwait();
         site.close();
         site.execute(tableSql + "; INSERT INTO t VALUES (1)");

@@ -147,18 +147,6 @@ class SourceTablesTest extends TestingSourceBase {
     }
 
     @Test
-    void servesDefaultOfColumnThatTheFirstCopyLacks() throws SQLException {
-        createSite(
-                "",
-                "CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)",
-                "CREATE TABLE t (id int PRIMARY KEY, channel int NOT NULL DEFAULT 4)");
-        site.startAndAwait();
-        site.source.getStore().checkReadable(Map.of("t", List.of("channel")), site.awaitVersion());
-        assertThat(site.querySite("SELECT channel FROM %s", "t", site.awaitVersion()))
-                .containsExactly(List.of("4"));
-    }
-
-    @Test
     void widensRealOfStoreThatHasNotRetypedItsColumn() throws SQLException {
         createSite("CREATE TABLE t (weight real); ALTER TABLE t REPLICA IDENTITY FULL");
         site.execute("INSERT INTO t VALUES (0.1), (0.7)");

@@ -24,7 +24,10 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -37,6 +40,8 @@ final class TestingReplica implements AutoCloseable {
     final String name;
     final Path dataDirectory;
     PostgresSource source;
+    final Map<String, String> settings = new HashMap<>();
+    volatile Duration clockOffset = Duration.ZERO;
     String urlOptions = "";
     int port;
     /** The hosts that the URL lists after the first, each with a leading comma. */
@@ -86,7 +91,9 @@ final class TestingReplica implements AutoCloseable {
         database = openDatabase();
         try {
             source = PostgresSource.start(
-                    options,
+                    options.withClock(() -> Instant.now().plus(clockOffset)),
+                    new Settings(settings),
+                    settings::put,
                     dataDirectory,
                     database,
                     "postgresql://%s@127.0.0.1:%d%s/%s?slot=%4$s&%s"
