@@ -35,7 +35,7 @@ async function evaluateInTab(session, expression) {
 /** Goes back by entryCount entries to the first coordinator, and checks what the tab then holds. */
 async function checkEarlierEntry(page, entryCount) {
   const session = await page.context().newCDPSession(page);
-  await page.evaluate(`document.title = "Left"; history.go(${-entryCount})`);
+  await session.send("Runtime.evaluate", { expression: `document.title = "Left"; history.go(${-entryCount})` });
   const content = await evaluateInTab(
     session,
     `document.title === "Carpool" && document.querySelector("main h1") && JSON.stringify([document.body.innerText,
@@ -57,11 +57,52 @@ async function checkBackToOtherCoordinator(page) {
   assert.match(await checkEarlierEntry(page, 1), /Sign in/);
 }
 
+/** The page between the two consoles runs no script. The operator has not signed out, so its session is still valid. */
+async function checkBackThroughOtherPage(page) {
+  await runOperatorQuery(page);
+  await page.goto(`${FIRST_URL}/health`);
+  await page.goto(SECOND_URL);
+  await signIn(page, process.env.ANALYST_TOKEN);
+  await switchToAnalyst(page);
+  const session = await page.context().newCDPSession(page);
+  await page.evaluate("history.back()");
+  await evaluateInTab(session, `location.pathname === "/health" && document.readyState === "complete"`);
+  assert.match(await checkEarlierEntry(page, 1), /Sign in/);
+}
+
 async function checkAddressOfOtherCoordinator(page) {
   await signOutAtSecondCoordinator(page);
   await page.goto(FIRST_URL);
   assert.equal(await page.locator("h1").innerText(), "Sign in");
   assert.equal(await page.evaluate(() => sessionStorage.length), 0);
+}
+
+/** A page without scripts shows what developer tools can read of the other coordinator's storage. */
+async function checkStoredTokenOfOtherCoordinator(page) {
+  await signOutAtSecondCoordinator(page);
+  await page.goto(`${FIRST_URL}/health`);
+  const stored = await page.evaluate(() => sessionStorage.getItem("carpool.session"));
+  assert.ok(!stored.includes(process.env.OPERATOR_TOKEN), stored);
+  assert.equal(await getTokenStatus(page, JSON.parse(stored).token), 401);
+}
+
+async function checkFailedSignOutIsRepeated(page) {
+  await runOperatorQuery(page);
+  const { token } = JSON.parse(await page.evaluate(() => sessionStorage.getItem("carpool.session")));
+  await page.route("**/v1/sessions", (route) => route.abort(), { times: 1 });
+  await clickButton(page, "Sign out");
+  assert.match(await page.getByRole("alert").innerText(), /other sessions have not ended/);
+  assert.equal(await page.evaluate(() => sessionStorage.length), 0);
+  assert.equal(await getTokenStatus(page, token), 200);
+  await clickButton(page, "Try again");
+  await page.getByLabel("Token").waitFor();
+  assert.equal(await getTokenStatus(page, token), 401);
+}
+
+function getTokenStatus(page, token) {
+  return page.evaluate(async (headers) => (await fetch("/v1/users/me", { headers })).status, {
+    Authorization: `Bearer ${token}`,
+  });
 }
 
 async function checkBackToSignedOutPage(page) {
@@ -85,7 +126,10 @@ module.exports = {
   SECOND_HOST,
   signOutChecks: [
     checkBackToOtherCoordinator,
+    checkBackThroughOtherPage,
     checkAddressOfOtherCoordinator,
+    checkStoredTokenOfOtherCoordinator,
+    checkFailedSignOutIsRepeated,
     checkBackToSignedOutPage,
     checkBackToEditor,
   ],

@@ -1,5 +1,6 @@
 package dev.carpool.gateway;
 
+import dev.carpool.gateway.http.SessionRoutes;
 import dev.carpool.coordinator.CoordinatorNode;
 import dev.carpool.gateway.catalog.CatalogDatabase;
 import dev.carpool.gateway.http.ConsoleRoutes;
@@ -25,6 +26,7 @@ public final class Gateway {
         new HistoryRoutes(services).addTo(routes);
         new StatusRoutes(services).addTo(routes);
         new UserRoutes(services.users(), services.audit()).addTo(routes);
+        new SessionRoutes(services.users().getSessions(), services.audit()).addTo(routes);
         ConsoleRoutes.addTo(routes);
         return PostgresServer.start(services, catalog);
     }

@@ -4,6 +4,7 @@ import dev.carpool.coordinator.log.Command;
 import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.coordinator.log.SessionState;
 import dev.carpool.transport.security.Credentials;
+import dev.carpool.transport.http.Routes;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
@@ -13,6 +14,7 @@ import java.util.concurrent.atomic.AtomicReference;
 /** Exchanges a user's token for a session token, which every coordinator accepts until it expires or its user signs out. */
 public final class ConsoleSessions {
     private static final Duration LIFETIME = Duration.ofHours(24);
+    private static final String TOKEN_PREFIX = "carpool-session-";
     private static final long COMMIT_TIMEOUT_MS = 3000;
 
     private final QueryLog log;
@@ -30,7 +32,7 @@ public final class ConsoleSessions {
     /** Starts a session. Without a majority, it is valid only in this process. */
     public Token startSession(String userName, String userTokenSha256) {
         boolean hasMajority = tryCommit(new Command.Barrier());
-        String token = Credentials.generateSecret();
+        String token = TOKEN_PREFIX + Credentials.generateSecret();
         long nowMs = System.currentTimeMillis();
         SessionState.Session session = new SessionState.Session(
                 Credentials.digestToken(token),
@@ -54,15 +56,22 @@ public final class ConsoleSessions {
         announceCommit();
     }
 
-    /** Returns the digest of the user's token for which a valid session stands. It does not block. */
-    public Optional<String> findUserToken(String sessionSha256) {
-        SessionState logged = log.getTable().getSessions();
+    /** Implements {@link Routes.TokenResolver}. A token without a valid session stands for itself. */
+    public Optional<String> resolveToken(String bearerToken) {
+        String sha256 = Credentials.digestToken(bearerToken);
+        if (!bearerToken.startsWith(TOKEN_PREFIX)) {
+            return Optional.of(sha256);
+        }
+        Optional<SessionState.Session> local = Objects.requireNonNull(localSessions.get()).findSession(sha256);
         // A replica that replays its log after a restart may have a session, but not yet its end.
-        return logged.findSession(sessionSha256)
-                .filter(_ -> log.hasCaughtUp())
-                .or(() -> Objects.requireNonNull(localSessions.get()).findSession(sessionSha256))
+        if (local.isEmpty() && !log.hasCaughtUp()) {
+            return Optional.empty();
+        }
+        SessionState logged = log.getTable().getSessions();
+        return Optional.of(local.or(() -> logged.findSession(sha256))
                 .filter(session -> logged.isValid(session, System.currentTimeMillis()))
-                .map(SessionState.Session::userTokenSha256);
+                .map(SessionState.Session::userTokenSha256)
+                .orElse(sha256));
     }
 
     void endAllSessions() {

@@ -1,7 +1,7 @@
-// The coordinator's HTTP API. The token stays in this tab's session storage and travels only in a header.
+// The coordinator's HTTP API. The session's token stays in this tab's session storage and travels only in a header.
 
 import { isServerTimeKnown, setServerTime } from "./clock.js";
-import { getSession, signOut, startSession } from "./session.js";
+import { clearSession, getSession, startSession } from "./session.js";
 
 const STATUS_PATH = "/v1/status";
 const DEFAULT_TIMEOUT_MS = 40_000;
@@ -38,12 +38,14 @@ export function isOperator() {
 }
 
 /**
- * Keeps the token if the coordinator accepts it.
+ * Exchanges the user's token for a session.
  * @param {string} token
  * @returns {Promise<void>}
  */
 export async function signIn(token) {
-  startSession(token, await sendRequest("GET", "/v1/users/me", { token }));
+  const user = await sendRequest("GET", "/v1/users/me", { token });
+  const session = await sendRequest("POST", "/v1/sessions", { token, body: { token } });
+  startSession(session.token, user);
 }
 
 /**
@@ -73,6 +75,8 @@ export async function sendRequest(
       method,
       signal: AbortSignal.timeout(timeoutMs),
       cache: "no-store",
+      // A sign-out must arrive even if its user closes the tab at once.
+      keepalive: method === "DELETE",
       headers: { Authorization: `Bearer ${encodeURI(token)}`, "Content-Type": "application/json" },
       body: body && JSON.stringify(body),
     });
@@ -81,7 +85,8 @@ export async function sendRequest(
     throw new ApiError(0, { code: error.name, message: error.message });
   }
   if (response.status === 401 && getSession()) {
-    signOut();
+    clearSession();
+    location.replace("/");
   }
   if (!response.ok) {
     // A refused statement, unlike a refused page, has a message that the user needs.

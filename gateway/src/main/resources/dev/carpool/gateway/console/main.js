@@ -1,11 +1,11 @@
 // Sign-in, and the choice of a page from the URL's fragment, such as #windows/123.
 
-import { isOperator, signIn } from "./api.js";
-import { createElement, createErrorAlert, createNote } from "./dom.js";
+import { isOperator, sendRequest, signIn } from "./api.js";
+import { createButton, createElement, createErrorAlert, createNote } from "./dom.js";
 import { showAudit, showHistory } from "./history.js";
 import { showQuery } from "./query.js";
 import { showSavings } from "./savings.js";
-import { getSession, signOut } from "./session.js";
+import { clearSession, getSession } from "./session.js";
 import { showSites } from "./sites.js";
 import { showPlanOfQuery, showWindows } from "./windows.js";
 
@@ -52,6 +52,32 @@ function showSignIn(container) {
   input.focus();
 }
 
+/**
+ * Clears the tab, and ends the user's sessions at every coordinator.
+ * @param {string} token the token of one of those sessions
+ */
+async function signOut(token) {
+  pageController.abort();
+  clearSession();
+  try {
+    await sendRequest("DELETE", "/v1/sessions", { token });
+  } catch (error) {
+    if (error.status !== 401) {
+      document.body.append(
+        createElement(
+          "main",
+          {},
+          createErrorAlert(error, "This tab is signed out, but your other sessions have not ended. "),
+          createButton("Try again", () => signOut(token)),
+          createButton("Continue", () => location.replace("/")),
+        ),
+      );
+      return;
+    }
+  }
+  location.replace("/");
+}
+
 /** @returns {Promise<void>} */
 async function showPage() {
   pageController.abort();
@@ -74,6 +100,6 @@ async function showPage() {
   }
 }
 
-document.querySelector("#sign-out").addEventListener("click", signOut);
+document.querySelector("#sign-out").addEventListener("click", () => signOut(getSession().token));
 addEventListener("hashchange", showPage);
 showPage();

@@ -1,8 +1,8 @@
 // The signed-in user of this tab.
 //
-// Each coordinator's address has its own session storage, which a sign-out at another address cannot clear. All
-// addresses share the tab's name, though. So a session is valid only while that name is its id, and every sign-in and
-// sign-out replaces the name.
+// The tab keeps a session's token, which Sign out ends at every coordinator. But each coordinator's address has its own
+// session storage, with the user's SQL, which a sign-out at another address cannot clear. All addresses share the tab's
+// name, though. So a stored session is used only while that name is its id, and every sign-in and sign-out replaces it.
 
 /**
  * @import { User } from "./types.js"
@@ -10,6 +10,7 @@
  */
 
 const SESSION_KEY = "carpool.session";
+const NEXT_ENTRY_KEY = "carpool.next_entry";
 
 /** @returns {Session | null} */
 export function getSession() {
@@ -28,18 +29,25 @@ export function startSession(token, user) {
   sessionStorage.setItem(SESSION_KEY, JSON.stringify({ id: window.name, token, user }));
 }
 
-/** @returns {void} */
-export function signOut() {
+/**
+ * Removes everything of the user's from this tab.
+ * @returns {void}
+ */
+export function clearSession() {
   sessionStorage.clear();
   window.name = "";
-  // The page stays on screen for as long as the coordinator does not answer.
   document.body.replaceChildren();
-  location.replace("/");
 }
 
-/** Back and Forward can restore an earlier name, so it proves nothing unless the tab comes from this address. */
+/**
+ * Back and Forward can restore an earlier name, so it proves nothing. The session stays only if this address's last
+ * console page left directly for this history entry: any other page may have been reached from another address.
+ */
 function validateSessionAfterTraversal() {
-  if (!window.navigation?.activation?.from) {
+  if (
+    !window.navigation?.activation?.from ||
+    sessionStorage.getItem(NEXT_ENTRY_KEY) !== window.navigation.currentEntry.key
+  ) {
     sessionStorage.clear();
   }
   window.name = getSession()?.id ?? "";
@@ -51,6 +59,12 @@ if (performance.getEntriesByType("navigation")[0]?.type === "back_forward") {
   sessionStorage.clear();
 }
 
+addEventListener("pageswap", (event) => {
+  if (event.activation && getSession()) {
+    sessionStorage.setItem(NEXT_ENTRY_KEY, event.activation.entry.key);
+  }
+});
+
 // A page in the back/forward cache may be shown to a later user, so it is emptied and then loaded again.
 addEventListener("pagehide", () => document.body.replaceChildren());
 addEventListener("pageshow", (event) => {
@@ -58,4 +72,5 @@ addEventListener("pageshow", (event) => {
     validateSessionAfterTraversal();
     location.reload();
   }
+  sessionStorage.removeItem(NEXT_ENTRY_KEY);
 });

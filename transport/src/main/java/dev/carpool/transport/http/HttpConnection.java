@@ -55,6 +55,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             BodyBudget bodyBudget,
             ConnectionLimit connectionLimit) {}
 
+    /**
+     * The result of an authentication.
+     *
+     * @param isPending whether the node cannot tell yet if the token is valid
+     */
+    private record Client(@Nullable User user, @Nullable String tokenSha256, boolean isPending) {}
+
     /** One request, from its headers until its response is written. */
     private static final class Exchange {
         Function<byte[], HttpResponse> action = _ -> HttpResponse.json(500, Map.of());
@@ -143,10 +150,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         }
         Access access = match.route().access();
         String authorization = head.headers().get("authorization", "");
-        User user = authenticateUser(authorization).orElse(null);
+        Client client = authenticateClient(authorization);
+        User user = client.user();
         exchange.statusListener =
                 status -> shared.routes().getObserver().onResponse(user, address, target, access, status);
-        Optional<HttpResponse> refusal = findRefusal(user, access, target);
+        Optional<HttpResponse> refusal = findRefusal(client, access, target);
         if (refusal.isPresent()) {
             refuseRequest(exchange, refusal.get());
         } else if (HttpUtil.getContentLength(head, 0L) > shared.maxBodyBytes()) {
@@ -157,16 +165,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             exchange.bodyOwner = isRead || access == Access.PUBLIC ? null : user;
             exchange.action = body -> {
                 while (true) {
-                    User current = authenticateUser(authorization).orElse(null);
+                    Client current = authenticateClient(authorization);
                     HttpResponse response = findRefusal(current, access, target)
                             .orElseGet(() -> runHandler(
                                     target,
                                     match.route().handler(),
-                                    new HttpRequest(current, address, match.pathParameters(), queryParameters, body)));
+                                    new HttpRequest(current.user(), current.tokenSha256(), address, match.pathParameters(), queryParameters, body)));
                     // A long poll must not return what its user may no longer read.
                     if (!isRead
-                            || Objects.equals(
-                                    current, authenticateUser(authorization).orElse(null))) {
+                            || current.equals(authenticateClient(authorization))) {
                         return response;
                     }
                 }
@@ -174,9 +181,17 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         }
     }
 
-    private Optional<HttpResponse> findRefusal(@Nullable User user, Access access, String target) {
+    private Optional<HttpResponse> findRefusal(Client client, Access access, String target) {
+        if (access == Access.PUBLIC) {
+            return Optional.empty();
+        }
+        if (client.isPending()) {
+            return Optional.of(HttpResponse.error(new CarpoolException(
+                    ErrorCode.CANNOT_CONNECT_NOW, "This node cannot verify a session until it has caught up")));
+        }
+        User user = client.user();
         if (user == null) {
-            return access == Access.PUBLIC ? Optional.empty() : Optional.of(createUnauthorizedResponse());
+            return Optional.of(createUnauthorizedResponse());
         }
         return access.isGranted(user, shared.siteId())
                 ? Optional.empty()
@@ -196,13 +211,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                         "The Authorization header has no valid bearer token"));
     }
 
-    private Optional<User> authenticateUser(String authorization) {
-        return authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())
-                ? shared.users()
-                        .getAuthenticator()
-                        .authenticateToken(
-                                authorization.substring(BEARER_PREFIX.length()).strip())
-                : Optional.empty();
+    private Client authenticateClient(String authorization) {
+        if (!authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
+            return new Client(null, null, false);
+        }
+        Optional<String> digest = shared.routes().getTokenResolver().resolveToken(authorization.substring(BEARER_PREFIX.length()).strip());
+        return new Client(digest.flatMap(shared.users().getAuthenticator()::findTokenUser).orElse(null), digest.orElse(null), digest.isEmpty());
     }
 
     private void appendBody(Exchange exchange, ByteBuf content) {

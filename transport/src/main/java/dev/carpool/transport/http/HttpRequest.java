@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** A complete, authorized request. */
 public final class HttpRequest {
     private final @Nullable User user;
+    private final @Nullable String tokenSha256;
     private final String address;
     private final Map<String, String> pathParameters;
     private final Map<String, List<String>> queryParameters;
@@ -26,11 +27,13 @@ public final class HttpRequest {
 
     HttpRequest(
             @Nullable User user,
+            @Nullable String tokenSha256,
             String address,
             Map<String, String> pathParameters,
             Map<String, List<String>> queryParameters,
             byte[] body) {
         this.user = user;
+        this.tokenSha256 = tokenSha256;
         this.address = address;
         this.pathParameters = pathParameters;
         this.queryParameters = queryParameters;
@@ -39,6 +42,11 @@ public final class HttpRequest {
 
     public User getUser() {
         return Objects.requireNonNull(user, "A PUBLIC route has no user");
+    }
+
+    /** Returns the digest of the user's token that the request presented, or from which its session was started. */
+    public String getTokenSha256() {
+        return Objects.requireNonNull(tokenSha256, "A PUBLIC route has no token");
     }
 
     /** Returns the IP address of the client. */

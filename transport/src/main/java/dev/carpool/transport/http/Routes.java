@@ -1,5 +1,6 @@
 package dev.carpool.transport.http;
 
+import dev.carpool.transport.security.Credentials;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.config.User;
@@ -33,6 +34,12 @@ public final class Routes {
         void onResponse(@Nullable User user, String address, String target, Access access, int status);
     }
 
+    /** Returns the digest of the user's token for which a bearer token stands, or nothing if that is not known yet. It must not block. */
+    @FunctionalInterface
+    public interface TokenResolver {
+        Optional<String> resolveToken(String bearerToken);
+    }
+
     record Route(String method, List<String> segments, Access access, Handler handler) {}
 
     record Match(Route route, Map<String, String> pathParameters) {}
@@ -49,6 +56,7 @@ public final class Routes {
     }
 
     private final List<Route> routes = new CopyOnWriteArrayList<>();
+    private volatile TokenResolver tokenResolver = token -> Optional.of(Credentials.digestToken(token));
     private volatile Observer observer = (_, _, _, _, _) -> {};
 
     /** Returns routes that answer every request with 503 and the reason, since 404 would deny that a query exists. */
@@ -74,6 +82,14 @@ public final class Routes {
 
     public void setObserver(Observer newObserver) {
         observer = newObserver;
+    }
+
+    public void setTokenResolver(TokenResolver newResolver) {
+        tokenResolver = newResolver;
+    }
+
+    TokenResolver getTokenResolver() {
+        return tokenResolver;
     }
 
     Observer getObserver() {

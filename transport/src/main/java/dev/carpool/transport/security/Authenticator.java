@@ -19,8 +19,8 @@ public final class Authenticator {
     }
 
     /** The time of the lookup can reveal only a digest, from which a random token cannot be derived. */
-    public Optional<User> authenticateToken(String token) {
-        return Optional.ofNullable(usersByDigest.get(Credentials.digestToken(token)));
+    public Optional<User> findTokenUser(String tokenSha256) {
+        return Optional.ofNullable(usersByDigest.get(tokenSha256));
     }
 
     public Optional<User> findUser(String name) {

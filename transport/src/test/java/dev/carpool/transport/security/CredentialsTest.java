@@ -35,8 +35,8 @@ final class CredentialsTest {
         String token = Credentials.generateSecret();
         User user = Credentials.createUser("analyst", User.UserRole.ANALYST, 0, token, "password");
         Authenticator authenticator = new Authenticator(List.of(user));
-        assertThat(authenticator.authenticateToken(token)).contains(user);
-        assertThat(authenticator.authenticateToken(user.tokenSha256())).isEmpty();
+        assertThat(authenticator.findTokenUser(Credentials.digestToken(token))).contains(user);
+        assertThat(authenticator.findTokenUser(Credentials.digestToken(user.tokenSha256()))).isEmpty();
         assertThat(authenticator.findUser("analyst")).contains(user);
     }
 
