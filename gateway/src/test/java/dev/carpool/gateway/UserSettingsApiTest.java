@@ -13,7 +13,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class UserSettingsApiTest {
     @Test
-    @ExpectedToFail(value = "set_user_accepts_invalid_bytea_output", withExceptions = AssertionError.class)
     void refusesANewInvalidByteaOutput(@TempDir Path directory) throws IOException {
         try (TestingCoordinators cluster = new TestingCoordinators(directory, 1, Map.of())) {
             assertThat(List.of(putByteaOutput(cluster, "escape"), putByteaOutput(cluster, "escaep")))

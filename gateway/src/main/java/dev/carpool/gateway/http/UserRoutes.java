@@ -1,5 +1,6 @@
 package dev.carpool.gateway.http;
 
+import dev.carpool.transport.security.Authenticator;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -70,6 +71,7 @@ public final class UserRoutes {
                     checkUsers(users);
                     List<User> previous = service.getUsers().users();
                     checkSiteIds(previous, users);
+ checkSettings(previous, users);
                     service.replaceUsers(change.expectedVersion(), users);
                     recordChanges(HistoryRoutes.getActor(request), previous, users);
                     return getStatus();
@@ -144,9 +146,15 @@ public final class UserRoutes {
                         ScramVerifier.isWellFormed(String.valueOf(verifiers.scramVerifier())),
                         "scram_verifier of user %s is not a SCRAM-SHA-256 verifier".formatted(user.name()));
             }
-            Session.checkSettings(user.settings());
         }
         require(users.stream().anyMatch(user -> user.role() == User.UserRole.OPERATOR), "users has no operator");
+    }
+
+    private static void checkSettings(List<User> previous, List<User> users) {
+        Authenticator stored = new Authenticator(previous);
+        for (User user : users) {
+            Session.checkChangedSettings(user.settings(), stored.findUser(user.name()).map(User::settings).orElse(Map.of()));
+        }
     }
 
     /** An earlier release accepted a site_id for any role, and such a user must not block the change of another. */

@@ -122,9 +122,9 @@ public final class Session {
     }
 
     /** Returns a mutable copy without an invalid {@code bytea_output}, which an earlier release stored and ignored. */
-    private static Map<String, String> removeIgnoredDefaults(Map<String, String> userDefaults) {
+    public static Map<String, String> removeIgnoredDefaults(Map<String, String> userDefaults) {
         Map<String, String> values = new HashMap<>(userDefaults);
-        values.computeIfPresent("bytea_output", (_, value) -> value.equalsIgnoreCase("escape") ? value : null);
+        values.computeIfPresent("bytea_output", (_, value) -> value.matches("(?i)hex|escape") ? value : null);
         return values;
     }
 
