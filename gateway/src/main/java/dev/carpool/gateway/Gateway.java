@@ -1,12 +1,12 @@
 package dev.carpool.gateway;
 
-import dev.carpool.gateway.http.SessionRoutes;
 import dev.carpool.coordinator.CoordinatorNode;
 import dev.carpool.gateway.catalog.CatalogDatabase;
 import dev.carpool.gateway.http.ConsoleRoutes;
 import dev.carpool.gateway.http.HistoryRoutes;
 import dev.carpool.gateway.http.MembershipRoutes;
 import dev.carpool.gateway.http.QueryRoutes;
+import dev.carpool.gateway.http.SessionRoutes;
 import dev.carpool.gateway.http.StatusRoutes;
 import dev.carpool.gateway.http.TableRoutes;
 import dev.carpool.gateway.http.UserRoutes;

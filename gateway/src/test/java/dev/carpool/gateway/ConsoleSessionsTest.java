@@ -1,5 +1,7 @@
 package dev.carpool.gateway;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.carpool.core.Json;
 import dev.carpool.core.config.User;
 import dev.carpool.gateway.http.UserRoutes;
@@ -10,7 +12,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
+
 final class ConsoleSessionsTest {
     @Test
     void signOutAndRevocationEndSessionsAtEveryCoordinator(@TempDir Path directory) throws IOException {
@@ -22,14 +24,17 @@ final class ConsoleSessionsTest {
             assertThat(postSession(cluster, 0, first).status()).isEqualTo(400);
             assertThat(cluster.send(0, first, "GET", "/v1/users", "").status()).isEqualTo(403);
 
-            assertThat(cluster.send(1, second, "DELETE", "/v1/sessions", "").status()).isEqualTo(200);
+            assertThat(cluster.send(1, second, "DELETE", "/v1/sessions", "").status())
+                    .isEqualTo(200);
 
             awaitStatus(cluster, first, 401);
             awaitStatus(cluster, second, 401);
             awaitStatus(cluster, signIn(cluster, 2, "ann"), 200);
             awaitStatus(cluster, other, 200);
 
-            List<User> remaining = cluster.getConfig(0).users().stream().filter(user -> !user.name().equals("bob")).toList();
+            List<User> remaining = cluster.getConfig(0).users().stream()
+                    .filter(user -> !user.name().equals("bob"))
+                    .toList();
             cluster.send(0, "operator", "PUT", "/v1/users", Json.toText(UserRoutes.Change.of(null, remaining)));
             awaitStatus(cluster, other, 401);
         }
@@ -41,7 +46,8 @@ final class ConsoleSessionsTest {
             String ended = signIn(cluster, 0, "ann");
             String open = signIn(cluster, 0, "bob");
             cluster.stopNode(0);
-            assertThat(cluster.send(1, "ann", "DELETE", "/v1/sessions", "").status()).isEqualTo(200);
+            assertThat(cluster.send(1, "ann", "DELETE", "/v1/sessions", "").status())
+                    .isEqualTo(200);
             List.of(1, 2).forEach(cluster::stopNode);
             cluster.startNode(0);
 
@@ -71,7 +77,8 @@ final class ConsoleSessionsTest {
     }
 
     private static void awaitStatus(TestingCoordinators cluster, String token, int expectedStatus) {
-        TestingCoordinators.waitUntil("every coordinator answers " + expectedStatus,
+        TestingCoordinators.waitUntil(
+                "every coordinator answers " + expectedStatus,
                 () -> IntStream.range(0, 3).allMatch(index -> getStatus(cluster, index, token) == expectedStatus));
     }
 }

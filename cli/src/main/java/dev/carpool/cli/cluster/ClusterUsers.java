@@ -1,11 +1,11 @@
 package dev.carpool.cli.cluster;
 
-import dev.carpool.gateway.session.Session;
 import dev.carpool.cli.cluster.ClusterSpec.Account;
 import dev.carpool.core.config.User;
 import dev.carpool.core.config.UserList;
 import dev.carpool.gateway.http.UserDefinition;
 import dev.carpool.gateway.http.UserRoutes;
+import dev.carpool.gateway.session.Session;
 import dev.carpool.transport.security.Authenticator;
 import dev.carpool.transport.security.Credentials;
 import java.io.IOException;
@@ -157,15 +157,27 @@ public final class ClusterUsers {
     private Publisher createPublisher(UserList current) {
         return users -> {
             try (ClusterClient client = new ClusterClient(directory.readClusterFile())) {
-                return client.replaceUsers(current.version(), users.stream().map(ClusterUsers::removeIgnoredDefaults).toList()).version();
+                return client.replaceUsers(
+                                current.version(),
+                                users.stream()
+                                        .map(ClusterUsers::removeIgnoredDefaults)
+                                        .toList())
+                        .version();
             }
         };
     }
 
     /** Omits the invalid defaults that an earlier release stored in users.json, which a cluster that lacks them refuses. */
     private static User removeIgnoredDefaults(User user) {
-        return new User(user.name(), user.role(), user.siteId(), user.tokenSha256(), user.scramVerifier(), user.previous(),
-                Session.removeIgnoredDefaults(user.settings()), user.privileges());
+        return new User(
+                user.name(),
+                user.role(),
+                user.siteId(),
+                user.tokenSha256(),
+                user.scramVerifier(),
+                user.previous(),
+                Session.removeIgnoredDefaults(user.settings()),
+                user.privileges());
     }
 
     /** The files change only after the cluster has, so a command that fails can be repeated. */

@@ -3,8 +3,8 @@ package dev.carpool.coordinator.access;
 import dev.carpool.coordinator.log.Command;
 import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.coordinator.log.SessionState;
-import dev.carpool.transport.security.Credentials;
 import dev.carpool.transport.http.Routes;
+import dev.carpool.transport.security.Credentials;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
@@ -62,7 +62,8 @@ public final class ConsoleSessions {
         if (!bearerToken.startsWith(TOKEN_PREFIX)) {
             return Optional.of(sha256);
         }
-        Optional<SessionState.Session> local = Objects.requireNonNull(localSessions.get()).findSession(sha256);
+        Optional<SessionState.Session> local =
+                Objects.requireNonNull(localSessions.get()).findSession(sha256);
         // A replica that replays its log after a restart may have a session, but not yet its end.
         if (local.isEmpty() && !log.hasCaughtUp()) {
             return Optional.empty();

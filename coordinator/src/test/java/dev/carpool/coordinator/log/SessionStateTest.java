@@ -1,7 +1,9 @@
 package dev.carpool.coordinator.log;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
 final class SessionStateTest {
     @Test
     void sessionExpiresAndIsDroppedAtTheNextSignIn() {
@@ -10,7 +12,9 @@ final class SessionStateTest {
 
         assertThat(state.isValid(session, 99)).isTrue();
         assertThat(state.isValid(session, 100)).isFalse();
-        assertThat(state.addSession(new SessionState.Session("b", "bob", "token", 0, 200), 100).findSession("a")).isEmpty();
+        assertThat(state.addSession(new SessionState.Session("b", "bob", "token", 0, 200), 100)
+                        .findSession("a"))
+                .isEmpty();
     }
 
     @Test
@@ -20,7 +24,10 @@ final class SessionStateTest {
             state = state.addSession(new SessionState.Session("a" + index, "ann", "token", 0, 1), 0);
         }
 
-        assertThat(state.sessions()).extracting(SessionState.Session::sha256).contains("b", "a1").doesNotContain("a0");
+        assertThat(state.sessions())
+                .extracting(SessionState.Session::sha256)
+                .contains("b", "a1")
+                .doesNotContain("a0");
     }
 
     @Test
@@ -28,7 +35,12 @@ final class SessionStateTest {
         SessionState.Session ended = new SessionState.Session("a", "ann", "token", 0, 1);
         SessionState.Session later = new SessionState.Session("b", "ann", "token", 1, 1);
 
-        SessionState state = SessionState.INITIAL.addSession(ended, 0).endSessions("ann", 0).addSession(later, 0).endSessions("ann", 0).addSession(ended, 0);
+        SessionState state = SessionState.INITIAL
+                .addSession(ended, 0)
+                .endSessions("ann", 0)
+                .addSession(later, 0)
+                .endSessions("ann", 0)
+                .addSession(ended, 0);
 
         assertThat(state.sessions()).containsExactly(later);
     }

@@ -5,12 +5,12 @@ import dev.carpool.coordinator.audit.AuditLog;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.transport.http.Access;
+import dev.carpool.transport.http.HttpRequest;
+import dev.carpool.transport.http.HttpResponse;
 import dev.carpool.transport.http.Routes;
 import dev.carpool.transport.security.Credentials;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import dev.carpool.transport.http.HttpRequest;
-import dev.carpool.transport.http.HttpResponse;
 
 /** The {@code /v1/sessions} resource, with which the console signs in and out. */
 public final class SessionRoutes {
@@ -34,7 +34,8 @@ public final class SessionRoutes {
     private HttpResponse startSession(HttpRequest request) {
         String token = request.readJson(SignIn.class).token();
         if (token == null || !Credentials.digestToken(token).equals(request.getTokenSha256())) {
-            throw new CarpoolException(ErrorCode.INVALID_PARAMETER_VALUE, "token is not the user's token of the Authorization header");
+            throw new CarpoolException(
+                    ErrorCode.INVALID_PARAMETER_VALUE, "token is not the user's token of the Authorization header");
         }
         ConsoleSessions.Token session = sessions.startSession(request.getUser().name(), request.getTokenSha256());
         audit.recordEvent(HistoryRoutes.getActor(request), "signed_in", "expires_at_ms=" + session.expiresAtMs());

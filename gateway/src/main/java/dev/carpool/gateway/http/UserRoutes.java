@@ -1,6 +1,5 @@
 package dev.carpool.gateway.http;
 
-import dev.carpool.transport.security.Authenticator;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -18,6 +17,7 @@ import dev.carpool.gateway.session.Session;
 import dev.carpool.transport.http.Access;
 import dev.carpool.transport.http.HttpResponse;
 import dev.carpool.transport.http.Routes;
+import dev.carpool.transport.security.Authenticator;
 import dev.carpool.transport.security.ScramVerifier;
 import java.util.HashSet;
 import java.util.List;
@@ -71,7 +71,7 @@ public final class UserRoutes {
                     checkUsers(users);
                     List<User> previous = service.getUsers().users();
                     checkSiteIds(previous, users);
- checkSettings(previous, users);
+                    checkSettings(previous, users);
                     service.replaceUsers(change.expectedVersion(), users);
                     recordChanges(HistoryRoutes.getActor(request), previous, users);
                     return getStatus();
@@ -153,7 +153,9 @@ public final class UserRoutes {
     private static void checkSettings(List<User> previous, List<User> users) {
         Authenticator stored = new Authenticator(previous);
         for (User user : users) {
-            Session.checkChangedSettings(user.settings(), stored.findUser(user.name()).map(User::settings).orElse(Map.of()));
+            Session.checkChangedSettings(
+                    user.settings(),
+                    stored.findUser(user.name()).map(User::settings).orElse(Map.of()));
         }
     }
 

@@ -27,7 +27,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
@@ -170,10 +169,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                             .orElseGet(() -> runHandler(
                                     target,
                                     match.route().handler(),
-                                    new HttpRequest(current.user(), current.tokenSha256(), address, match.pathParameters(), queryParameters, body)));
+                                    new HttpRequest(
+                                            current.user(),
+                                            current.tokenSha256(),
+                                            address,
+                                            match.pathParameters(),
+                                            queryParameters,
+                                            body)));
                     // A long poll must not return what its user may no longer read.
-                    if (!isRead
-                            || current.equals(authenticateClient(authorization))) {
+                    if (!isRead || current.equals(authenticateClient(authorization))) {
                         return response;
                     }
                 }
@@ -215,8 +219,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         if (!authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
             return new Client(null, null, false);
         }
-        Optional<String> digest = shared.routes().getTokenResolver().resolveToken(authorization.substring(BEARER_PREFIX.length()).strip());
-        return new Client(digest.flatMap(shared.users().getAuthenticator()::findTokenUser).orElse(null), digest.orElse(null), digest.isEmpty());
+        Optional<String> digest = shared.routes()
+                .getTokenResolver()
+                .resolveToken(authorization.substring(BEARER_PREFIX.length()).strip());
+        return new Client(
+                digest.flatMap(shared.users().getAuthenticator()::findTokenUser).orElse(null),
+                digest.orElse(null),
+                digest.isEmpty());
     }
 
     private void appendBody(Exchange exchange, ByteBuf content) {

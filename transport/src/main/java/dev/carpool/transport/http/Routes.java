@@ -1,9 +1,9 @@
 package dev.carpool.transport.http;
 
-import dev.carpool.transport.security.Credentials;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.config.User;
+import dev.carpool.transport.security.Credentials;
 import io.micrometer.core.instrument.Metrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;

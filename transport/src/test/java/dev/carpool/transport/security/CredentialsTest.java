@@ -36,7 +36,8 @@ final class CredentialsTest {
         User user = Credentials.createUser("analyst", User.UserRole.ANALYST, 0, token, "password");
         Authenticator authenticator = new Authenticator(List.of(user));
         assertThat(authenticator.findTokenUser(Credentials.digestToken(token))).contains(user);
-        assertThat(authenticator.findTokenUser(Credentials.digestToken(user.tokenSha256()))).isEmpty();
+        assertThat(authenticator.findTokenUser(Credentials.digestToken(user.tokenSha256())))
+                .isEmpty();
         assertThat(authenticator.findUser("analyst")).contains(user);
     }
 
