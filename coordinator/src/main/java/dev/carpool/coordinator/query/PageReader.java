@@ -1,13 +1,18 @@
 package dev.carpool.coordinator.query;
 
+import dev.carpool.coordinator.log.Outcome;
 import dev.carpool.coordinator.schedule.ResultHandle;
 import dev.carpool.coordinator.schedule.ResultReader;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +24,13 @@ final class PageReader {
     /** One attempt uses at most this much of the period. A longer one may have spanned a pause of this process. */
     private static final Duration MAX_COUNTED_ATTEMPT = Duration.ofSeconds(2);
 
+    /** Within this time after a read has given up on some hubs, other reads do not wait for them. */
+    private static final Duration HUB_FAILURE_EXPIRY = Duration.ofSeconds(30);
+
+    /** How often one result may lose its hubs and be computed again. */
+    private static final int MAX_REPLACEMENT_COUNT = 8;
+
+    private final Map<String, Long> failedAtNanosByHub = new ConcurrentHashMap<>();
     private final ResultReader resultReader;
     private final LongSupplier nanoClock;
 
@@ -27,11 +39,36 @@ final class PageReader {
         this.resultReader = resultReader;
     }
 
+    /** Like {@link #readPage}, but if no reachable hub holds the page, it reads the identical result that {@code recomputer} returns. */
+    List<List<@Nullable String>> readOrRecomputePage(
+            Outcome.Succeeded outcome,
+            int pageIndex,
+            Function<Outcome.Succeeded, Optional<Outcome.Succeeded>> recomputer) {
+        Outcome.Succeeded current = outcome;
+        for (int replacementCount = 0; ; replacementCount++) {
+            try {
+                return readPage(current.answer().result(), pageIndex);
+            } catch (CarpoolException e) {
+                boolean isLost = e instanceof ResultReader.CopiesUnreachableException
+                        || e.getCode() == ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE
+                        || e.getCode() == ErrorCode.DATA_CORRUPTED;
+                if (!isLost || replacementCount == MAX_REPLACEMENT_COUNT) {
+                    throw e;
+                }
+                current = recomputer.apply(current).orElseThrow(() -> e);
+            }
+        }
+    }
+
     /** Returns one page in PostgreSQL's text format, or throws OBJECT_NOT_IN_PREREQUISITE_STATE if it is gone. */
     List<List<@Nullable String>> readPage(ResultHandle result, int pageIndex) {
+        long startNanos = nanoClock.getAsLong();
+        long retryNanos = haveFailedRecently(result.hubs(), startNanos) ? -1 : PAGE_RETRY_PERIOD.toNanos();
         try {
-            return CarpoolException.joinOrThrow(
-                    readPageWithRetries(result, pageIndex, nanoClock.getAsLong(), PAGE_RETRY_PERIOD.toNanos()));
+            return CarpoolException.joinOrThrow(readPageWithRetries(result, pageIndex, startNanos, retryNanos));
+        } catch (ResultReader.CopiesUnreachableException e) {
+            result.hubs().forEach(hub -> failedAtNanosByHub.put(hub, nanoClock.getAsLong()));
+            throw e;
         } catch (CarpoolException e) {
             if (e.getCode() != ErrorCode.UNDEFINED_OBJECT) {
                 throw e;
@@ -41,6 +78,13 @@ final class PageReader {
                     "The query succeeded, but no hub holds its rows any more: " + e.getMessage(),
                     e);
         }
+    }
+
+    private boolean haveFailedRecently(List<String> hubs, long nowNanos) {
+        return !hubs.isEmpty()
+                && hubs.stream()
+                        .map(failedAtNanosByHub::get)
+                        .allMatch(nanos -> nanos != null && nowNanos - nanos < HUB_FAILURE_EXPIRY.toNanos());
     }
 
     /** Retries while no hub is connected, because a PostgreSQL client cannot ask for a page again. */

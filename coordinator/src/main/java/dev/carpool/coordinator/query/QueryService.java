@@ -261,15 +261,7 @@ public final class QueryService implements AutoCloseable {
 
     /** Returns one page in PostgreSQL's text format, or throws OBJECT_NOT_IN_PREREQUISITE_STATE if it is gone and cannot be computed again. */
     public List<List<@Nullable String>> readPage(Outcome.Succeeded outcome, int pageIndex) {
-        try {
-            return pageReader.readPage(outcome.answer().result(), pageIndex);
-        } catch (CarpoolException e) {
-            if (e.getCode() != ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE && e.getCode() != ErrorCode.DATA_CORRUPTED) {
-                throw e;
-            }
-            Outcome.Succeeded replacement = recomputer.recomputeResult(outcome).orElseThrow(() -> e);
-            return pageReader.readPage(replacement.answer().result(), pageIndex);
-        }
+        return pageReader.readOrRecomputePage(outcome, pageIndex, recomputer::recomputeResult);
     }
 
     /** Throws INSUFFICIENT_PRIVILEGE unless the user's role may run queries. */

@@ -9,6 +9,7 @@ import dev.carpool.protocol.ResultPage;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,12 +37,26 @@ final class HubResultReader implements ResultReader {
         }
         ResultPage.Key key = new ResultPage.Key(result.resultId(), pageIndex);
         List<String> currentHubs = hubNames.get();
+        AtomicBoolean isAnyHubReachable = new AtomicBoolean();
         return HedgedCalls.callUntilSuccess(
-                Stream.concat(result.hubs().stream().filter(currentHubs::contains), currentHubs.stream())
-                        .distinct()
-                        .toList(),
-                HEDGE_DELAY,
-                hub -> hubs.call(hub, HubMethods.READ_PAGE, key, TIMEOUT)
-                        .thenApplyAsync(page -> page.decodeRows(key, result.digest())));
+                        Stream.concat(result.hubs().stream().filter(currentHubs::contains), currentHubs.stream())
+                                .distinct()
+                                .toList(),
+                        HEDGE_DELAY,
+                        hub -> hubs.call(hub, HubMethods.READ_PAGE, key, TIMEOUT)
+                                .thenApplyAsync(page -> page.decodeRows(key, result.digest()))
+                                .whenComplete((_, error) -> {
+                                    if (error != null && !isConnectionFailure(error)) {
+                                        isAnyHubReachable.set(true);
+                                    }
+                                }))
+                .exceptionallyCompose(error -> CompletableFuture.failedFuture(
+                        isConnectionFailure(error) && isAnyHubReachable.get()
+                                ? new CopiesUnreachableException(CarpoolException.from(error))
+                                : error));
+    }
+
+    private static boolean isConnectionFailure(Throwable error) {
+        return CarpoolException.from(error).getCode() == ErrorCode.CONNECTION_FAILURE;
     }
 }

@@ -1,5 +1,7 @@
 package dev.carpool.coordinator.schedule;
 
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -8,4 +10,13 @@ import org.jspecify.annotations.Nullable;
 public interface ResultReader {
     /** Returns the rows of one page, from any hub that holds them. Values are in PostgreSQL's text format. */
     CompletableFuture<List<List<@Nullable String>>> readPage(ResultHandle result, int pageIndex);
+
+    /** Some hubs have replied without the page, and the others are unreachable. */
+    final class CopiesUnreachableException extends CarpoolException {
+        private static final long serialVersionUID = 1;
+
+        public CopiesUnreachableException(CarpoolException cause) {
+            super(ErrorCode.CONNECTION_FAILURE, "No reachable hub holds the rows: " + cause.getMessage(), cause);
+        }
+    }
 }

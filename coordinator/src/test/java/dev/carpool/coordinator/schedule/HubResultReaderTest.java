@@ -67,6 +67,14 @@ class HubResultReaderTest {
     }
 
     @Test
+    void reportsUnreachableCopiesOnlyIfAnotherHubReplies() {
+        assertThatThrownBy(() -> readPage("down")).cause().isExactlyInstanceOf(CarpoolException.class);
+
+        otherHubs.add("wiped");
+        assertThatThrownBy(() -> readPage("down")).hasCauseInstanceOf(ResultReader.CopiesUnreachableException.class);
+    }
+
+    @Test
     void findsACopyThatARepairPutOnAnotherHub() {
         otherHubs.addAll(List.of("wiped", "intact"));
 
