@@ -65,6 +65,23 @@ class ClusterConfigurationTest {
                 .isEmpty();
     }
 
+    @Test
+    void absentTablesNamesOnlyTablesOfAPostgresSite() throws IOException {
+        Path schemaFile = Files.writeString(directory.resolve("absent.sql"), "CREATE TABLE sales (id int, note text)");
+        ClusterSpec base = createSpec(1, 0, "a.example").withReferenceTables(List.of());
+        String url = "postgresql://store.example/till";
+        ClusterSpec spec = base.with(schemaFile, Map.of("source.1", url, "absent_tables.1", "sales.id,sales.note"));
+        Catalog current = ClusterDirectory.parseCatalog(spec);
+        Files.writeString(schemaFile, "CREATE TABLE sales (id int)");
+
+        assertThatThrownBy(() -> ClusterDirectory.parseCatalog(spec)).hasMessageContaining("[sales.note]");
+        assertThatThrownBy(
+                        () -> ClusterDirectory.parseCatalog(base.with(schemaFile, Map.of("absent_tables.1", "sales"))))
+                .hasMessageContaining("does not name a site that follows PostgreSQL");
+        assertThat(LocalSpecBuilder.changeSchema(spec, current).settings())
+                .containsEntry("absent_tables.1", "sales.id");
+    }
+
     private List<String> findAddedReferenceTables(Map<String, String> settings) throws IOException {
         String initialSql = "CREATE TABLE stores (site_id integer PRIMARY KEY);";
         Path schemaFile = Files.writeString(directory.resolve("changed.sql"), initialSql);

@@ -54,6 +54,27 @@ class SourceFailoverTest {
     }
 
     @Test
+    void replacesTheSlotThatAFormerPrimaryStillHas() throws Exception {
+        site.startAndAwait();
+        try (TestingPostgres standby = primary.createStandby()) {
+            site.close();
+            primary.stopCleanly();
+            promoteAndInsert(standby, 2);
+            site.port = standby.getPort();
+            site.startAndAwait();
+            site.close();
+            try (TestingPostgres formerPrimary = standby.createStandby()) {
+                primary.copySlotsTo(formerPrimary);
+                promoteAndInsert(formerPrimary, 3);
+                site.port = formerPrimary.getPort();
+                site.start();
+
+                assertThat(readIds()).containsExactly("1", "2", "3");
+            }
+        }
+    }
+
+    @Test
     void confirmsNoVersionFromAReadOnlyFormerPrimary() throws Exception {
         try (TestingPostgres standby = primary.createStandby()) {
             site.otherHosts = ",127.0.0.1:" + standby.getPort();
@@ -150,7 +171,8 @@ class SourceFailoverTest {
         try (Connection connection = standby.connect(site.name)) {
             Database.execute(
                     connection,
-                    "INSERT INTO t VALUES (%d); CREATE TABLE filler AS SELECT generate_series(1, 10000)".formatted(id));
+                    "INSERT INTO t VALUES (%d); CREATE TABLE filler_%1$d AS SELECT generate_series(1, 10000)"
+                            .formatted(id));
         }
     }
 
