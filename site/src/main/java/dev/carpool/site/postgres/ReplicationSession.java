@@ -84,6 +84,9 @@ final class ReplicationSession {
             }
             Connection replication = register(address.connectForReplication());
             readVerifiedTimeline(replication, isFenced);
+            if (!isFenced && SourcePosition.parse(position.orElseThrow()).hasUncheckedZones()) {
+                revokeLocalTimes(control);
+            }
             AddedTables addedTables = new AddedTables(options.getTables(), slot.name(), store, state);
             state.additionError = null;
             AddedTables.Selection selection = addedTables.selectTables(control);
@@ -130,6 +133,18 @@ final class ReplicationSession {
                             .timeline());
         }
         return timeline;
+    }
+
+    /** Makes the tables unreadable whose stored times may be shifted. A stall alone would still serve their old versions. */
+    private void revokeLocalTimes(Connection control) throws SQLException {
+        for (SourceTable table :
+                SourceCatalog.read(control, options.getTables(), slot.name()).tables()) {
+            if (!ZoneConversions.findDefects(control, table, store.getSourcePosition())
+                    .isEmpty()) {
+                store.createColumnFiller()
+                        .setStatus(table.schema().name(), ColumnStates.ROWS, ColumnStates.Status.MISSING);
+            }
+        }
     }
 
     private void abortStalledSession(String stallReason) throws SQLException {

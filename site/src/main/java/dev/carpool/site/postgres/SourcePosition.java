@@ -99,6 +99,11 @@ record SourcePosition(
                 && (partitionChangeCount < 0 || partitionChangeCount != catalog.partitionChangeCount());
     }
 
+    /** Returns whether the release that wrote this position read local times as UTC, whatever the database's zone. */
+    boolean hasUncheckedZones() {
+        return formatVersion < 4;
+    }
+
     /** Returns the {@link #lostColumns} of a later position that has {@code catalog}. */
     Map<String, TableFingerprint.Column> getLostColumns(SourceCatalog catalog) {
         Map<String, TableFingerprint.Column> columns = new TreeMap<>();

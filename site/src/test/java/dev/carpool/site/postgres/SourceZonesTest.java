@@ -1,9 +1,13 @@
 package dev.carpool.site.postgres;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.carpool.core.testing.TestingPostgres;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -33,6 +37,30 @@ class SourceZonesTest extends TestingSourceBase {
         assertThatThrownBy(site.source::awaitCommitVersion).hasMessageContaining("TimeZone=America/New_York");
         site.execute("SET TimeZone = 'America/New_York'; ALTER TABLE t ALTER sold_at TYPE timestamptz");
 
+        site.assertEqualToSource(EPOCH_SECONDS, "t");
+    }
+
+    @Test
+    void refusesTheLocalTimesThatAnEarlierReleaseStored() throws Exception {
+        createSite("", SCHEMA_FORMAT.formatted("timestamp"), SCHEMA_FORMAT.formatted("timestamptz"));
+        site.execute("INSERT INTO t VALUES (1, '2026-03-02 08:00')");
+        long incarnation = site.startAndAwait();
+        long oldVersion = site.awaitVersion();
+        site.close();
+        site.replacePosition(
+                position -> ((ObjectNode) position).put("format_version", 3).toString());
+        setNewYorkZone();
+        Map<String, List<String>> columns = Map.of("t", List.of("sold_at"));
+
+        site.start();
+        site.awaitUnavailableReason("TimeZone=America/New_York");
+
+        assertThatThrownBy(() -> site.source.getStore().checkReadable(columns, oldVersion))
+                .hasMessageContaining("cannot read table t");
+        assertThat(site.getIncarnation()).isGreaterThan(incarnation);
+        site.execute("SET TimeZone = 'America/New_York'; ALTER TABLE t ALTER sold_at TYPE timestamptz");
+        site.awaitBackfill();
+        site.source.getStore().checkReadable(columns, site.awaitVersion());
         site.assertEqualToSource(EPOCH_SECONDS, "t");
     }
 
