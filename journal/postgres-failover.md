@@ -1,0 +1,27 @@
+# Following PostgreSQL through a failover
+
+A site trusted any slot of its name at or before its position. A [copied slot](bugs/copied_slot_hides_failover.md) gave wrong
+rows, a [leftover slot](bugs/switch_back_stalls_site.md) an endless stall, and a
+[read-only former primary](bugs/read_only_old_primary_stays_fresh.md) old rows that were marked fresh. Only the chosen options were built.
+
+## Another history
+
+| Option | Result |
+| --- | --- |
+| Never confirm the last commit, so that the stream always repeats one | It detects the copied slot, but not the leftover one, and blocks `pg_upgrade`. |
+| Continue if the timeline's history contains the position | It saves a copy only where a tool moves slots. The leftover slot passes this test, and cannot be decoded. |
+| **Copy again on any other system identifier or timeline** | Chosen. A failover without a slot cost that copy already. |
+
+The site reads the timeline twice. The first read precedes the preflight check, which would compare another history's catalog
+with the position. The second follows it, since a standby can be promoted in between.
+
+Two standbys of one primary can get the same timeline number. A site that moves between them finds no slot, or a commit that
+differs. It would miss only a slot that is copied between them, is exactly at its position, and starts at a valid record in both.
+
+## A former primary that stays up
+
+| Option | Result |
+| --- | --- |
+| Stall on any read-only server | It stalls a read-only role and a closed store's database, whose answers are right. |
+| `targetServerType=preferPrimary` | The site would confirm versions from the old server until it notices the promotion. |
+| **Require a primary if the URL has several hosts; otherwise check where the address leads** | Chosen. With one host, versions can omit the new primary's commits for 5 s after the address has moved. |
