@@ -1,5 +1,6 @@
 package dev.carpool.core.catalog;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.carpool.core.Json;
@@ -22,17 +23,15 @@ import java.util.stream.Stream;
  * @param tableNames the names of the current and dropped tables. Later versions only append, so an index identifies a
  *     table in messages.
  * @param ancestors the identifiers of all earlier versions
- * @param changeTimesMicros when each version was derived, in microseconds since the Unix epoch. Versions that an older
- *     release derived have no entry.
  * @param dropVersions by {@link #getDropKey}, the version that last dropped a table or column; none for an older release's drop
  */
+@JsonIgnoreProperties("change_times_micros")
 public record CatalogSnapshot(
         long version,
         List<TableSchema> tables,
         @JsonSetter(nulls = Nulls.AS_EMPTY) List<TableSchema> droppedTables,
         @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> tableNames,
         @JsonSetter(nulls = Nulls.AS_EMPTY) List<Id> ancestors,
-        @JsonSetter(nulls = Nulls.AS_EMPTY) Map<Long, Long> changeTimesMicros,
         @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Long> dropVersions)
         implements Catalog {
     /** Identifies a version by its tables and its history, so that two schemas with the same number differ. */
@@ -47,12 +46,11 @@ public record CatalogSnapshot(
                 .distinct()
                 .toList();
         ancestors = List.copyOf(ancestors);
-        changeTimesMicros = Collections.unmodifiableMap(new TreeMap<>(changeTimesMicros));
         dropVersions = Collections.unmodifiableMap(new TreeMap<>(dropVersions));
     }
 
     public CatalogSnapshot(long version, List<TableSchema> tables, List<TableSchema> droppedTables) {
-        this(version, tables, droppedTables, List.of(), List.of(), Map.of(), Map.of());
+        this(version, tables, droppedTables, List.of(), List.of(), Map.of());
     }
 
     public static String getDropKey(TableSchema table) {
@@ -93,7 +91,6 @@ public record CatalogSnapshot(
                 droppedTables,
                 tableNames,
                 ancestors,
-                changeTimesMicros,
                 dropVersions);
     }
 

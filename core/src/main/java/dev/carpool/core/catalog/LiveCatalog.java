@@ -23,7 +23,6 @@ public final class LiveCatalog implements Catalog {
 
     private final List<Consumer<CatalogSnapshot>> preparers = new ArrayList<>();
     private final List<Consumer<CatalogSnapshot>> listeners = new ArrayList<>();
-    private final CatalogChangeAges changeAges = new CatalogChangeAges(System::nanoTime);
     private volatile CatalogSnapshot current;
     private volatile @Nullable String mismatch;
 
@@ -73,10 +72,6 @@ public final class LiveCatalog implements Catalog {
         listener.accept(current);
     }
 
-    public CatalogChangeAges getChangeAges() {
-        return changeAges;
-    }
-
     /** Registers an idempotent step that must succeed before a new catalog becomes visible. It may block. */
     public synchronized void addPreparer(Consumer<CatalogSnapshot> preparer) {
         preparers.add(preparer);
@@ -92,7 +87,6 @@ public final class LiveCatalog implements Catalog {
     /** Switches to any catalog. Only a node without derived data may do so. */
     public synchronized void replace(CatalogSnapshot received) {
         if (!received.equals(current)) {
-            changeAges.addVersions(current.version(), received.version());
             try {
                 preparers.forEach(preparer -> preparer.accept(received));
             } catch (CarpoolException e) {

@@ -2,8 +2,6 @@ package dev.carpool.core.catalog;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -37,16 +35,11 @@ public final class SchemaChange {
 
     /** Throws FEATURE_NOT_SUPPORTED with every difference that cannot be applied. */
     public static Result derive(CatalogSnapshot current, List<TableSchema> declaredTables) {
-        return derive(current, declaredTables, Instant.now());
-    }
-
-    /** Like the other method, for a change that is made at {@code time}. */
-    public static Result derive(CatalogSnapshot current, List<TableSchema> declaredTables, Instant time) {
         SchemaNames.checkNewNames(current.tables(), declaredTables);
-        return new SchemaChange(current).deriveCatalog(declaredTables, time);
+        return new SchemaChange(current).deriveCatalog(declaredTables);
     }
 
-    private Result deriveCatalog(List<TableSchema> declaredTables, Instant time) {
+    private Result deriveCatalog(List<TableSchema> declaredTables) {
         List<TableSchema> tables = new ArrayList<>();
         for (TableSchema declared : declaredTables) {
             tables.add(current.findDeclaredTable(declared.name())
@@ -67,8 +60,6 @@ public final class SchemaChange {
         if (tables.equals(current.tables())) {
             return new Result(current, List.of());
         }
-        Map<Long, Long> changeTimesMicros = new HashMap<>(current.changeTimesMicros());
-        changeTimesMicros.put(version, ChronoUnit.MICROS.between(Instant.EPOCH, time));
         Map<String, Long> dropVersions = new HashMap<>(current.dropVersions());
         newDropKeys.forEach(key -> dropVersions.put(key, version));
         return new Result(
@@ -79,7 +70,6 @@ public final class SchemaChange {
                         current.tableNames(),
                         Stream.concat(current.ancestors().stream(), Stream.of(current.computeId()))
                                 .toList(),
-                        changeTimesMicros,
                         dropVersions),
                 steps.isEmpty() ? List.of("reorder tables or columns") : steps);
     }

@@ -3,7 +3,6 @@ package dev.carpool.hub.execute;
 import com.sun.management.OperatingSystemMXBean;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.Catalog;
-import dev.carpool.core.catalog.LiveCatalog;
 import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeAddress;
@@ -218,7 +217,6 @@ public final class HubExecutor implements AutoCloseable {
 
     private Heartbeat.Reply handleHeartbeat(Heartbeat request, RpcCall call) {
         windows.applyHeartbeat(request);
-        LiveCatalog.from(catalog).getChangeAges().observeHeartbeat();
         store.setSitesOfOtherHubs(request.sitesOfOtherHubs());
         store.setBurstRunning(windows.getWindows().stream().anyMatch(window -> window.request.isBurst()));
         versions.announceVersion(request.announcedVersion(), request.sites());

@@ -20,10 +20,10 @@ import org.jspecify.annotations.Nullable;
  * are kept apart, since a later mark of a rolled-back site would replace the evidence. It is thread-safe.
  */
 final class HighWaterMarks {
-    /** Format 2 added the checksum, the copies and the closed versions. */
-    private static final int FORMAT_VERSION = 2;
+    /** Format 2 added the checksum, the copies and the closed versions; format 3 the catalog versions. */
+    private static final int FORMAT_VERSION = 3;
 
-    private static final HighWaterMark UNSEEN = new HighWaterMark(0, 0, 0);
+    private static final HighWaterMark UNSEEN = new HighWaterMark(0, 0, 0, 0);
 
     private final String hubName;
     private final HighWaterMarkFile<MarkContent> markFile;
@@ -139,6 +139,7 @@ final class HighWaterMarks {
         return new HighWaterMark(
                 left.incarnation(),
                 Math.max(left.latestCommitVersion(), right.latestCommitVersion()),
-                Math.max(left.closedVersion(), right.closedVersion()));
+                Math.max(left.closedVersion(), right.closedVersion()),
+                Math.max(left.catalogVersion(), right.catalogVersion()));
     }
 }

@@ -5,7 +5,6 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.CatalogSnapshot;
-import dev.carpool.core.catalog.LiveCatalog;
 import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeConfig;
@@ -175,7 +174,7 @@ final class SiteConnections implements ConnectionListener {
             ChangeReport report = stream == null
                     ? ChangeReport.decode(response.payload(), catalog, toVersion)
                     : stream.decode(response.payload(), (SiteRequest.Advance) request, catalog);
-            observeMark(siteId, new HighWaterMark(response.incarnation(), report.latestCommitVersion(), toVersion));
+            observeMark(siteId, new HighWaterMark(response.incarnation(), report.latestCommitVersion(), toVersion, 0));
             closedVersion.accumulateAndGet(toVersion, Math::max);
             refreshStatistics(siteId, response.incarnation());
             // The site measured the age after the request was sent, so the difference errs on the side of age.
@@ -196,18 +195,20 @@ final class SiteConnections implements ConnectionListener {
                                     response.incarnation(),
                                     ChangeReport.decode(response.payload(), catalog, 1)
                                             .latestCommitVersion(),
+                                    0,
                                     0))
                     .thenAccept(mark -> observeMark(siteId, mark));
         }
     }
 
     Empty handleCommitReport(CommitReport report, RpcCall call) {
-        Optional.ofNullable(siteIdsByName.get(call.getPeerName())).ifPresent(siteId -> observeCommit(siteId, report));
+        Optional.ofNullable(siteIdsByName.get(call.getPeerName()))
+                .ifPresent(siteId -> observeCommit(siteId, report, 0));
         return Empty.INSTANCE;
     }
 
-    private void observeCommit(int siteId, CommitReport report) {
-        observeMark(siteId, new HighWaterMark(report.incarnation(), report.commitVersion(), 0));
+    private void observeCommit(int siteId, CommitReport report, long catalogVersion) {
+        observeMark(siteId, new HighWaterMark(report.incarnation(), report.commitVersion(), 0, catalogVersion));
         clocks.addReport(siteId, report.epochMicros());
     }
 
@@ -309,7 +310,7 @@ final class SiteConnections implements ConnectionListener {
         CommitReport mark = reply.latestCommit();
         Optional.ofNullable(reply.copy())
                 .ifPresent(copy -> highWaterMarks.observeCopy(siteId, mark.incarnation(), copy));
-        observeCommit(siteId, mark);
+        observeCommit(siteId, mark, reply.catalogVersion());
         highWaterMarks.observeImport(siteId, reply.importSummary());
         findChannel(connection).ifPresent(channel -> channel.attachConnection(connection, mark.incarnation()));
         if (connection.isOpen()) {
@@ -344,8 +345,7 @@ final class SiteConnections implements ConnectionListener {
                 evidence.marks(),
                 evidence.imports(),
                 evidence.hasAllReplies() || !evidence.marks().isEmpty() || addedSiteIds.contains(siteId),
-                closedVersion.get(),
-                LiveCatalog.from(catalog).getChangeAges().getAges());
+                closedVersion.get());
     }
 
     private static void runLater(Duration delay, Runnable task) {

@@ -116,12 +116,25 @@ class HighWaterMarkTest {
     }
 
     @Test
+    void aHubStoresTheCatalogVersionOfEachIncarnation(@TempDir Path directory) throws IOException {
+        HighWaterMarks marks = new HighWaterMarks("hub-0", directory);
+        marks.observeMark(1, new HighWaterMark(5, 1000, 0, 3));
+        marks.observeMark(1, new HighWaterMark(5, 1001, 0, 0));
+        marks.flush();
+        assertThat(readMarks(directory)).containsExactly(new HighWaterMark(5, 1001, 0, 3));
+
+        marks.observeMark(1, new HighWaterMark(6, 1, 0, 2));
+        marks.flush();
+        assertThat(readMarks(directory)).containsExactly(new HighWaterMark(6, 1, 0, 2));
+    }
+
+    @Test
     void aHubDiscardsMarksThatFailTheirChecksum(@TempDir Path directory) throws IOException {
         Path file = directory.resolve("high-water-marks.json");
         Files.writeString(
                 file, "{\"format_version\":1,\"sites\":{\"1\":{\"incarnation\":5,\"latest_commit_version\":1000}}}");
         new HighWaterMarks("hub-0", directory).flush();
-        assertThat(readMarks(directory)).containsExactly(new HighWaterMark(5, 1000, 0));
+        assertThat(readMarks(directory)).containsExactly(new HighWaterMark(5, 1000, 0, 0));
 
         String content = Files.readString(file);
         for (String damaged : List.of(content.replace(":1000", ":1001"), content.substring(0, 30), "")) {

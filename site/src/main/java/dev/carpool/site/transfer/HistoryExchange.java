@@ -15,7 +15,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -32,7 +31,7 @@ final class HistoryExchange implements ConnectionListener {
 
     private final VersionedStore store;
     private final CompletableFuture<Boolean> firstVerification = new CompletableFuture<>();
-    private final Map<RpcConnection, Long> connectedAtNanos = new ConcurrentHashMap<>();
+    private final Set<RpcConnection> connections = ConcurrentHashMap.newKeySet();
     private final Set<RpcConnection> refusedConnections = ConcurrentHashMap.newKeySet();
     private final Map<RpcConnection, SentReport> lastReports = new ConcurrentHashMap<>();
 
@@ -63,7 +62,7 @@ final class HistoryExchange implements ConnectionListener {
                     .completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS)
                     .join();
         } while (!isVerified
-                && !connectedAtNanos.isEmpty()
+                && !connections.isEmpty()
                 && store.findUnavailableReason().isEmpty()
                 && System.nanoTime() - startNanos < MAX_VERIFICATION_WAIT.toNanos());
     }
@@ -76,9 +75,6 @@ final class HistoryExchange implements ConnectionListener {
                     "The hub has protocol_version=%d, expected %d"
                             .formatted(handshake.protocolVersion(), LinkProtocol.VERSION));
         }
-        store.observeClusterTime(handshake.createdAtMicros());
-        Optional.ofNullable(connectedAtNanos.get(connection))
-                .ifPresent(nanos -> store.observeCatalogAges(handshake.catalogAges(), nanos));
         refusedConnections.remove(connection);
         store.getWriteTracker().findStall().ifPresent(reason -> refuseHub(connection, reason));
         HistoryVerifier verifier = store.getVerifier();
@@ -110,6 +106,7 @@ final class HistoryExchange implements ConnectionListener {
         }
         return new HandshakeReply(
                 report,
+                store.getCatalog().version(),
                 store.getVerifier().getImportSummary(),
                 store.getVerifier().findSourceCopy().orElse(null));
     }
@@ -135,12 +132,12 @@ final class HistoryExchange implements ConnectionListener {
 
     @Override
     public void onConnected(RpcConnection connection) {
-        connectedAtNanos.put(connection, System.nanoTime());
+        connections.add(connection);
     }
 
     @Override
     public void onDisconnected(RpcConnection connection) {
-        connectedAtNanos.remove(connection);
+        connections.remove(connection);
         refusedConnections.remove(connection);
         lastReports.remove(connection);
     }

@@ -1,15 +1,11 @@
 package dev.carpool.storage.version;
 
 import dev.carpool.core.WriteTracker;
-import dev.carpool.core.catalog.CatalogChangeAges;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,17 +26,6 @@ final class CommitQueue {
     private volatile long pendingBytes;
     private @Nullable String sourcePosition;
     private long lastCommitVersion;
-
-    /** The System.nanoTime of the Unix epoch, at the latest, according to a hub's clock. */
-    private OptionalLong clusterEpochNanos = OptionalLong.empty();
-
-    /** The earliest {@link #clusterEpochNanos} so far. A later value may come from a hub whose machine was suspended. */
-    private long earliestEpochNanos;
-
-    private final Map<Long, ChangeInterval> intervalsByCatalogVersion = new HashMap<>();
-
-    /** The instants between which a catalog version was committed, on System.nanoTime. */
-    private record ChangeInterval(@Nullable Long startNanos, long endNanos) {}
 
     /** Pending commits, and the external source's position after the last of them. */
     record Batch(List<Commit> commits, @Nullable String sourcePosition) {}
@@ -135,48 +120,6 @@ final class CommitQueue {
         if (clock.isPlausible(version)) {
             clock.advanceTo(version);
         }
-    }
-
-    synchronized void observeClusterTime(long epochMicros) {
-        long epochNanos = System.nanoTime() - TimeUnit.MICROSECONDS.toNanos(epochMicros);
-        if (clusterEpochNanos.isEmpty() || epochNanos - earliestEpochNanos < 0) {
-            earliestEpochNanos = epochNanos;
-        }
-        clusterEpochNanos = OptionalLong.of(epochNanos);
-    }
-
-    synchronized void observeCatalogAges(Map<Long, CatalogChangeAges.Age> agesByVersion, long connectedAtNanos) {
-        agesByVersion.forEach((catalogVersion, age) -> intervalsByCatalogVersion.put(
-                catalogVersion,
-                new ChangeInterval(
-                        age.maxNanos() == null ? null : connectedAtNanos - age.maxNanos(),
-                        System.nanoTime() - age.minNanos())));
-    }
-
-    /**
-     * Returns the version above which commits followed a schema change at {@code epochMicros}, by the site's clock or by the
-     * hub's. The hub's monotonic bounds correct that where they can.
-     */
-    synchronized long findVersionAt(long catalogVersion, long epochMicros) {
-        // Versions can be ahead of the site's clock, since they follow the fastest clock of the cluster.
-        long ownNanos = System.nanoTime() - TimeUnit.MICROSECONDS.toNanos(clock.getWallVersion() - epochMicros);
-        long ownVersion = Math.max(epochMicros, timeline.findVersionBefore(ownNanos));
-        long version = clusterEpochNanos.stream()
-                .map(epochNanos -> timeline.findVersionAt(epochNanos + TimeUnit.MICROSECONDS.toNanos(epochMicros)))
-                .reduce(ownVersion, Math::min);
-        ChangeInterval interval = intervalsByCatalogVersion.get(catalogVersion);
-        if (interval == null) {
-            return version;
-        }
-        long earlierVersion = 0;
-        if (interval.startNanos != null && clusterEpochNanos.isPresent()) {
-            // A restored cluster can adopt a catalog long after its change, so the wall clock of every handshake must
-            // agree.
-            long changeNanos = earliestEpochNanos + TimeUnit.MICROSECONDS.toNanos(epochMicros);
-            earlierVersion = timeline.findVersionBefore(
-                    changeNanos - interval.startNanos < 0 ? changeNanos : interval.startNanos);
-        }
-        return Math.min(Math.max(version, earlierVersion), timeline.findVersionAt(interval.endNanos));
     }
 
     synchronized long getCompleteAtNanos(long version) {

@@ -40,9 +40,6 @@ final class CommitTimeline {
     private final LongSupplier wallMicros;
     private final TreeMap<Long, Long> nanosByVersion = new TreeMap<>();
     private int nextRecordIndex;
-    private boolean hasDiscardedMarks;
-    /** The marks up to this version may overstate their age, since the machine has rebooted or its clock was set. */
-    private long lastEstimatedVersion = -1;
 
     CommitTimeline(Path file, LongSupplier wallMicros) {
         this.file = file;
@@ -65,7 +62,6 @@ final class CommitTimeline {
         nanosByVersion.put(version, nanos);
         if (nanosByVersion.size() > MAX_MARK_COUNT) {
             nanosByVersion.tailMap(nanosByVersion.firstKey(), false).pollFirstEntry();
-            hasDiscardedMarks = true;
         }
         writeMark(version, nanos);
     }
@@ -74,36 +70,6 @@ final class CommitTimeline {
     long getCompleteAtNanos(long version) {
         Map.Entry<Long, Long> mark = nanosByVersion.floorEntry(version);
         return mark == null ? System.nanoTime() - UNKNOWN_AGE_NANOS : mark.getValue();
-    }
-
-    /**
-     * Returns a version above which every commit was made after {@code nanos}, or Long.MAX_VALUE. If the marks of that time
-     * were discarded, it extrapolates from the next one.
-     */
-    long findVersionAt(long nanos) {
-        return nanosByVersion.entrySet().stream()
-                .filter(mark -> mark.getValue() - nanos >= 0)
-                .findFirst()
-                .map(mark -> hasDiscardedMarks
-                                && nanosByVersion.headMap(mark.getKey()).size() <= 1
-                        ? Math.max(
-                                VersionedStore.IMPORT_VERSION,
-                                mark.getKey() - TimeUnit.NANOSECONDS.toMicros(mark.getValue() - nanos))
-                        : mark.getKey())
-                .orElse(Long.MAX_VALUE);
-    }
-
-    /**
-     * Returns a version up to which every commit was made before {@code nanos}, or 0 if the marks cannot show one. It needs
-     * a call of {@link #addMark} at the time of each commit.
-     */
-    long findVersionBefore(long nanos) {
-        // A commit is less than the resolution after the last mark below it.
-        long markNanos = nanos - RESOLUTION_NANOS;
-        boolean hasExactMark = nanosByVersion.entrySet().stream()
-                .skip(hasDiscardedMarks ? 1 : 0)
-                .anyMatch(mark -> mark.getKey() > lastEstimatedVersion && mark.getValue() - markNanos < 0);
-        return hasExactMark ? findVersionAt(markNanos) : 0;
     }
 
     private void writeMark(long version, long nanos) {
@@ -128,7 +94,6 @@ final class CommitTimeline {
         long nowMicros = wallMicros.getAsLong();
         long nowNanos = System.nanoTime();
         long minWallAgeNanos = Long.MAX_VALUE;
-        hasDiscardedMarks = records.limit() / RECORD_BYTES >= MAX_MARK_COUNT;
         for (int index = 0; index < records.limit() / RECORD_BYTES; index++) {
             ByteBuffer record = records.slice(index * RECORD_BYTES, RECORD_BYTES);
             if (record.getInt() != FORMAT_VERSION
@@ -139,9 +104,6 @@ final class CommitTimeline {
             long monotonicAgeNanos = nowNanos - record.getLong();
             long wallAgeNanos = TimeUnit.MICROSECONDS.toNanos(nowMicros - record.getLong());
             boolean isExact = Math.abs(wallAgeNanos - monotonicAgeNanos) <= MAX_CLOCK_DRIFT_NANOS;
-            if (!isExact) {
-                lastEstimatedVersion = Math.max(lastEstimatedVersion, version);
-            }
             long ageNanos = isExact
                     ? monotonicAgeNanos
                     : Math.max(MIN_WALL_CLOCK_AGE_NANOS, Math.max(wallAgeNanos, monotonicAgeNanos));

@@ -18,10 +18,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.function.LongBinaryOperator;
 import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -83,26 +83,29 @@ final class StoreTables {
         return layout.catalog;
     }
 
+    /** See {@link ReusedNames#exportTables}. No commit may be pending. */
+    Optional<String> exportReusedTables(CatalogSnapshot next) {
+        return state.identity().isReplica()
+                ? Optional.empty()
+                : ReusedNames.exportTables(
+                        database,
+                        options.withCatalog(next),
+                        getTables().stream()
+                                // A recovery forgets which tables had commits.
+                                .filter(table ->
+                                        state.hasCommits(table.getSchema().name())
+                                                || state.incarnation().isAuthoritative())
+                                .filter(this::hasRows)
+                                .toList());
+    }
+
     /** Alters the tables. No commit may be pending, and no reader open. */
-    void changeCatalog(CatalogSnapshot next, LongBinaryOperator findVersionAt) {
+    void changeCatalog(CatalogSnapshot next) {
         Layout nextLayout = createLayout(options, next);
         if (state.isLoaded()) {
-            write(next, connection -> {
-                List<TableSchema> oldTables = options.withCatalog(getCatalog()).getTables();
-                List<TableSchema> newTables = options.withCatalog(next).getTables();
-                LateCommits lateCommits = new LateCommits(connection, options, next, findVersionAt);
-                if (!state.identity().isReplica()) {
-                    lateCommits.saveValues(oldTables, newTables);
-                }
-                StoreState migrated = new TableMigration(connection, state).migrate(oldTables, newTables, next);
-                return applyCommits(
-                        connection,
-                        migrated,
-                        nextLayout,
-                        state.progress().sourcePosition(),
-                        state.closedBound(),
-                        lateCommits::restoreValues);
-            });
+            List<TableSchema> oldTables = options.withCatalog(getCatalog()).getTables();
+            List<TableSchema> newTables = options.withCatalog(next).getTables();
+            write(next, connection -> new TableMigration(connection, state).migrate(oldTables, newTables, next));
         }
         layout = nextLayout;
         compactFiles();
@@ -203,8 +206,7 @@ final class StoreTables {
 
     private void applyOnce(
             @Nullable String sourcePosition, long closedBound, CommitBatch.Producer producer, boolean usesSpareMemory) {
-        Runnable action = () ->
-                write(connection -> applyCommits(connection, state, layout, sourcePosition, closedBound, producer));
+        Runnable action = () -> write(connection -> applyCommits(connection, sourcePosition, closedBound, producer));
         if (usesSpareMemory) {
             LOGGER.warn("Exceeding site.memory_limit_mib={} to apply commits; raise it", database.getMemoryLimitMib());
             database.runWithSpareMemory(action);
@@ -285,19 +287,17 @@ final class StoreTables {
 
     private StoreState applyCommits(
             DuckDBConnection connection,
-            StoreState before,
-            Layout target,
             @Nullable String sourcePosition,
             long closedBound,
             CommitBatch.Producer producer)
             throws SQLException {
-        CommitBatch batch = new CommitBatch(connection, before, (table, changes) -> {
+        CommitBatch batch = new CommitBatch(connection, state, (table, changes) -> {
             changes.forEach(entry -> changeObserver.accept(entry.change()));
-            Objects.requireNonNull(target.writers.get(table)).apply(connection, changes);
+            Objects.requireNonNull(layout.writers.get(table)).apply(connection, changes);
             changeCounts.computeIfAbsent(table, _ -> new AtomicLong()).addAndGet(changes.size());
         });
         producer.fillBatch(batch);
-        return before.withProgress(batch.finish(sourcePosition), closedBound);
+        return state.withProgress(batch.finish(sourcePosition), closedBound);
     }
 
     /** Runs a transaction that also saves the state that {@code body} returns. */

@@ -128,8 +128,16 @@ final class StoreWriter implements AutoCloseable {
     void changeCatalog(CatalogSnapshot catalog) {
         runLocked(() -> {
             flush();
-            tables.changeCatalog(catalog, queue::findVersionAt);
+            tables.exportReusedTables(catalog).ifPresent(this::addFenceReason);
+            tables.changeCatalog(catalog);
         });
+    }
+
+    /** Like {@link #fence}, but a store that is already fenced reports both reasons. The caller holds the lock. */
+    private void addFenceReason(String reason) {
+        fenceReason = fenceReason == null ? reason : fenceReason + " " + reason;
+        LOGGER.error(reason);
+        tables.saveState(tables.getState().withFenceReason(fenceReason));
     }
 
     void flush() {

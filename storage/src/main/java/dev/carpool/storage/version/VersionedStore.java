@@ -3,7 +3,6 @@ package dev.carpool.storage.version;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.WriteTracker;
-import dev.carpool.core.catalog.CatalogChangeAges;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.catalog.ColumnStates;
 import dev.carpool.core.catalog.TableSchema;
@@ -351,16 +350,6 @@ public final class VersionedStore implements AutoCloseable {
         if (source == null) {
             queue.advanceClock(version);
         }
-    }
-
-    /** Records a hub's time, from just before this call. It places a missed schema change among the site's commits. */
-    public void observeClusterTime(long epochMicros) {
-        queue.observeClusterTime(epochMicros);
-    }
-
-    /** Like {@link #observeClusterTime}, without wall clocks. The hub measured the ages after {@code connectedAtNanos}. */
-    public void observeCatalogAges(Map<Long, CatalogChangeAges.Age> agesByVersion, long connectedAtNanos) {
-        queue.observeCatalogAges(agesByVersion, connectedAtNanos);
     }
 
     /** Stops all reads and writes, also across restarts, until a new incarnation starts. */

@@ -47,16 +47,6 @@ class CommitTimelineTest {
         assertThat(openTimeline(0).getCompleteAtNanos(20)).isEqualTo(startNanos - 200 * SECOND_NANOS);
     }
 
-    @Test
-    void placesCommitsBeforeAnInstantOnlyByExactMarks() {
-        assertThat(openTimeline(0).findVersionBefore(startNanos - 100 * SECOND_NANOS))
-                .isEqualTo(20);
-        assertThat(openTimeline(0).findVersionBefore(startNanos - 300 * SECOND_NANOS))
-                .isZero();
-        assertThat(openTimeline(300).findVersionBefore(startNanos - 100 * SECOND_NANOS))
-                .isZero();
-    }
-
     private CommitTimeline openTimeline(long clockOffsetSeconds) {
         return new CommitTimeline(
                 directory.resolve("times"), () -> (System.nanoTime() + clockOffsetSeconds * SECOND_NANOS) / 1000);

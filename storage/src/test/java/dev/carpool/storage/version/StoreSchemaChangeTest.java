@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.carpool.core.ErrorCode;
-import dev.carpool.core.catalog.CatalogChangeAges;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.SchemaChange;
@@ -18,9 +17,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.time.Duration;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.List;
@@ -146,6 +142,9 @@ class StoreSchemaChangeTest {
         restartStore(catalog);
 
         assertThat(getTable().name()).isEqualTo("t#2");
+        assertThat(store.findUnavailableReason().orElse("")).contains("column t.note");
+        store.recover(null);
+        version = store.getLatestCommitVersion();
         assertThat(readRows(version)).containsExactly("7|3|1|5");
         version = upsertRow("4", "1", "new note", "6");
         restartStore(initial);
@@ -335,148 +334,6 @@ class StoreSchemaChangeTest {
     }
 
     @Test
-    void keepsTheValuesThatWereCommittedAfterAColumnWasAddedAgain() {
-        createStore("id int PRIMARY KEY, code text");
-        long earlyVersion = upsertRow("1", "10");
-        long firstVersion = upsertRow("2", "20");
-        upsertRow("3", "no number");
-        long version = upsertRow("2", "21");
-        changeOffline(earlyVersion, createDdl("id int PRIMARY KEY"), createDdl("id bigint PRIMARY KEY, code int"));
-
-        assertThat(readRows(firstVersion)).containsExactlyInAnyOrder("7|1", "7|2|20");
-        assertThat(readRows(version)).containsExactlyInAnyOrder("7|1", "7|2|21", "7|3");
-        assertThat(directory.resolve("unconverted/t.2.0.csv")).content().contains("7,3,no number");
-    }
-
-    @Test
-    void keepsTheRowsThatWereCommittedAfterATableWasAddedAgain() {
-        createStore("id int PRIMARY KEY, amount numeric(4,2)");
-        long earlyVersion = upsertRow("1", "1.00");
-        long firstVersion = upsertRow("2", "2.00");
-        long version = upsertRow("2", "3.00");
-        changeOffline(
-                earlyVersion,
-                "CREATE TABLE other (site_id int);",
-                createDdl("amount numeric(3,1), id int, kind text DEFAULT 'sale', PRIMARY KEY (id, kind)"));
-
-        assertThat(readRows(firstVersion)).containsExactly("7|2.0|2|sale");
-        assertThat(readRows(version)).containsExactly("7|3.0|2|sale");
-        assertThat(directory.resolve("unconverted")).doesNotExist();
-    }
-
-    @Test
-    void keepsTheLateRowsOfASiteWhoseClockIsBehind() throws InterruptedException {
-        assertThat(readRowsAfterMissedDrop(Duration.ofMinutes(5))).containsExactly("7|2");
-    }
-
-    @ParameterizedTest
-    @CsvSource({"-5, -5", "0, -5", "5, 0"})
-    void placesAMissedDropByItsAge(int coordinatorOffsetMinutes, int hubOffsetMinutes) throws InterruptedException {
-        createStore("id int PRIMARY KEY");
-        upsertRow("1");
-        // The store records the time of a commit at most every 250 ms.
-        Thread.sleep(260);
-        store.observeClusterTime(getEpochMicros(Duration.ofMinutes(hubOffsetMinutes)));
-        long dropMicros = getEpochMicros(Duration.ofMinutes(coordinatorOffsetMinutes));
-        store.observeCatalogAges(Map.of(1L, new CatalogChangeAges.Age(0, 0L)), System.nanoTime());
-        long version = upsertRow("2");
-        changeOffline(dropMicros, "CREATE TABLE other (site_id int);", createDdl("id int PRIMARY KEY"));
-
-        assertThat(readRows(version)).containsExactly("7|2");
-    }
-
-    @Test
-    void keepsTheLateRowsOfADropThatARestoredClusterAdoptsLater() throws InterruptedException {
-        createStore("id int PRIMARY KEY");
-        long dropMicros = getEpochMicros(Duration.ofMinutes(-1));
-        long version = upsertRow("2");
-        Thread.sleep(260);
-        store.observeClusterTime(getEpochMicros(Duration.ZERO));
-        store.observeCatalogAges(Map.of(1L, new CatalogChangeAges.Age(0, 0L)), System.nanoTime());
-        changeOffline(dropMicros, "CREATE TABLE other (site_id int);", createDdl("id int PRIMARY KEY"));
-
-        assertThat(readRows(version)).containsExactly("7|2");
-    }
-
-    @Test
-    void keepsTheLateRowsOfADropThatASuspendedHubDates() throws InterruptedException {
-        createStore("id int PRIMARY KEY");
-        store.observeClusterTime(getEpochMicros(Duration.ZERO));
-        assertKeepsALateRowAfterAHubSuspension();
-    }
-
-    @Test
-    @ExpectedToFail(value = "suspended_hub_deletes_late_writes", withExceptions = AssertionError.class)
-    void keepsTheLateRowsIfTheFirstHandshakeIsWithASuspendedHub() throws InterruptedException {
-        createStore("id int PRIMARY KEY");
-        assertKeepsALateRowAfterAHubSuspension();
-    }
-
-    private void assertKeepsALateRowAfterAHubSuspension() throws InterruptedException {
-        long dropMicros = getEpochMicros(Duration.ofMinutes(-1));
-        long version = upsertRow("2");
-        Thread.sleep(260);
-        // Both clocks of the hub have been stopped since the drop.
-        store.observeClusterTime(dropMicros);
-        store.observeCatalogAges(Map.of(1L, new CatalogChangeAges.Age(0, 0L)), System.nanoTime());
-        changeOffline(dropMicros, "CREATE TABLE other (site_id int);", createDdl("id int PRIMARY KEY"));
-
-        assertThat(readRows(version)).containsExactly("7|2");
-    }
-
-    @Test
-    void dropsTheEarlyRowsOfASiteWhoseVersionsFollowAnotherClock() throws InterruptedException {
-        createStore("id int PRIMARY KEY");
-        store.closeVersion(getEpochMicros(Duration.ofMinutes(5)));
-        upsertRow("1");
-        // The store records the time of a commit at most every 250 ms.
-        Thread.sleep(300);
-        long dropMicros = getEpochMicros(Duration.ZERO);
-        long version = upsertRow("2");
-        changeOffline(dropMicros, "CREATE TABLE other (site_id int);", createDdl("id int PRIMARY KEY"));
-
-        assertThat(readRows(version)).containsExactly("7|2");
-    }
-
-    @Test
-    @ExpectedToFail(value = "late_commits_follow_site_clock", withExceptions = AssertionError.class)
-    void dropsTheEarlyRowsOfASiteWhoseClockIsAheadWithoutTheAgeOfTheDrop() throws InterruptedException {
-        assertThat(readRowsAfterMissedDrop(Duration.ofMinutes(-5))).containsExactly("7|2");
-    }
-
-    @Test
-    void keepsTheLateRowsIfTheHubIsBehindWithoutTheAgeOfTheDrop() {
-        createStore("id int PRIMARY KEY");
-        long dropMicros = getEpochMicros(Duration.ofMinutes(-1));
-        long version = upsertRow("2");
-        store.observeClusterTime(getEpochMicros(Duration.ofMinutes(-5)));
-        changeOffline(dropMicros, "CREATE TABLE other (site_id int);", createDdl("id int PRIMARY KEY"));
-
-        assertThat(readRows(version)).containsExactly("7|2");
-    }
-
-    @Test
-    @ExpectedToFail(value = "unrelated_change_deletes_late_commits", withExceptions = AssertionFailedError.class)
-    void keepsARowFromAfterAnEarlierReleaseAddedItsTableAgain() {
-        createStore("id int PRIMARY KEY");
-        catalog = deriveCatalog("CREATE TABLE other (site_id int);");
-        catalog = deriveCatalog(createDdl("id int PRIMARY KEY"));
-        long version = store.commit(
-                new Transaction(null, 0, List.of(new Change("t", Change.Operation.UPSERT, List.of("7", "2")))));
-        // The catalog of commit 9749675 has neither change times nor drop versions.
-        store.changeCatalog(new CatalogSnapshot(
-                catalog.version(),
-                catalog.tables(),
-                catalog.droppedTables(),
-                catalog.tableNames(),
-                catalog.ancestors(),
-                Map.of(),
-                Map.of()));
-
-        assertThat(readRows(version)).containsExactly("7|2");
-    }
-
-    @Test
     void repeatsAnImportOfAnEarlierReleaseWithItsDefaults() throws IOException {
         Files.writeString(importDirectory.resolve("t.csv"), "id\n1\n");
         createStore("id int PRIMARY KEY, kind int DEFAULT 1");
@@ -608,34 +465,6 @@ class StoreSchemaChangeTest {
     private void changeTable(String columns) {
         catalog = deriveCatalog(createDdl(columns));
         store.changeCatalog(catalog);
-    }
-
-    /** Derives a catalog from each DDL at the time of {@code version}, and applies only the last. */
-    private void changeOffline(long version, String... ddls) {
-        for (String ddl : ddls) {
-            catalog = SchemaChange.derive(
-                            catalog, parseCatalog(ddl).tables(), Instant.EPOCH.plus(version, ChronoUnit.MICROS))
-                    .catalog();
-        }
-        store.changeCatalog(catalog);
-        restartStore(catalog);
-    }
-
-    /** Row 1 precedes the drop of its table, and row 2 follows its addition. */
-    private List<String> readRowsAfterMissedDrop(Duration clusterClockOffset) throws InterruptedException {
-        createStore("id int PRIMARY KEY");
-        upsertRow("1");
-        long dropMicros = getEpochMicros(clusterClockOffset);
-        store.observeClusterTime(dropMicros);
-        // The store records the time of a commit at most every 250 ms.
-        Thread.sleep(260);
-        long version = upsertRow("2");
-        changeOffline(dropMicros, "CREATE TABLE other (site_id int);", createDdl("id int PRIMARY KEY"));
-        return readRows(version);
-    }
-
-    private static long getEpochMicros(Duration clockOffset) {
-        return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now().plus(clockOffset));
     }
 
     private CatalogSnapshot deriveCatalog(String ddl) {

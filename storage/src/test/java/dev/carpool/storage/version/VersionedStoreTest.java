@@ -178,7 +178,6 @@ class VersionedStoreTest {
     @Test
     @ExpectedToFail(value = "fast_site_clock_purges_history", withExceptions = CarpoolException.class)
     void keepsRecentHistoryWhileTheClockIsAhead() {
-        site.store.observeClusterTime(site.getWallVersion());
         long version = site.commit(upsertSale(1, 1, DAY, "1.00"));
         site.store.closeVersion(site.commit(upsertSale(1, 1, DAY, "2.00")));
         site.advanceClock(Duration.ofDays(1));

@@ -4,16 +4,12 @@ import com.fasterxml.jackson.annotation.JsonFormat;
 import dev.carpool.core.ImportSummary;
 import dev.carpool.core.SourceCopy;
 import dev.carpool.core.SourceHealth;
-import dev.carpool.core.catalog.CatalogChangeAges;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.transport.rpc.Empty;
 import dev.carpool.transport.rpc.MethodId;
 import dev.carpool.transport.rpc.Priority;
 import dev.carpool.transport.rpc.RpcMethod;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The calls on the connection that a site dials to a hub. docs/internals/transfers.md describes the protocol. */
@@ -74,38 +70,18 @@ public final class LinkProtocol {
      * @param imports what those hubs know of its imported rows
      * @param isComplete whether the absence of a commit from marks shows that the site has made none
      * @param closedVersion the highest version that any site has confirmed to this hub, or 0
-     * @param catalogAges how long ago the latest catalog versions were committed, by version
-     * @param createdAtMicros the hub's time, in microseconds since the Unix epoch
      */
     public record Handshake(
             int protocolVersion,
             List<HighWaterMark> marks,
             List<ImportSummary> imports,
             boolean isComplete,
-            long closedVersion,
-            Map<Long, CatalogChangeAges.Age> catalogAges,
-            long createdAtMicros) {
-        public Handshake(
-                int protocolVersion,
-                List<HighWaterMark> marks,
-                List<ImportSummary> imports,
-                boolean isComplete,
-                long closedVersion,
-                Map<Long, CatalogChangeAges.Age> catalogAges) {
-            this(
-                    protocolVersion,
-                    marks,
-                    imports,
-                    isComplete,
-                    closedVersion,
-                    catalogAges,
-                    ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
-        }
-    }
+            long closedVersion) {}
 
-    /** The site's history. */
+    /** The site's history, and the catalog version to which it has durably altered its tables. */
     public record HandshakeReply(
             CommitReport latestCommit,
+            long catalogVersion,
             ImportSummary importSummary,
             @Nullable SourceCopy copy) {}
 
@@ -118,8 +94,9 @@ public final class LinkProtocol {
      *
      * @param closedVersion the highest version that the site has closed for that hub, or 0. No commit after
      *     latestCommitVersion is at or below it.
+     * @param catalogVersion the highest catalog version that the site has durably applied; 0 if unknown
      */
-    public record HighWaterMark(long incarnation, long latestCommitVersion, long closedVersion) {}
+    public record HighWaterMark(long incarnation, long latestCommitVersion, long closedVersion, long catalogVersion) {}
 
     /** One segment of the payload that a {@link SiteReply.Spooled} announced. */
     public record SegmentRequest(long requestId, long attemptId, int index) {}
