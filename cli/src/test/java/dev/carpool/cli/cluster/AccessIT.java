@@ -1,5 +1,7 @@
 package dev.carpool.cli.cluster;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.carpool.core.Json;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -193,25 +195,34 @@ class AccessIT {
 
     @Test
     @Timeout(180)
-    @ExpectedToFail(value = "offline_site_accepts_removed_user", withExceptions = AssertionError.class)
-    void offlineSiteRefusesARemovedUser() throws Exception {
-        users.setUser(createAnalyst("gone"));
+    void offlineSiteAcceptsARemovedSourceUntilItReconnectsAndThenAuditsItsCommits() throws Exception {
+        users.setUser(new Account("gone", "source", 1, Map.of(), null, null));
+        users.setUser(new Account("locked", "source", 1, Map.of(), null, null));
         UserFile.Entry gone = getEntry("gone");
-        awaitStatusCode("site-1", gone, 200);
+        UserFile.Entry locked = getEntry("locked");
+        awaitStatusCode("site-1", locked, 200);
+        assertThat(commitSale(gone).statusCode()).isEqualTo(200);
         testing.cluster.stopNode(testing.cluster.readClusterFile().getNode("hub-1"));
-        try (HttpClient client = HttpClient.newHttpClient()) {
-            users.removeUser("gone");
-            HttpRequest request = HttpRequest.newBuilder(URI.create(
-                            testing.cluster.readClusterFile().getNode("site-1").httpUrl() + "/metrics"))
-                    .header("Authorization", "Bearer " + gone.token())
-                    .build();
-
-            assertThat(client.send(request, HttpResponse.BodyHandlers.discarding())
-                            .statusCode())
-                    .isEqualTo(401);
+        long offlineVersion;
+        try {
+            assertThat(users.removeUser("gone")).contains("site-1");
+            offlineVersion = Json.MAPPER.readTree(commitSale(gone).body()).get("commit_version").asLong();
+            sendToSite(getEntry(UserFile.OPERATOR_NAME), "DELETE", "/v1/users/locked", "");
+            assertThat(commitSale(locked).statusCode()).isEqualTo(401);
         } finally {
             testing.cluster.start();
         }
+        while (!users.awaitNodes().isEmpty()) {
+            Thread.sleep(100);
+        }
+
+        assertThat(commitSale(gone).statusCode()).isEqualTo(401);
+        assertThat(commitSale(locked).statusCode()).isEqualTo(401);
+        JsonNode event = testing.send(testing.cluster.readClusterFile().getNode("site-1"), "/v1/audit", null).at("/events/0");
+        assertThat(event.path("action").asText()).isEqualTo("token_revoked");
+        assertThat(event.path("user").asText()).isEqualTo("gone");
+        assertThat(event.path("detail").asText()).contains("later_commit_count=1, first_later_commit_version=" + offlineVersion);
+        users.removeUser("locked");
     }
 
     @Test
@@ -231,6 +242,22 @@ class AccessIT {
             awaitStatusCode("site-1", left, 401);
         } finally {
             testing.cluster.start();
+        }
+    }
+
+    /** Writes the imported row of site 1 again, so that no sum changes. */
+    private static HttpResponse<String> commitSale(UserFile.Entry user) throws Exception {
+        return sendToSite(user, "POST", "/v1/transactions", """
+                {"changes": [{"table": "sales", "operation": "upsert", "row": {"site_id": 1, "sale_id": 1, "amount": 1}}]}""");
+    }
+
+    private static HttpResponse<String> sendToSite(UserFile.Entry user, String method, String path, String body) throws Exception {
+        HttpRequest request = HttpRequest.newBuilder(URI.create(testing.cluster.readClusterFile().getNode("site-1").httpUrl() + path))
+                .header("Authorization", "Bearer " + user.token())
+                .method(method, HttpRequest.BodyPublishers.ofString(body))
+                .build();
+        try (HttpClient client = HttpClient.newHttpClient()) {
+            return client.send(request, HttpResponse.BodyHandlers.ofString());
         }
     }
 

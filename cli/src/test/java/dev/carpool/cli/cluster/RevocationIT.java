@@ -1,0 +1,62 @@
+package dev.carpool.cli.cluster;
+
+import dev.carpool.cli.cluster.ClusterSpec.Account;
+import dev.carpool.core.config.User;
+import dev.carpool.transport.security.LiveUsers;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+/** A restore of the coordinators and hubs, after which only an offline site knows of some revocations. */
+class RevocationIT extends RestoreTestBase {
+    private static final List<String> RESTORED_NAMES = List.of("hub-1", COORDINATOR);
+
+    @Test
+    void offlineSiteKeepsItsRevocationsAndReturnsThemToTheRestoredCluster() throws Exception {
+        ClusterUsers users = new ClusterUsers(testing.clusterDirectory);
+        users.setUser(new Account("till", "source", 1, Map.of(), null, null));
+        users.setUser(new Account("gone", "analyst", 0, Map.of(), null, null));
+        users.setUser(new Account("north", "analyst", 0, Map.of(), null, null));
+        for (String name : RESTORED_NAMES) {
+            backUpNode(name);
+        }
+        UserFile backedUpUsers = UserFile.read(users.getFile());
+        ClusterSpec backedUpSpec = testing.clusterDirectory.readSpec();
+        users.removeUser("till");
+        users.removeUser("gone");
+        users.setUser(new Account("north", "analyst", 0, Map.of(), List.of(), null));
+        users.setUser(new Account("eve", "operator", 0, Map.of(), null, null));
+        awaitNodes(users);
+        testing.cluster.stop();
+        for (String name : RESTORED_NAMES) {
+            restoreNode(name);
+        }
+        JsonFiles.write(users.getFile(), backedUpUsers);
+        JsonFiles.write(testing.clusterDirectory.getSpecFile(), backedUpSpec);
+        testing.cluster.startNodes(List.of(getNode("hub-1"), getNode(COORDINATOR)));
+        // The restored users get a version above that of every revocation.
+        users.setUser(new Account("ana", "analyst", 0, Map.of(), null, null));
+        assertThat(readUserNames("hub-1")).contains("till", "gone", "north", "ana");
+
+        testing.cluster.startNodes(List.of(getNode("site-0"), getNode("site-1")));
+        awaitNodes(users);
+
+        for (String name : List.of("site-1", "hub-1", COORDINATOR)) {
+            assertThat(readUserNames(name)).as(name).containsExactly("carpool", "ana");
+        }
+        users.applyAccounts(backedUpSpec.users());
+        assertThat(readUserNames(COORDINATOR)).containsExactly("carpool", "till", "gone", "north");
+        assertThat(UserFile.read(users.getFile()).getEntry("till").token()).isNotEqualTo(backedUpUsers.getEntry("till").token());
+    }
+
+    private static void awaitNodes(ClusterUsers users) throws Exception {
+        while (!users.awaitNodes().isEmpty()) {
+            Thread.sleep(100);
+        }
+    }
+
+    private List<String> readUserNames(String nodeName) throws IOException {
+        return new LiveUsers(NodeFile.read(testing.clusterDirectory.getNodeFile(nodeName))).get().users().stream().map(User::name).toList();
+    }
+}
