@@ -10,8 +10,10 @@
 
 The rest has no fix while sites write offline. Take two runs in which a site receives no message from time t on, and the user is removed after t in only one. The site has the same state and inputs in both, so it answers the user's transaction alike. It must accept it in the run without the removal, at any time after t, and therefore accepts it in the other. A lease would refuse it in both. Undoing the transaction later would lose an acknowledged write. The cluster can only report that the removal is incomplete, and `remove-user` names the site.
 
+That remainder is now a documented limit with two bounds. The local lockout is [permanent](../revocation.md); it used to end at any later version of the users. And the site audits the commits of a token when it learns of its revocation.
+
 **What failed on the way:** nothing.
 
-**Cost:** The bug stays open for a removal that is made only at the coordinators.
+**Cost:** Each commit appends a line to a file, without an fsync.
 
-**Test:** `HttpServerTest.operatorRemovesAUserAtTheSiteItself` and `AccessIT.hubTellsAReturningSiteOfARemovalWhileNoCoordinatorRuns`. `AccessIT.offlineSiteRefusesARemovedUser` is expected to fail.
+**Test:** `HttpServerTest.operatorRemovesAUserAtTheSiteItself`, `CommitAuditTest`, `AccessIT.hubTellsAReturningSiteOfARemovalWhileNoCoordinatorRuns` and `AccessIT.offlineSiteAcceptsARemovedSourceUntilItReconnectsAndThenAuditsItsCommits`.

@@ -6,10 +6,10 @@
 
 **Cause:** The requested users equalled the restored ones, so the log kept its version, which was below that of the sites.
 
-**Fix:** A coordinator commits equal users too, once a site has reported a signed, later version that grants more.
+**Fix:** A coordinator commits equal users too, above the highest signed version that a site has reported.
 
 **What failed on the way:** Committing them after every restart [made a revoked token valid](unchanged_apply_revives_removed_user.md).
 
 **Cost:** A hub's reply has a new field. If every such site is offline, `cluster apply` lists them as pending, and must run again once one has connected.
 
-**Test:** `SignedStateRestoreIT.restoredUsersReplaceThoseOfTheSitesOnlyOnceASiteHasReportedAnAddedUser`.
+**Test:** `RevocationIT`.

@@ -6,10 +6,10 @@
 
 **Cause:** The fix of [stored_user_default_blocks_users](stored_user_default_blocks_users.md) skipped the validation for new values too.
 
-**Fix:** `set-user` and a topology file refuse an invalid value unless `users.json` already has it for that user.
+**Fix:** `set-user` and a topology file refuse an invalid value unless `users.json` already has it for that user. `PUT /v1/users` refuses it unless the cluster has it for that user. Commands omit a stored invalid value, so they can still publish users to restored coordinators that lack them.
 
 **What failed on the way:** Nothing.
 
-**Cost:** None. `PUT /v1/users` still accepts and ignores such a value, because commands use it to publish stored users to restored coordinators that lack them.
+**Cost:** None.
 
-**Test:** `AccountChecksTest.invalidByteaOutputIsAcceptedOnlyIfTheUserHasIt` fails without the fix. `UserSettingsApiTest.refusesANewInvalidByteaOutput` is expected to fail.
+**Test:** `AccountChecksTest.invalidByteaOutputIsAcceptedOnlyIfTheUserHasIt` and `UserSettingsApiTest.refusesANewInvalidByteaOutput` fail without the fix.

@@ -10,6 +10,6 @@
 
 **What failed on the way:** Nothing.
 
-**Cost:** `PUT /v1/users` also accepts a [new invalid default](set_user_accepts_invalid_bytea_output.md).
+**Cost:** For one release, `PUT /v1/users` also accepted a [new invalid default](set_user_accepts_invalid_bytea_output.md).
 
 **Test:** `UserDefaultsTest.acceptsAnyStoredByteaOutput` fails without the fix.

@@ -6,10 +6,10 @@
 
 **Cause:** The unchanged users got a version from the clock, which outranked the sites' record of the removal.
 
-**Fix:** Unchanged users get a new version only if a site grants more, and the reported revocations have been applied.
+**Fix:** Unchanged users get a new version only if a site grants more, and the reported revocations have been applied. Since then, [permanent revocations](../revocation.md) have replaced this fix.
 
 **What failed on the way:** Nothing.
 
 **Cost:** None.
 
-**Test:** `SignedStateRestoreIT.restoredUsersReplaceThoseOfTheSitesOnlyOnceASiteHasReportedAnAddedUser`.
+**Test:** `RevocationIT`.

@@ -82,12 +82,12 @@ public final class UserService implements AutoCloseable {
      * expectedVersion, if that is given, or already are the requested ones.
      */
     public void replaceUsers(@Nullable Long expectedVersion, List<User> requested) {
-        commitUsers(expectedVersion, getMaxSiteVersion() + 1, requested);
+        commitUsers(expectedVersion, getMaxSiteVersion(), requested);
     }
 
     /** Replaces the users after a restore, at a new version, which it returns. It also ends the restored console sessions. */
     public long confirmUsers(List<User> requested) {
-        commitUsers(null, Math.max(getUsers().version(), getMaxSiteVersion()) + 1, requested);
+        commitUsers(null, Math.max(getUsers().version() + 1, getMaxSiteVersion()), requested);
         sessions.endAllSessions();
         return users.get().version();
     }
@@ -156,7 +156,7 @@ public final class UserService implements AutoCloseable {
             }
             checkSecrets(requested, current.revocations());
             long nowMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
-            long version = Math.max(nowMicros, Math.max(minVersion, current.version() + 1));
+            long version = Math.max(nowMicros, Math.max(minVersion, current.version()) + 1);
             logged = commit(createChange(logged, current.replaceUsers(version, requested)));
             current = users.get();
         }
@@ -193,7 +193,7 @@ public final class UserService implements AutoCloseable {
             pendingAdoption = log.append(createChange(logged, newest));
             if (newest.version() == logged.version()) {
                 LOG.warn(
-                        "Revoking access that the restored query log still grants. Run cluster apply to restore the current users");
+                        "Revoking access that the restored query log still grants. Run cluster confirm-restore to restore the current users");
             }
         }
     }
