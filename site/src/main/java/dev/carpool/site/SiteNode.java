@@ -114,6 +114,7 @@ public final class SiteNode implements Node {
         routes.add("GET", "/v1/schema_status", Access.OPERATOR, _ -> HttpResponse.json(200, SchemaStatus.of(store)));
         HubLinks links = components.push(HubLinks.start(config, database, store));
         links.addRoutes(routes);
+        source.followUsers(links.getUsers());
         Supplier<SourceHealth> healthSupplier = () -> new SourceHealth(
                 store.findWriteRefusal()
                         .or(source::findUnavailableReason)

@@ -1,11 +1,11 @@
 package dev.carpool.cli.cluster;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import dev.carpool.core.Json;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.carpool.cli.cluster.ClusterSpec.Account;
+import dev.carpool.core.Json;
 import dev.carpool.transport.security.LiveUsers;
 import java.io.IOException;
 import java.net.URI;
@@ -26,7 +26,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Changes of users on a cluster of real processes. */
 class AccessIT {
@@ -206,7 +205,10 @@ class AccessIT {
         long offlineVersion;
         try {
             assertThat(users.removeUser("gone")).contains("site-1");
-            offlineVersion = Json.MAPPER.readTree(commitSale(gone).body()).get("commit_version").asLong();
+            offlineVersion = Json.MAPPER
+                    .readTree(commitSale(gone).body())
+                    .get("commit_version")
+                    .asLong();
             sendToSite(getEntry(UserFile.OPERATOR_NAME), "DELETE", "/v1/users/locked", "");
             assertThat(commitSale(locked).statusCode()).isEqualTo(401);
         } finally {
@@ -218,10 +220,12 @@ class AccessIT {
 
         assertThat(commitSale(gone).statusCode()).isEqualTo(401);
         assertThat(commitSale(locked).statusCode()).isEqualTo(401);
-        JsonNode event = testing.send(testing.cluster.readClusterFile().getNode("site-1"), "/v1/audit", null).at("/events/0");
+        JsonNode event = testing.send(testing.cluster.readClusterFile().getNode("site-1"), "/v1/audit", null)
+                .at("/events/0");
         assertThat(event.path("action").asText()).isEqualTo("token_revoked");
         assertThat(event.path("user").asText()).isEqualTo("gone");
-        assertThat(event.path("detail").asText()).contains("later_commit_count=1, first_later_commit_version=" + offlineVersion);
+        assertThat(event.path("detail").asText())
+                .contains("later_commit_count=1, first_later_commit_version=" + offlineVersion);
         users.removeUser("locked");
     }
 
@@ -251,8 +255,10 @@ class AccessIT {
                 {"changes": [{"table": "sales", "operation": "upsert", "row": {"site_id": 1, "sale_id": 1, "amount": 1}}]}""");
     }
 
-    private static HttpResponse<String> sendToSite(UserFile.Entry user, String method, String path, String body) throws Exception {
-        HttpRequest request = HttpRequest.newBuilder(URI.create(testing.cluster.readClusterFile().getNode("site-1").httpUrl() + path))
+    private static HttpResponse<String> sendToSite(UserFile.Entry user, String method, String path, String body)
+            throws Exception {
+        HttpRequest request = HttpRequest.newBuilder(URI.create(
+                        testing.cluster.readClusterFile().getNode("site-1").httpUrl() + path))
                 .header("Authorization", "Bearer " + user.token())
                 .method(method, HttpRequest.BodyPublishers.ofString(body))
                 .build();

@@ -1,5 +1,7 @@
 package dev.carpool.cli.cluster;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.carpool.cli.cluster.ClusterSpec.Account;
 import dev.carpool.core.config.User;
 import dev.carpool.transport.security.LiveUsers;
@@ -7,7 +9,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** A restore of the coordinators and hubs, after which only an offline site knows of some revocations. */
 class RevocationIT extends RestoreTestBase {
     private static final List<String> RESTORED_NAMES = List.of("hub-1", COORDINATOR);
@@ -47,7 +49,8 @@ class RevocationIT extends RestoreTestBase {
         }
         users.applyAccounts(backedUpSpec.users());
         assertThat(readUserNames(COORDINATOR)).containsExactly("carpool", "till", "gone", "north");
-        assertThat(UserFile.read(users.getFile()).getEntry("till").token()).isNotEqualTo(backedUpUsers.getEntry("till").token());
+        assertThat(UserFile.read(users.getFile()).getEntry("till").token())
+                .isNotEqualTo(backedUpUsers.getEntry("till").token());
     }
 
     private static void awaitNodes(ClusterUsers users) throws Exception {
@@ -57,6 +60,7 @@ class RevocationIT extends RestoreTestBase {
     }
 
     private List<String> readUserNames(String nodeName) throws IOException {
-        return new LiveUsers(NodeFile.read(testing.clusterDirectory.getNodeFile(nodeName))).get().users().stream().map(User::name).toList();
+        return new LiveUsers(NodeFile.read(testing.clusterDirectory.getNodeFile(nodeName)))
+                .get().users().stream().map(User::name).toList();
     }
 }

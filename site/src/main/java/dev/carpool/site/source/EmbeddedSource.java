@@ -16,6 +16,7 @@ import dev.carpool.transport.http.Access;
 import dev.carpool.transport.http.HttpRequest;
 import dev.carpool.transport.http.HttpResponse;
 import dev.carpool.transport.http.Routes;
+import dev.carpool.transport.security.LiveUsers;
 import io.micrometer.core.instrument.Metrics;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -48,7 +49,8 @@ public final class EmbeddedSource implements SiteSource {
     private final VersionedStore store;
     private final TableLoader loader;
     private final StoreOptions options;
-    private final RecoveryAudit audit;
+    private final SiteAudit audit;
+    private final CommitAudit commitAudit;
     private final @Nullable Path importDirectory;
     /** A transaction holds the read lock from its parsing to its commit, so both see one catalog. */
     private final ReadWriteLock catalogLock = new ReentrantReadWriteLock();
@@ -77,7 +79,9 @@ public final class EmbeddedSource implements SiteSource {
     record RecoveryResponse(long incarnation) {}
 
     private EmbeddedSource(VersionedStore store, TableLoader loader, StoreOptions options, NodeConfig config) {
-        this.audit = new RecoveryAudit(config);
+        this.audit = new SiteAudit(config);
+        this.commitAudit =
+                new CommitAudit(config.dataDirectory().resolve("commit-tokens.jsonl"), audit::recordRevokedToken);
         this.importDirectory = config.importDirectory();
         this.store = store;
         this.loader = loader;
@@ -148,6 +152,11 @@ public final class EmbeddedSource implements SiteSource {
     }
 
     @Override
+    public void followUsers(LiveUsers users) {
+        commitAudit.followUsers(users);
+    }
+
+    @Override
     public void close() {
         executor.close();
         store.close();
@@ -173,7 +182,12 @@ public final class EmbeddedSource implements SiteSource {
             long startNanos = System.nanoTime();
             TransactionRequest body = request.readJson(TransactionRequest.class);
             long version = store.prepareCommit(body.idempotencyKey(), body.getRequestDigest())
-                    .orElseGet(() -> parseAndCommit(body, request.getBody()));
+                    .orElseGet(() -> {
+                        long newVersion = parseAndCommit(body, request.getBody());
+                        commitAudit.recordCommit(
+                                request.getTokenSha256(), request.getUser().name(), newVersion);
+                        return newVersion;
+                    });
             Metrics.timer("carpool.site.commit").record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
             return new CommitResponse(version);
         } finally {

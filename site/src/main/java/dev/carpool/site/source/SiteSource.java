@@ -3,6 +3,7 @@ package dev.carpool.site.source;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.storage.version.VersionedStore;
 import dev.carpool.transport.http.Routes;
+import dev.carpool.transport.security.LiveUsers;
 import java.util.List;
 import java.util.Optional;
 
@@ -32,6 +33,9 @@ public interface SiteSource extends AutoCloseable {
     void changeCatalog(CatalogSnapshot catalog);
 
     void addRoutes(Routes routes);
+
+    /** Makes a source that accepts transactions audit those of revoked tokens. */
+    default void followUsers(LiveUsers users) {}
 
     @Override
     void close();
