@@ -4,13 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.carpool.cli.cluster.ClusterSpec.Account;
 import dev.carpool.core.config.User;
+import dev.carpool.core.config.UserList;
 import dev.carpool.transport.security.LiveUsers;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** A restore of the coordinators and hubs, after which only an offline site knows of some revocations. */
+/** A restore of the coordinators and hubs, after which only the sites know of some changes of the users. */
 class RevocationIT extends RestoreTestBase {
     private static final List<String> RESTORED_NAMES = List.of("hub-1", COORDINATOR);
 
@@ -51,6 +52,34 @@ class RevocationIT extends RestoreTestBase {
         assertThat(readUserNames(COORDINATOR)).containsExactly("carpool", "till", "gone", "north");
         assertThat(UserFile.read(users.getFile()).getEntry("till").token())
                 .isNotEqualTo(backedUpUsers.getEntry("till").token());
+
+        testing.membership.addSite(2, testing.writeSite(2, 2), null);
+        awaitNodes(users);
+        assertThat(readUsers("site-2")
+                        .revocations()
+                        .containsSecretOf(backedUpUsers.getEntry("gone").verifiers()))
+                .isTrue();
+    }
+
+    @Test
+    void unchangedUsersRemoveAUserThatOnlyTheSitesHave() throws Exception {
+        ClusterUsers users = new ClusterUsers(testing.clusterDirectory);
+        for (String name : RESTORED_NAMES) {
+            backUpNode(name);
+        }
+        users.setUser(new Account("eve", "operator", 0, Map.of(), null, null));
+        awaitNodes(users);
+        for (String name : RESTORED_NAMES) {
+            testing.cluster.stopNode(getNode(name));
+            restoreNode(name);
+        }
+        testing.cluster.startNodes(List.of(getNode("hub-1"), getNode(COORDINATOR)));
+
+        do {
+            users.applyAccounts(List.of());
+        } while (!users.awaitNodes().isEmpty());
+
+        assertThat(readUserNames("site-1")).containsExactly("carpool");
     }
 
     private static void awaitNodes(ClusterUsers users) throws Exception {
@@ -60,7 +89,10 @@ class RevocationIT extends RestoreTestBase {
     }
 
     private List<String> readUserNames(String nodeName) throws IOException {
-        return new LiveUsers(NodeFile.read(testing.clusterDirectory.getNodeFile(nodeName)))
-                .get().users().stream().map(User::name).toList();
+        return readUsers(nodeName).users().stream().map(User::name).toList();
+    }
+
+    private UserList readUsers(String nodeName) throws IOException {
+        return new LiveUsers(NodeFile.read(testing.clusterDirectory.getNodeFile(nodeName))).get();
     }
 }
