@@ -10,15 +10,13 @@ import org.jspecify.annotations.Nullable;
  *     nothing that the version omits. Adding it to the time at which the request was sent overestimates the age.
  * @param unreachableSites the sites whose data was read from a hub's copy while they were unreachable
  * @param copyAgeNanos at most the time from the latest copy of a site's source to this reply; null without a recent one
- * @param precedesMerge whether a site may have merged commits from before the version's time into a later version
  */
 public record Confirmation(
         long completeAtOffsetNanos,
         long latestCommitVersion,
         IntRanges unreachableSites,
-        @Nullable Long copyAgeNanos,
-        boolean precedesMerge) {
+        @Nullable Long copyAgeNanos) {
     public Confirmation(long completeAtOffsetNanos, long latestCommitVersion, IntRanges unreachableSites) {
-        this(completeAtOffsetNanos, latestCommitVersion, unreachableSites, null, false);
+        this(completeAtOffsetNanos, latestCommitVersion, unreachableSites, null);
     }
 }

@@ -3,17 +3,26 @@ package dev.carpool.protocol;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.MergeIntervals;
+import dev.carpool.core.MergedVersionException;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An error, with what the scheduler needs to recover from it.
  *
  * @param unavailableSites the unreachable sites that prevent reading the version; empty for any other error
  * @param readableVersion the newest older version at which the hub holds the unavailable sites' data, or 0
+ * @param merge the interval of a site that contains the version; null for any other error
  * @param fragmentIndex the window's fragment whose read failed, or {@link #NO_FRAGMENT}
  */
 public record Failure(
-        ErrorCode code, String message, IntRanges unavailableSites, long readableVersion, int fragmentIndex) {
+        ErrorCode code,
+        String message,
+        IntRanges unavailableSites,
+        long readableVersion,
+        MergeIntervals.@Nullable Interval merge,
+        int fragmentIndex) {
     public static final int NO_FRAGMENT = -1;
 
     /** Data exceptions, constraint violations, errors in generated SQL, and internal errors. */
@@ -21,17 +30,19 @@ public record Failure(
 
     public static Failure from(Throwable error) {
         CarpoolException exception = CarpoolException.from(error);
-        return of(exception.getCode(), exception.getMessage());
+        MergeIntervals.Interval merge =
+                exception instanceof MergedVersionException merged ? merged.getInterval() : null;
+        return new Failure(exception.getCode(), exception.getMessage(), IntRanges.EMPTY, 0, merge, NO_FRAGMENT);
     }
 
     public static Failure of(ErrorCode code, String message) {
-        return new Failure(code, message, IntRanges.EMPTY, 0, NO_FRAGMENT);
+        return new Failure(code, message, IntRanges.EMPTY, 0, null, NO_FRAGMENT);
     }
 
     public static Failure ofUnavailableSites(IntRanges sites, long readableVersion) {
         String message =
                 "Sites are unreachable: site_ids=" + sites.stream().boxed().toList();
-        return new Failure(ErrorCode.CONNECTION_FAILURE, message, sites, readableVersion, NO_FRAGMENT);
+        return new Failure(ErrorCode.CONNECTION_FAILURE, message, sites, readableVersion, null, NO_FRAGMENT);
     }
 
     /**
@@ -46,6 +57,7 @@ public record Failure(
                 canQuoteCover ? "A shared transfer failed; the hub's log has the cause" : message,
                 unavailableSites,
                 readableVersion,
+                merge,
                 index);
     }
 

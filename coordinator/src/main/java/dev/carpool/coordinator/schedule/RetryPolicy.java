@@ -2,6 +2,7 @@ package dev.carpool.coordinator.schedule;
 
 import dev.carpool.coordinator.schedule.QueryScheduler.ScheduledQuery;
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.MergeIntervals;
 import dev.carpool.core.SharingMode;
 import dev.carpool.protocol.Failure;
 import java.time.Duration;
@@ -114,6 +115,16 @@ final class RetryPolicy {
         if (!failure.unavailableSites().isEmpty()) {
             return decideUnavailable(version, failure, context);
         }
+        if (failure.merge() != null && request.pinnedVersion() == 0) {
+            // Unavailable sites have no later version, so their query reads an earlier one or waits for them.
+            return wasFallback
+                    ? decideUnavailable(
+                            version,
+                            Failure.ofUnavailableSites(
+                                    laggingSites, failure.merge().startVersion()),
+                            context)
+                    : moveAboveMerge(failure.merge(), context);
+        }
         return switch (failure.code()) {
             case CONNECTION_FAILURE, CANNOT_CONNECT_NOW, INSUFFICIENT_RESOURCES -> createRetry();
             case CHECK_VIOLATION -> ++errorCount <= MAX_VIOLATION_COUNT ? new Retry(Duration.ZERO) : new Fail();
@@ -128,6 +139,15 @@ final class RetryPolicy {
                 createBoundedRetry();
             default -> new Fail();
         };
+    }
+
+    /** Each retry passes one merge, so only the query's timeout limits their number. */
+    private Decision moveAboveMerge(MergeIntervals.Interval merge, Context context) {
+        if (!context.versions().advanceToMergeEnd(merge.endVersion())) {
+            return createRetry();
+        }
+        minVersion = Math.max(minVersion, merge.endVersion());
+        return new Retry(Duration.ZERO);
     }
 
     private Decision decideUnavailable(long version, Failure failure, Context context) {

@@ -24,6 +24,9 @@ final class VersionSequence {
     private long expiredVersion;
     private volatile long currentVersion;
 
+    /** The version that the next window takes whatever its age, if one of its queries requests it; or 0. */
+    private long mergeEndVersion;
+
     VersionSequence(EventLoop loop, ClusterClock clock, Duration interval) {
         this.clock = clock;
         this.loop = loop;
@@ -46,6 +49,21 @@ final class VersionSequence {
         expiredVersion = Math.max(currentVersion, announcedVersion);
     }
 
+    /**
+     * Makes the end of a site's merge the current version, unless that is later already. A new version could lie inside the
+     * site's next merge, and so on for as long as its DDL lasts. Returns false if {@code endVersion} is implausible.
+     */
+    boolean advanceToMergeEnd(long endVersion) {
+        if (!observeCommit(endVersion)) {
+            return false;
+        }
+        if (endVersion >= currentVersion) {
+            currentVersion = endVersion;
+            mergeEndVersion = endVersion;
+        }
+        return true;
+    }
+
     /** Returns the version for a window. It moves on when it is below requestedVersion, or too old without an announced successor. */
     long chooseVersion(long requestedVersion) {
         discardUnclosableVersions();
@@ -53,9 +71,11 @@ final class VersionSequence {
         if (isAnnouncing() && (currentVersion < minVersion || getAgeNanos(announcedVersion) >= announcementWaitNanos)) {
             useAnnouncedVersion();
         }
+        boolean isMergeEnd = currentVersion == mergeEndVersion && currentVersion == requestedVersion;
+        mergeEndVersion = 0;
         if (currentVersion == 0
                 || currentVersion < minVersion
-                || (!isAnnouncing() && getAgeNanos(currentVersion) >= intervalNanos)) {
+                || (!isAnnouncing() && !isMergeEnd && getAgeNanos(currentVersion) >= intervalNanos)) {
             currentVersion = createVersion(minVersion);
         }
         return currentVersion;
@@ -96,9 +116,10 @@ final class VersionSequence {
      * add to an answer's age, because the sites' confirmations bound the age independently.
      */
     long getChosenAtNanos(long version) {
-        Long nanos = chosenAtNanos.get(version);
-        return nanos != null
-                ? nanos
+        // The bounds of a merge were not chosen, but omit no more than an earlier version does.
+        Map.Entry<Long, Long> chosen = chosenAtNanos.floorEntry(version);
+        return chosen != null
+                ? chosen.getValue()
                 : loop.getNanos() - TimeUnit.MICROSECONDS.toNanos(Math.max(0, clock.getEpochMicros() - version));
     }
 

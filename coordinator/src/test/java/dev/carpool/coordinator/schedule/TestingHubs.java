@@ -3,6 +3,8 @@ package dev.carpool.coordinator.schedule;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.MergeIntervals;
+import dev.carpool.core.MergedVersionException;
 import dev.carpool.core.SourceHealth;
 import dev.carpool.core.config.Topology;
 import dev.carpool.core.expression.Expression;
@@ -41,6 +43,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -89,6 +92,9 @@ final class TestingHubs implements HubCaller {
     final Map<Integer, Duration> siteClockOffsets = new HashMap<>();
     /** The sites whose offset in {@link #siteClockOffsets} the hubs know. */
     IntRanges sitesWithReportedClock = IntRanges.EMPTY;
+
+    /** A site's merges once it has closed a version. */
+    BiFunction<Integer, Long, MergeIntervals> merges = (_, _) -> MergeIntervals.EMPTY;
 
     double lossProbability;
     Duration transferTime = Duration.ofMillis(40);
@@ -573,6 +579,11 @@ final class TestingHubs implements HubCaller {
         sites.stream()
                 .filter(site -> !offlineSites.contains(site))
                 .forEach(site -> closedVersions.merge(site, version, Math::max));
+        try {
+            sites.forEach(site -> merges.apply(site, version).checkReadable(site, version));
+        } catch (MergedVersionException e) {
+            return Optional.of(Failure.from(e));
+        }
         IntRanges missing = IntRanges.from(
                 sites.stream().mapToInt(site -> site).filter(site -> closedVersions.getOrDefault(site, 0L) < version));
         return missing.stream()

@@ -147,8 +147,19 @@ final class TestingSimulation {
     }
 
     Submission submit(CompiledQuery compiled, ExplainMode mode, long minVersion) {
+        return submit(compiled, mode, minVersion, 0);
+    }
+
+    Submission submit(CompiledQuery compiled, ExplainMode mode, long minVersion, long pinnedVersion) {
         Submission submission = new Submission(new ScheduledQuery(
-                submissions.size() + 1, userName, compiled, mode, minVersion, 0, TIMEOUT, REQUESTED_TIMEOUT));
+                submissions.size() + 1,
+                userName,
+                compiled,
+                mode,
+                minVersion,
+                pinnedVersion,
+                TIMEOUT,
+                REQUESTED_TIMEOUT));
         submissions.add(submission);
         execute(submission);
         return submission;

@@ -170,7 +170,7 @@ final class QueryExecution {
         if (limit == null) {
             return false;
         }
-        if (freshness.mayOmitCommitBeforeCopy() || freshness.precedesMerge()) {
+        if (freshness.mayOmitCommitBeforeCopy()) {
             return true;
         }
         long confirmationAgeNanos = receivedAtNanos - freshness.completeAtNanos();

@@ -55,8 +55,7 @@ final class Replies {
                 freshness.completeAtNanos() - receivedAtNanos,
                 freshness.latestCommitVersion(),
                 freshness.unreachableSites(),
-                freshness.copiedAtNanos() == null ? null : System.nanoTime() - freshness.copiedAtNanos(),
-                freshness.precedesMerge());
+                freshness.copiedAtNanos() == null ? null : System.nanoTime() - freshness.copiedAtNanos());
     }
 
     static Freshness toFreshness(Confirmation confirmation, long sentAtNanos) {
@@ -64,8 +63,7 @@ final class Replies {
                 sentAtNanos + confirmation.completeAtOffsetNanos(),
                 confirmation.latestCommitVersion(),
                 confirmation.unreachableSites(),
-                confirmation.copyAgeNanos() == null ? null : System.nanoTime() - confirmation.copyAgeNanos(),
-                confirmation.precedesMerge());
+                confirmation.copyAgeNanos() == null ? null : System.nanoTime() - confirmation.copyAgeNanos());
     }
 
     static <T> CompletableFuture<List<T>> concatenateAll(List<CompletableFuture<List<T>>> futures) {

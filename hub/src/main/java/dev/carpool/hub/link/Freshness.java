@@ -11,26 +11,18 @@ import org.jspecify.annotations.Nullable;
  * @param latestCommitVersion the highest commit version that the sites reported
  * @param unreachableSites the sites whose data was read from a hub's copy while they were unreachable
  * @param copiedAtNanos an instant after the latest copy of a site's source; null if there was none recently
- * @param precedesMerge whether a site may have merged commits from before the version's time into a later version
  */
 public record Freshness(
         long completeAtNanos,
         long latestCommitVersion,
         IntRanges unreachableSites,
-        @Nullable Long copiedAtNanos,
-        boolean precedesMerge) {
+        @Nullable Long copiedAtNanos) {
     public Freshness(long completeAtNanos, long latestCommitVersion, IntRanges unreachableSites) {
-        this(completeAtNanos, latestCommitVersion, unreachableSites, null, false);
-    }
-
-    /** Describes the confirmation of one site. */
-    public Freshness(long completeAtNanos, long latestCommitVersion, boolean precedesMerge) {
-        this(completeAtNanos, latestCommitVersion, IntRanges.EMPTY, null, precedesMerge);
+        this(completeAtNanos, latestCommitVersion, unreachableSites, null);
     }
 
     public Freshness addUnreachableSites(IntRanges sites) {
-        return new Freshness(
-                completeAtNanos, latestCommitVersion, unreachableSites.union(sites), copiedAtNanos, precedesMerge);
+        return new Freshness(completeAtNanos, latestCommitVersion, unreachableSites.union(sites), copiedAtNanos);
     }
 
     public Freshness merge(Freshness other) {
@@ -38,8 +30,7 @@ public record Freshness(
                         completeAtNanos - other.completeAtNanos < 0 ? completeAtNanos : other.completeAtNanos,
                         Math.max(latestCommitVersion, other.latestCommitVersion),
                         unreachableSites.union(other.unreachableSites),
-                        copiedAtNanos,
-                        precedesMerge || other.precedesMerge)
+                        copiedAtNanos)
                 .withCopy(other.copiedAtNanos);
     }
 
@@ -47,7 +38,7 @@ public record Freshness(
     public Freshness withCopy(@Nullable Long nanos) {
         return nanos == null || (copiedAtNanos != null && copiedAtNanos - nanos >= 0)
                 ? this
-                : new Freshness(completeAtNanos, latestCommitVersion, unreachableSites, nanos, precedesMerge);
+                : new Freshness(completeAtNanos, latestCommitVersion, unreachableSites, nanos);
     }
 
     /** A copy has lost the min_version of its rows, which can name any commit that another site made before it. */

@@ -192,8 +192,7 @@ final class LocalReferences {
     }
 
     void addConfirmation(long version, long completeAtNanos, ChangeReport report) {
-        confirmations.put(
-                version, new Freshness(completeAtNanos, report.latestCommitVersion(), report.precedesMerge()));
+        confirmations.put(version, new Freshness(completeAtNanos, report.latestCommitVersion(), IntRanges.EMPTY));
         if (confirmations.size() > MAX_CONFIRMATION_COUNT) {
             confirmations.pollFirstEntry();
         }

@@ -3,6 +3,7 @@ package dev.carpool.hub.link;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.MergeIntervals;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.TableSchema;
@@ -53,6 +54,7 @@ final class ReferenceCopy {
                     .thenComparing(projection -> projection.columns().getLast()));
     private volatile long baseVersion;
     private volatile long toVersion;
+    private volatile MergeIntervals merges = MergeIntervals.EMPTY;
 
     /** Complete exports start no earlier than this, since the history before it has been too large. */
     private volatile long minExportVersion;
@@ -102,6 +104,10 @@ final class ReferenceCopy {
 
     long getToVersion() {
         return toVersion;
+    }
+
+    MergeIntervals getMerges() {
+        return merges;
     }
 
     Collection<HistoryTable> getTables() {
@@ -164,6 +170,7 @@ final class ReferenceCopy {
                 }
             });
         }
+        merges = merges.union(report.merges());
         toVersion = newToVersion;
     }
 
@@ -171,11 +178,15 @@ final class ReferenceCopy {
      * Returns the signed rows of all tables up to laterVersion: the changes after fromVersion or, if that is before
      * baseVersion, a complete copy.
      */
-    ChangeReport exportReport(
-            long fromVersion, long laterVersion, long latestCommitVersion, long omittedAgeMs, boolean precedesMerge) {
+    ChangeReport exportReport(long fromVersion, long laterVersion, long latestCommitVersion, long omittedAgeMs) {
         Export export = exportWithinLimit(fromVersion, laterVersion, MAX_EXPORT_BYTES);
         return new ChangeReport(
-                latestCommitVersion, omittedAgeMs, export.baseVersion(), layout, export.tables(), precedesMerge);
+                latestCommitVersion,
+                omittedAgeMs,
+                export.baseVersion(),
+                layout,
+                export.tables(),
+                merges.selectFrom(fromVersion));
     }
 
     /** Like {@link #exportReport} without a confirmation, but throws if the history is too large. */
@@ -183,7 +194,7 @@ final class ReferenceCopy {
         long oldestVersion = baseVersion;
         Export export = exportTables(
                 fromVersion, fromVersion < oldestVersion ? oldestVersion : 0, laterVersion, MAX_EXPORT_BYTES);
-        return new ChangeReport(0, 0, export.baseVersion(), layout, export.tables());
+        return new ChangeReport(0, 0, export.baseVersion(), layout, export.tables(), merges.selectFrom(fromVersion));
     }
 
     /** Falls back on a copy without history if the rows exceed {@code maxBytes} or DuckDB's memory. */

@@ -34,9 +34,11 @@ import org.slf4j.LoggerFactory;
  */
 final class ReferenceFiles {
     private static final Logger LOG = LoggerFactory.getLogger(ReferenceFiles.class);
-    private static final int FORMAT_VERSION = 2;
 
-    /** It has the same fields, but may have kept the wrong one of 0 and -0 in a table without a key. */
+    /** The earlier versions have no merges. */
+    private static final int FORMAT_VERSION = 3;
+
+    /** It may have kept the wrong one of 0 and -0 in a table without a key. */
     private static final int FIRST_FORMAT_VERSION = 1;
 
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
@@ -68,7 +70,7 @@ final class ReferenceFiles {
         boolean hasKeylessFloats = catalog.tables().stream()
                 .anyMatch(table ->
                         table.isReference() && table.primaryKey().isEmpty() && HistoryTable.hasFloats(table.columns()));
-        int minFormatVersion = hasKeylessFloats ? FORMAT_VERSION : FIRST_FORMAT_VERSION;
+        int minFormatVersion = hasKeylessFloats ? FIRST_FORMAT_VERSION + 1 : FIRST_FORMAT_VERSION;
         return readPart(copyFile, minFormatVersion).stream()
                 .flatMap(copy -> Stream.concat(
                         Stream.of(copy),

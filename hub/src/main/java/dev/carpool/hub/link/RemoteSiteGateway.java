@@ -143,7 +143,7 @@ final class RemoteSiteGateway implements SiteGateway {
                 confirmation.report().tables().stream()
                         .collect(Collectors.toMap(
                                 TableReport::table, table -> new TableChanges(table.dates(), table.chunks()))),
-                confirmation.report().precedesMerge()));
+                confirmation.report().merges()));
         var _ = result.whenComplete((_, _) -> confirmed.cancel(false));
         return result;
     }

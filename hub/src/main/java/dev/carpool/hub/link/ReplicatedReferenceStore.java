@@ -105,7 +105,10 @@ final class ReplicatedReferenceStore implements ReferenceStore {
 
     @Override
     public CompletableFuture<ReferenceSnapshot> open(long version) {
-        return openSnapshot(version, true).thenApply(snapshot -> snapshot);
+        return openSnapshot(version, true).thenApply(snapshot -> {
+            snapshot.source().getMerges().checkReadable(REFERENCE_SITE_ID, version);
+            return snapshot;
+        });
     }
 
     /** Returns the stamp of a transfer that reads some projections, up to a version. */
@@ -141,8 +144,7 @@ final class ReplicatedReferenceStore implements ReferenceStore {
                         : 0,
                 toVersion,
                 freshness.map(Freshness::latestCommitVersion).orElse(0L),
-                ageMs,
-                freshness.filter(Freshness::precedesMerge).isPresent()));
+                ageMs));
         return new PeerResponse(current.getIncarnation(), toVersion, report.encode(catalog, toVersion));
     }
 

@@ -1,6 +1,7 @@
 package dev.carpool.hub.link;
 
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.MergeIntervals;
 import dev.carpool.core.SourceHealth;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.statistics.TableStatistics;
@@ -102,16 +103,17 @@ public interface SiteGateway {
      * @param completeAtNanos an instant, on this hub's System.nanoTime, before which the site committed nothing that
      *     the version omits
      * @param changes only the tables that changed
+     * @param merges those that contain the request's fromVersion or a later version
      */
     record SiteAdvance(
             long incarnation,
             long latestCommitVersion,
             long completeAtNanos,
             Map<String, TableChanges> changes,
-            boolean precedesMerge) {
+            MergeIntervals merges) {
         public SiteAdvance(
                 long incarnation, long latestCommitVersion, long completeAtNanos, Map<String, TableChanges> changes) {
-            this(incarnation, latestCommitVersion, completeAtNanos, changes, false);
+            this(incarnation, latestCommitVersion, completeAtNanos, changes, MergeIntervals.EMPTY);
         }
     }
 

@@ -347,7 +347,6 @@ final class SiteStore {
         return (advance.incarnation() == current.incarnation() ? current : SiteState.createEmpty(advance.incarnation()))
                 .addConfirmation(
                         version,
-                        new Freshness(
-                                advance.completeAtNanos(), advance.latestCommitVersion(), advance.precedesMerge()));
+                        new Freshness(advance.completeAtNanos(), advance.latestCommitVersion(), IntRanges.EMPTY));
     }
 }

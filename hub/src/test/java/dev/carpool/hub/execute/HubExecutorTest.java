@@ -160,25 +160,6 @@ class HubExecutorTest {
     }
 
     @Test
-    void anAnswerThatPrecedesAMergeIsOutdated() {
-        hubs.get("hub-2").precedesMerge = true;
-        openWindow(2, IntRanges.of(4));
-
-        assertThat(startQuery(2, SUM_SQL, new RunQuery.AgeLimit(0, TimeUnit.HOURS.toNanos(1), true))
-                        .join())
-                .isEqualTo(new RunQuery.Outdated(77));
-    }
-
-    @Test
-    @ExpectedToFail(value = "repair_reorders_commits_across_sites", withExceptions = AssertionError.class)
-    void aFixedVersionThatPrecedesAMergeIsNotRead() {
-        hubs.get("hub-2").precedesMerge = true;
-        openWindow(2, IntRanges.of(4));
-
-        assertThat(startQuery(2, SUM_SQL, null).join()).isInstanceOf(RunQuery.Failed.class);
-    }
-
-    @Test
     void reportsTheOldestConfirmationOfAllHubs() {
         RunQuery.Completed completed =
                 (RunQuery.Completed) startQuery(1, SUM_SQL, null).join();

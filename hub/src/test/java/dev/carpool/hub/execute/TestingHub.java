@@ -61,7 +61,7 @@ final class TestingHub implements AggregateStore, ReferenceStore, SiteGateway, A
     final List<Map.Entry<IntRanges, Long>> advances = new CopyOnWriteArrayList<>();
     volatile long clockOffsetNanos;
     volatile Long copiedAtNanos;
-    volatile boolean precedesMerge;
+
     volatile IntRanges unreachableSites = IntRanges.EMPTY;
 
     /** Reads complete once this does. */
@@ -217,9 +217,7 @@ final class TestingHub implements AggregateStore, ReferenceStore, SiteGateway, A
             long completeAtNanos =
                     getNanoTime() - TimeUnit.MINUTES.toNanos(fragment.sites().getStart(0));
             return readGate.thenApply(_ -> new FragmentCells(
-                    chunks,
-                    fragment.sites().getSize(),
-                    new Freshness(completeAtNanos, 77, unreachableSites, null, precedesMerge)));
+                    chunks, fragment.sites().getSize(), new Freshness(completeAtNanos, 77, unreachableSites, null)));
         }
 
         @Override

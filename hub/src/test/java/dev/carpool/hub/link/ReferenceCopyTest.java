@@ -58,7 +58,7 @@ class ReferenceCopyTest {
                         .hasSameElementsAs(TestingLinkCluster.queryRows(
                                 database, source.getTable("suppliers").getSnapshotSql(11)));
             }
-            assertThat(source.exportReport(0, 12, 10, 0, false).baseVersion())
+            assertThat(source.exportReport(0, 12, 10, 0).baseVersion())
                     .as("a later copy for a peer skips the history that was too large")
                     .isEqualTo(10);
             assertThat(source.exportWithinLimit(9, 12, 100_000).baseVersion()).isZero();

@@ -3,6 +3,7 @@ package dev.carpool.hub.store;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.MergeIntervals;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.catalog.TableSchema;
@@ -71,6 +72,7 @@ final class TestingGateway implements SiteGateway, ReferenceStore {
 
     volatile IntRanges connectedSites;
     volatile long oldestVersion;
+    volatile MergeIntervals merges = MergeIntervals.EMPTY;
 
     /** The name under which the sites store their sales. */
     volatile String salesName = "sales";
@@ -139,9 +141,8 @@ final class TestingGateway implements SiteGateway, ReferenceStore {
                     sources.incarnations.get(siteId),
                     sources.getVersion(),
                     clock.getAsLong(),
-                    changes.isEmpty()
-                            ? Map.of()
-                            : Map.of(salesName, new TableChanges(dates, countBytes(encode(rows)))));
+                    changes.isEmpty() ? Map.of() : Map.of(salesName, new TableChanges(dates, countBytes(encode(rows)))),
+                    merges.selectFrom(fromVersion));
         });
     }
 

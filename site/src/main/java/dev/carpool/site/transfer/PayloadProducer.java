@@ -3,6 +3,7 @@ package dev.carpool.site.transfer;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.MergeIntervals;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.ColumnStates;
 import dev.carpool.core.config.ClusterSettings;
@@ -149,7 +150,7 @@ final class PayloadProducer {
                 : callOn(pools.getChangeExecutor(), () -> readChanges(advance, requester));
         SiteScanner.checkIncarnation(closed.incarnation(), requester.getIncarnation());
         ChangeReport report =
-                new ChangeReport(closed.latestCommitVersion(), omittedAgeMs, 0, layout, tables, closed.precedesMerge());
+                new ChangeReport(closed.latestCommitVersion(), omittedAgeMs, 0, layout, tables, MergeIntervals.EMPTY);
         return spoolBytes(
                 advance.transfersRows()
                         ? callOn(pools.getChangeExecutor(), () -> stream.encode(report, advance, catalog))
@@ -173,7 +174,7 @@ final class PayloadProducer {
                                     baseVersion,
                                     layout,
                                     List.of(),
-                                    closed.precedesMerge())
+                                    MergeIntervals.EMPTY)
                             .encode(catalog, copy.toVersion()));
                     encoder.writeTables(stored, reader, baseVersion, copy, output);
                 }));

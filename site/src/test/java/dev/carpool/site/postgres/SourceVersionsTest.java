@@ -31,23 +31,6 @@ class SourceVersionsTest extends TestingSourceBase {
     }
 
     @Test
-    void reportsThatAVersionPrecedesAMerge() throws SQLException {
-        createSite("CREATE TABLE t (id int PRIMARY KEY, amount int)");
-        site.startAndAwait();
-        site.execute("INSERT INTO t VALUES (1, 1)");
-        assertThat(site.source.getStore().closeVersion(site.awaitVersion() - 1).precedesMerge())
-                .isFalse();
-
-        site.execute("ALTER TABLE t ALTER amount TYPE int USING amount + 1");
-        long mergeVersion = site.awaitVersion();
-
-        assertThat(site.source.getStore().closeVersion(mergeVersion - 1).precedesMerge())
-                .isTrue();
-        assertThat(site.source.getStore().closeVersion(mergeVersion).precedesMerge())
-                .isFalse();
-    }
-
-    @Test
     void repairVersionFollowsItsDdlWithoutAFreeSlot() throws SQLException {
         createSite("CREATE TABLE t (id int PRIMARY KEY, amount int)");
         site.startAndAwait();

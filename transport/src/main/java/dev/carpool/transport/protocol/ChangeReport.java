@@ -3,12 +3,14 @@ package dev.carpool.transport.protocol;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.MergeIntervals;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.transport.codec.ChunkCodec;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param baseVersion for a copy of the tables, the version at which its initial rows are inserted; otherwise 0
  * @param layout null unless the tables are the reference tables
  * @param tables only the tables that changed
- * @param precedesMerge whether the source may have merged commits from before the version's time into a later version
+ * @param merges those that contain the version from which the changes start, or a later one
  */
 public record ChangeReport(
         long latestCommitVersion,
@@ -26,9 +28,14 @@ public record ChangeReport(
         long baseVersion,
         @Nullable ReferenceLayout layout,
         List<TableReport> tables,
-        boolean precedesMerge) {
+        MergeIntervals merges) {
     private static final int LAYOUT_FLAG = 1;
     private static final int MERGE_FLAG = 2;
+
+    public ChangeReport {
+        // The stored reference copies of formats 1 and 2 have no merges.
+        merges = Objects.requireNonNullElse(merges, MergeIntervals.EMPTY);
+    }
 
     public ChangeReport(
             long latestCommitVersion,
@@ -36,7 +43,7 @@ public record ChangeReport(
             long baseVersion,
             @Nullable ReferenceLayout layout,
             List<TableReport> tables) {
-        this(latestCommitVersion, omittedAgeMs, baseVersion, layout, tables, false);
+        this(latestCommitVersion, omittedAgeMs, baseVersion, layout, tables, MergeIntervals.EMPTY);
     }
 
     /**
@@ -68,7 +75,14 @@ public record ChangeReport(
         WireWriter output = new WireWriter(Math.toIntExact(chunkBytes + chunkBytes / 64));
         output.writeSigned(latestCommitVersion - toVersion);
         output.writeUnsigned(omittedAgeMs);
-        output.writeUnsigned((layout == null ? 0 : LAYOUT_FLAG) | (precedesMerge ? MERGE_FLAG : 0));
+        boolean hasMerges = !merges.intervals().isEmpty();
+        output.writeUnsigned((layout == null ? 0 : LAYOUT_FLAG) | (hasMerges ? MERGE_FLAG : 0));
+        if (hasMerges) {
+            output.writeList(merges.intervals(), (writer, interval) -> {
+                writer.writeUnsigned(interval.startVersion());
+                writer.writeUnsigned(interval.endVersion());
+            });
+        }
         if (layout != null) {
             output.writeUnsigned(baseVersion);
             layout.write(output);
@@ -82,6 +96,10 @@ public record ChangeReport(
         long latestCommitVersion = input.readSigned() + toVersion;
         long omittedAgeMs = input.readUnsigned();
         long flags = input.readUnsigned();
+        MergeIntervals merges = (flags & MERGE_FLAG) == 0
+                ? MergeIntervals.EMPTY
+                : new MergeIntervals(input.readList(
+                        reader -> new MergeIntervals.Interval(reader.readUnsigned(), reader.readUnsigned())));
         boolean hasLayout = (flags & LAYOUT_FLAG) != 0;
         long baseVersion = hasLayout ? input.readUnsigned() : 0;
         ReferenceLayout layout = hasLayout ? ReferenceLayout.read(input) : null;
@@ -105,11 +123,6 @@ public record ChangeReport(
             }
         }
         return new ChangeReport(
-                latestCommitVersion,
-                omittedAgeMs,
-                baseVersion,
-                layout,
-                List.copyOf(tables.values()),
-                (flags & MERGE_FLAG) != 0);
+                latestCommitVersion, omittedAgeMs, baseVersion, layout, List.copyOf(tables.values()), merges);
     }
 }

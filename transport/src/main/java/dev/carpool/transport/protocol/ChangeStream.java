@@ -75,7 +75,7 @@ public final class ChangeStream {
         Outline outline = new Outline(
                 loggedTables,
                 ByteBuffer.wrap(
-                        new ChangeReport(0, 0, 0, report.layout(), tables, report.precedesMerge()).encode(catalog, 0)));
+                        new ChangeReport(0, 0, 0, report.layout(), tables, report.merges()).encode(catalog, 0)));
         boolean hasChunks = tables.stream().anyMatch(table -> !table.chunks().isEmpty());
         WireWriter output = new WireWriter();
         output.writeSigned(report.latestCommitVersion() - getLastVersion(loggedRows, request));
@@ -121,7 +121,7 @@ public final class ChangeStream {
                 0,
                 report.layout(),
                 tables,
-                report.precedesMerge());
+                report.merges());
     }
 
     /** The site's latest commit is usually the last logged one. */
