@@ -18,11 +18,13 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link SiteState} with its segments named by id: what a hub writes to its disk, and sends to the standby.
  *
  * @param createdAtMs the Unix time from which the ages of the confirmations count back
+ * @param writerNanos the same instant on the monotonic clock of the writer's machine; null in earlier releases
  * @param aggregates the segment ids of each revision, in the order of {@link AggregateRevision#streamSegments}
  */
 record SiteManifest(
@@ -32,6 +34,7 @@ record SiteManifest(
         long headVersion,
         long discardedVersion,
         long createdAtMs,
+        @Nullable Long writerNanos,
         List<ConfirmationEntry> confirmations,
         Map<String, TableEntry> tables,
         ChangedDates changedDates,
@@ -66,6 +69,7 @@ record SiteManifest(
                 state.headVersion(),
                 state.discardedVersion(),
                 services.wallClock().millis(),
+                nowNanos,
                 state.confirmations().entrySet().stream()
                         .map(entry -> new ConfirmationEntry(
                                 entry.getKey(),
@@ -127,10 +131,13 @@ record SiteManifest(
      * @param createdAtNanos an instant on this hub's monotonic clock that is not after the creation of this manifest
      */
     SiteState createState(Map<Long, Segment> segments, long createdAtNanos, boolean isRestored) {
+        // The monotonic clock outlives a process, and cannot be set back. A reboot only makes writerNanos too late.
+        long baseNanos =
+                isRestored && writerNanos != null && writerNanos - createdAtNanos < 0 ? writerNanos : createdAtNanos;
         NavigableMap<Long, SiteConfirmation> restored = new TreeMap<>();
         for (ConfirmationEntry entry : confirmations) {
             Freshness freshness =
-                    new Freshness(createdAtNanos - entry.ageNanos(), entry.latestCommitVersion(), IntRanges.EMPTY);
+                    new Freshness(baseNanos - entry.ageNanos(), entry.latestCommitVersion(), IntRanges.EMPTY);
             restored.put(entry.version(), new SiteConfirmation(freshness, isRestored));
         }
         Map<String, TableReplica> replicas = new HashMap<>();

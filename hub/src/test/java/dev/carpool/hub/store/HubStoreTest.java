@@ -543,6 +543,21 @@ class HubStoreTest {
     }
 
     @Test
+    void restoredDataKeepsItsAgeIfTheWallClockIsSetBack() {
+        startHub(TestingHub.COLUMNS);
+        Duration downtime = Duration.ofHours(1);
+        // The monotonic clock of the next hub starts at 0, and the wall clock does not move.
+        hub.nanos.set(-downtime.toNanos());
+        hub.verifyRead(FINE_SLICE, 1);
+        restartHub(TestingHub.COLUMNS);
+        hub.gateway.connectedSites = IntRanges.of(2, 3);
+
+        assertThat(Duration.ofNanos(hub.nanos.get()
+                        - hub.verifyRead(FINE_SLICE, 1).freshness().completeAtNanos()))
+                .isGreaterThanOrEqualTo(downtime);
+    }
+
+    @Test
     void filesOfAnEarlierIncarnationAreNotServedAtTheirOwnVersion() {
         startHub(TestingHub.COLUMNS);
         long version = sources.insert(2, 3);
