@@ -32,7 +32,7 @@ class UpgradeIT {
     Path directory;
 
     @ParameterizedTest
-    @CsvSource({"720d456, 1735689611243613", "0ee5987, 1735689612361365", "9749675, 1735689620528485"})
+    @CsvSource({"720d456, 1735689611243613", "0ee5987, 1735689612361365", "9749675, 1735689620528485", "77df4f52, 1735689612357645"})
     void opensWholeAndChangesItsSchemaBeforeTheLastSiteIsUpgraded(String release, long submittedMinVersion)
             throws Exception {
         ClusterDirectory files = extractCluster(release);
@@ -102,9 +102,10 @@ class UpgradeIT {
         }
     }
 
-    @Test
-    void keepsUsersAndViews() throws Exception {
-        extractCluster("9749675");
+    @ParameterizedTest
+    @CsvSource({"9749675", "77df4f52"})
+    void keepsUsersAndViews(String release) throws Exception {
+        extractCluster(release);
         try (TestingCluster chain = new TestingCluster(directory);
                 HttpClient client = HttpClient.newHttpClient()) {
             ClusterFile nodes = chain.cluster.readClusterFile();
