@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param addedVersion the catalog version that added the column to an existing table; otherwise 0
  * @param initialValue the default with which the column was added, which an embedded site gives to its earlier rows
  * @param timePrecision the fractional digits that a new time, timestamp or interval may have, if the type declares under 6
- * @param defaultError why a declared constant default has no value here, so that a row cannot omit the column
+ * @param defaultError why a declared default or generation expression has no value here, so that a row cannot omit the column
  */
 public record ColumnSchema(
         String name,

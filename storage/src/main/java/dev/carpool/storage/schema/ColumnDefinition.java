@@ -31,7 +31,7 @@ final class ColumnDefinition {
     @Nullable
     String unsupportedItem;
 
-    /** Why the constant default cannot be applied; null if it can. */
+    /** Why the default cannot be applied; null if it can. */
     @Nullable
     String defaultError;
 
@@ -73,6 +73,10 @@ final class ColumnDefinition {
                 readDefault(tokens, types);
                 skipExpression(tokens, types);
             } else {
+                if (tokens.isAtAny("generated")) {
+                    defaultValue = null;
+                    defaultError = "Carpool does not compute a generated column";
+                }
                 skipConstraint(tokens);
             }
         }
@@ -173,7 +177,7 @@ final class ColumnDefinition {
         try {
             defaultValue = type == null
                     ? null
-                    : ConstantDefaults.find(tokens, types, this).orElse(null);
+                    : ConstantDefaults.evaluateDefault(tokens, types, this);
         } catch (CarpoolException e) {
             defaultError = e.getMessage();
         }

@@ -26,12 +26,6 @@ final class ConstantDefaults {
     private static final SqlType NUMERIC = SqlType.numeric(0, SqlType.VARIABLE_SCALE);
     private static final SqlType BPCHAR = SqlType.character(ValueParser.MAX_TEXT_LENGTH);
     private static final Pattern RELATIVE_TIME = Pattern.compile("(?i)\\s*(now|today|tomorrow|yesterday)\\b.*");
-    private static final Pattern VALUE_FUNCTION =
-            Pattern.compile("current_\\w+|localtime(stamp)?|(session_|system_)?user");
-
-    /** The keywords that may precede a parenthesis without naming a function. */
-    private static final Pattern OPERATOR_KEYWORD = Pattern.compile(
-            "all|and|any|between|case|cast|else|escape|from|i?like|in|not|operator|or|row|some|symmetric|then|to|when|zone");
 
     private final DdlCursor tokens;
     private final ColumnTypes types;
@@ -49,11 +43,11 @@ final class ConstantDefaults {
     }
 
     /**
-     * Returns the value of the expression at the cursor, which does not move; empty if it calls a function.
+     * Returns the value of the constant at the cursor, which does not move.
      *
-     * @throws CarpoolException for a constant that cannot be evaluated, or that the column cannot hold
+     * @throws CarpoolException for any other expression, and for a value that the column cannot hold
      */
-    static Optional<ColumnSchema.DefaultValue> find(DdlCursor cursor, ColumnTypes types, ColumnDefinition column) {
+    static ColumnSchema.DefaultValue evaluateDefault(DdlCursor cursor, ColumnTypes types, ColumnDefinition column) {
         ConstantDefaults parser = new ConstantDefaults(cursor.copyListItem(), types);
         Value value = parser.castValue(parser.readExpression(), column, false);
         if (parser.isConstant && parser.tokens.isAtAny("to")) {
@@ -61,37 +55,13 @@ final class ConstantDefaults {
                     ErrorCode.FEATURE_NOT_SUPPORTED, "Carpool does not evaluate a range of interval fields");
         }
         if (!parser.isConstant || !ColumnDefinition.isConstraintStartOrEnd(parser.tokens.peek())) {
-            if (callsFunction(cursor.copyListItem(), types)) {
-                return Optional.empty();
-            }
             throw new CarpoolException(
-                    ErrorCode.FEATURE_NOT_SUPPORTED, "Carpool does not evaluate one of its operators");
+                    ErrorCode.FEATURE_NOT_SUPPORTED, "Carpool evaluates only literals, casts, arrays and the operators +, -, * and ||");
         }
         if (parser.error != null) {
             throw new CarpoolException(ErrorCode.FEATURE_NOT_SUPPORTED, parser.error);
         }
-        return Optional.of(new ColumnSchema.DefaultValue(value.text));
-    }
-
-    /** Returns whether a call or a relative time, such as 'now', precedes the next constraint with parentheses. */
-    private static boolean callsFunction(DdlCursor tokens, ColumnTypes types) {
-        while (!tokens.isAtEnd() && !tokens.isAtAny("constraint", "check", "primary", "references", "unique")) {
-            Token token = tokens.next();
-            if (token.isAnyOf("::", "as")) {
-                types.readType(tokens);
-            } else if (token.isIdentifier()
-                    ? isFunctionName(token, tokens.peek())
-                    : RELATIVE_TIME.matcher(token.text()).matches()) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    private static boolean isFunctionName(Token identifier, Token next) {
-        return next.is("(")
-                ? !OPERATOR_KEYWORD.matcher(identifier.text()).matches()
-                : VALUE_FUNCTION.matcher(identifier.text()).matches();
+        return new ColumnSchema.DefaultValue(value.text);
     }
 
     private Value readExpression() {

@@ -100,7 +100,7 @@ class SchemaParserTest {
                 .containsExactly(new TableSchema(
                                 "regions",
                                 List.of(
-                                        new ColumnSchema("id", SqlType.INTEGER, false),
+                                        new ColumnSchema("id", SqlType.INTEGER, false).withDefaultError("Carpool evaluates only literals, casts, arrays and the operators +, -, * and ||"),
                                         new ColumnSchema("size", SqlType.numeric(8, 2), true)),
                                 List.of("id"),
                                 null)
@@ -210,37 +210,37 @@ class SchemaParserTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            boolean DEFAULT (NOT false)                                       | true
-            boolean DEFAULT (true OR NULL)                                    | true
-            boolean DEFAULT (1 IS NOT NULL)                                   | true
-            boolean DEFAULT (1 IN (1, 2)) CHECK (length('a') > 0)             | true
-            boolean DEFAULT (1::numeric(3) BETWEEN (0) AND (2))               | true
-            boolean DEFAULT ('a' LIKE ANY ('{a}'))                            | true
-            boolean DEFAULT (1 IS DISTINCT FROM (2))                          | true
-            int DEFAULT (ARRAY[1])[1]                                         | true
-            date DEFAULT ('now'::text)::date                                  | false
-            text DEFAULT SESSION_USER                                         | false
-            boolean DEFAULT (1 IN (2, pg_backend_pid()))                      | false
-            `text[] DEFAULT ARRAY['a'] || NULL`                               | true
-            int DEFAULT ~1                                                    | true
-            text DEFAULT CASE WHEN true THEN 'a' END                          | true
-            text DEFAULT ('a' COLLATE "C")                                    | true
-            text[] DEFAULT ARRAY[['a'], ['b']]                                | true
-            text[] DEFAULT ARRAY[ARRAY['a'], ARRAY['b']]                      | true
-            timestamp DEFAULT (timestamptz '2026-01-01' AT TIME ZONE 'UTC')   | true
-            timestamp DEFAULT (now() AT TIME ZONE 'UTC')                      | false
-            timestamp DEFAULT (CURRENT_TIMESTAMP AT TIME ZONE 'UTC')          | false
-            text DEFAULT CASE WHEN random() < 0.5 THEN 'a' END                | false
-            boolean DEFAULT (NOT pg_is_in_recovery())                         | false
+            boolean DEFAULT (NOT false)
+            boolean DEFAULT (true OR NULL)
+            boolean DEFAULT (1 IS NOT NULL)
+            boolean DEFAULT (1 IN (1, 2)) CHECK (length('a') > 0)
+            boolean DEFAULT (1::numeric(3) BETWEEN (0) AND (2))
+            boolean DEFAULT ('a' LIKE ANY ('{a}'))
+            boolean DEFAULT (1 IS DISTINCT FROM (2))
+            int DEFAULT (ARRAY[1])[1]
+            date DEFAULT ('now'::text)::date
+            text DEFAULT SESSION_USER
+            boolean DEFAULT (1 IN (2, pg_backend_pid()))
+            `text[] DEFAULT ARRAY['a'] || NULL`
+            int DEFAULT ~1
+            text DEFAULT CASE WHEN true THEN 'a' END
+            text DEFAULT ('a' COLLATE "C")
+            text[] DEFAULT ARRAY[['a'], ['b']]
+            text[] DEFAULT ARRAY[ARRAY['a'], ARRAY['b']]
+            timestamp DEFAULT (timestamptz '2026-01-01' AT TIME ZONE 'UTC')
+            timestamp DEFAULT (now() AT TIME ZONE 'UTC')
+            timestamp DEFAULT (CURRENT_TIMESTAMP AT TIME ZONE 'UTC')
+            text DEFAULT CASE WHEN random() < 0.5 THEN 'a' END
+            boolean DEFAULT (NOT pg_is_in_recovery())
             """)
-    void skipsADefaultOnlyIfItCallsAFunction(String definition, boolean isRefused) {
+    void recordsAnErrorForEveryDefaultThatItDoesNotEvaluate(String definition) {
         ColumnSchema column = SchemaParser.parseTables("CREATE TABLE t (v %s)".formatted(definition), Settings.EMPTY)
                 .getFirst()
                 .columns()
                 .getFirst();
 
         assertThat(column.defaultValue()).isNull();
-        assertThat(column.defaultError() != null).isEqualTo(isRefused);
+        assertThat(column.defaultError()).isNotNull();
     }
 
     @Test
@@ -366,13 +366,23 @@ class SchemaParserTest {
                 "pg_catalog.now()",
                 "CASE WHEN true THEN 1 END"
             })
-    void skipsDefaultThatIsNoConstant(String expression) {
-        assertThat(SchemaParser.parseTables(
-                                "CREATE TABLE t (c date DEFAULT %s, d int)".formatted(expression), Settings.EMPTY)
-                        .getFirst()
-                        .columns())
-                .map(ColumnSchema::defaultValue)
-                .containsExactly(null, null);
+    void refusesOnlyTheUseOfADefaultThatIsNoConstant(String expression) {
+        for (String ddl : List.of("CREATE TABLE t (c date DEFAULT %s, d int)",
+                "CREATE TABLE t (c date, d int); ALTER TABLE t ALTER c SET DEFAULT %s",
+                "CREATE DOMAIN business_day AS date DEFAULT %s; CREATE TABLE t (c business_day, d int)")) {
+            TableSchema table = SchemaParser.parseTables(ddl.replace("%s", expression), Settings.EMPTY).getFirst();
+
+            assertThat(table.columns()).map(ColumnSchema::defaultValue).containsExactly(null, null);
+            assertThatThrownBy(table.getColumn("c")::checkDefault).hasMessageContaining("column \"c\" needs a value");
+            assertThat(table.getColumn("d").defaultError()).isNull();
+        }
+    }
+
+    @Test
+    void aGeneratedColumnNeedsAValue() {
+        TableSchema table = SchemaParser.parseTables("CREATE TABLE t (d int, c int GENERATED ALWAYS AS (d * 2) STORED)", Settings.EMPTY).getFirst();
+
+        assertThatThrownBy(table.getColumn("c")::checkDefault).hasMessageContaining("generated column");
     }
 
     @Test
