@@ -19,7 +19,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -32,7 +31,12 @@ class UpgradeIT {
     Path directory;
 
     @ParameterizedTest
-    @CsvSource({"720d456, 1735689611243613", "0ee5987, 1735689612361365", "9749675, 1735689620528485", "77df4f52, 1735689612357645"})
+    @CsvSource({
+        "720d456, 1735689611243613",
+        "0ee5987, 1735689612361365",
+        "9749675, 1735689620528485",
+        "77df4f52, 1735689612357645"
+    })
     void opensWholeAndChangesItsSchemaBeforeTheLastSiteIsUpgraded(String release, long submittedMinVersion)
             throws Exception {
         ClusterDirectory files = extractCluster(release);

@@ -1,11 +1,40 @@
 package dev.carpool.core.catalog;
 
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Names what a schema change drops. */
 public final class SchemaDrops {
     private SchemaDrops() {}
+
+    /**
+     * Describes each dropped name that {@code next} adds again, with the version of its drop. A drop without a record
+     * gets the version of {@code current}, which is its upper bound.
+     */
+    public static Map<String, Long> findReusedNames(CatalogSnapshot current, CatalogSnapshot next) {
+        Map<String, Long> dropVersions = new TreeMap<>();
+        Function<String, Long> getDropVersion = key -> current.dropVersions().getOrDefault(key, current.version());
+        for (TableSchema table : next.tables()) {
+            if (table.addedVersion() > current.version() && next.isAddedAgain(table)) {
+                dropVersions.put(
+                        "table " + table.declaredName(), getDropVersion.apply(CatalogSnapshot.getDropKey(table)));
+            }
+            for (ColumnSchema column : table.columns()) {
+                if (column.addedVersion() > current.version()
+                        && table.droppedColumns().stream()
+                                .map(ColumnSchema::declaredName)
+                                .anyMatch(column.declaredName()::equals)) {
+                    dropVersions.put(
+                            "column %s.%s".formatted(table.declaredName(), column.declaredName()),
+                            getDropVersion.apply(CatalogSnapshot.getDropKey(table, column)));
+                }
+            }
+        }
+        return dropVersions;
+    }
 
     /** Lists the given tables, and their columns, that next lacks. */
     public static List<String> listDrops(List<TableSchema> tables, CatalogSnapshot next) {

@@ -6,6 +6,7 @@ import dev.carpool.core.config.SiteLink;
 import dev.carpool.hub.memory.MemoryPool;
 import dev.carpool.storage.Database;
 import dev.carpool.transport.protocol.LinkProtocol;
+import dev.carpool.transport.protocol.ListSiteMarks;
 import dev.carpool.transport.rpc.RpcCaller;
 import dev.carpool.transport.rpc.RpcHandlers;
 import java.io.IOException;
@@ -78,6 +79,10 @@ public final class SiteLinks implements AutoCloseable {
                 .register(ReferenceProtocol.PING, (request, _) -> request)
                 .register(HighWaterMarkExchange.GET_MARKS, (request, _) -> markExchange.getMarks(request))
                 .register(ReferenceProtocol.READ_CHANGES, (request, _) -> references.serveChanges(request));
+        handlers.restrictTo(topology::isCoordinator)
+                .register(
+                        ListSiteMarks.METHOD,
+                        (request, _) -> new ListSiteMarks.Reply(highWaterMarks.selectMarks(request.siteIds())));
         handlers.addListener(sites);
         var _ = timer.scheduleWithFixedDelay(sites::checkTimeouts, 0, TIMEOUT_CHECK_INTERVAL_MS, TimeUnit.MILLISECONDS);
         var _ = timer.scheduleWithFixedDelay(localReferences::storeCopy, 1, 1, TimeUnit.SECONDS);

@@ -175,9 +175,7 @@ final class ColumnDefinition {
     void readDefault(DdlCursor tokens, ColumnTypes types) {
         dropDefault();
         try {
-            defaultValue = type == null
-                    ? null
-                    : ConstantDefaults.evaluateDefault(tokens, types, this);
+            defaultValue = type == null ? null : ConstantDefaults.evaluateDefault(tokens, types, this);
         } catch (CarpoolException e) {
             defaultError = e.getMessage();
         }

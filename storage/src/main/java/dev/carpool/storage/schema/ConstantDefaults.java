@@ -13,7 +13,6 @@ import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +55,8 @@ final class ConstantDefaults {
         }
         if (!parser.isConstant || !ColumnDefinition.isConstraintStartOrEnd(parser.tokens.peek())) {
             throw new CarpoolException(
-                    ErrorCode.FEATURE_NOT_SUPPORTED, "Carpool evaluates only literals, casts, arrays and the operators +, -, * and ||");
+                    ErrorCode.FEATURE_NOT_SUPPORTED,
+                    "Carpool evaluates only literals, casts, arrays and the operators +, -, * and ||");
         }
         if (parser.error != null) {
             throw new CarpoolException(ErrorCode.FEATURE_NOT_SUPPORTED, parser.error);

@@ -100,7 +100,9 @@ class SchemaParserTest {
                 .containsExactly(new TableSchema(
                                 "regions",
                                 List.of(
-                                        new ColumnSchema("id", SqlType.INTEGER, false).withDefaultError("Carpool evaluates only literals, casts, arrays and the operators +, -, * and ||"),
+                                        new ColumnSchema("id", SqlType.INTEGER, false)
+                                                .withDefaultError(
+                                                        "Carpool evaluates only literals, casts, arrays and the operators +, -, * and ||"),
                                         new ColumnSchema("size", SqlType.numeric(8, 2), true)),
                                 List.of("id"),
                                 null)
@@ -367,10 +369,12 @@ class SchemaParserTest {
                 "CASE WHEN true THEN 1 END"
             })
     void refusesOnlyTheUseOfADefaultThatIsNoConstant(String expression) {
-        for (String ddl : List.of("CREATE TABLE t (c date DEFAULT %s, d int)",
+        for (String ddl : List.of(
+                "CREATE TABLE t (c date DEFAULT %s, d int)",
                 "CREATE TABLE t (c date, d int); ALTER TABLE t ALTER c SET DEFAULT %s",
                 "CREATE DOMAIN business_day AS date DEFAULT %s; CREATE TABLE t (c business_day, d int)")) {
-            TableSchema table = SchemaParser.parseTables(ddl.replace("%s", expression), Settings.EMPTY).getFirst();
+            TableSchema table = SchemaParser.parseTables(ddl.replace("%s", expression), Settings.EMPTY)
+                    .getFirst();
 
             assertThat(table.columns()).map(ColumnSchema::defaultValue).containsExactly(null, null);
             assertThatThrownBy(table.getColumn("c")::checkDefault).hasMessageContaining("column \"c\" needs a value");
@@ -380,7 +384,9 @@ class SchemaParserTest {
 
     @Test
     void aGeneratedColumnNeedsAValue() {
-        TableSchema table = SchemaParser.parseTables("CREATE TABLE t (d int, c int GENERATED ALWAYS AS (d * 2) STORED)", Settings.EMPTY).getFirst();
+        TableSchema table = SchemaParser.parseTables(
+                        "CREATE TABLE t (d int, c int GENERATED ALWAYS AS (d * 2) STORED)", Settings.EMPTY)
+                .getFirst();
 
         assertThatThrownBy(table.getColumn("c")::checkDefault).hasMessageContaining("generated column");
     }
