@@ -6,10 +6,10 @@
 
 **Cause:** The check of [import_recovery_without_directory_erases_site](import_recovery_without_directory_erases_site.md) read the import's summary beside the marker, which omits tables with commits. A replacement machine has no such summary at all.
 
-**Fix:** The recovery also gets 409 if a hub knows of imported rows, or if an import directory is configured and the marker or a hub knows of a commit.
+**Fix:** A recovery gets 409 unless `empty_tables` lists exactly the tables without a file.
 
-**What failed on the way:** Nothing. A site without a configured import directory is not refused for its commits alone, since this recovery is its only way to start again without a backup. A replacement machine that has not reached a hub knows of no earlier rows.
+**What failed on the way:** The first fix refused only if the marker or a hub knew of earlier rows or commits. A replacement machine that has not reached a hub knows of none.
 
-**Cost:** A site with commits whose import directory was always empty needs a CSV file with only a header.
+**Cost:** A site that holds only some tables must list the others.
 
-**Test:** `SiteNodeTest.refusesToRecoverFromAnEmptyImportDirectory` and `StoreRecoveryTest.replacementMachineLearnsOfEarlierRowsFromAHub` fail without the fix. `SiteNodeTest.refusesAnEmptyImportOnAReplacementMachineBeforeAHubConnects` shows the open case, and is expected to fail.
+**Test:** `SiteNodeTest.refusesToRecoverFromAnEmptyImportDirectory` and `refusesAnEmptyImportOnAReplacementMachineBeforeAHubConnects`.

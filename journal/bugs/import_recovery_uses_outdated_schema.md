@@ -6,10 +6,10 @@
 
 **Cause:** A recovery imports under the last catalog that the site knows, and ignores other fields. Only a first import is [repeated under a newer catalog](import_with_outdated_catalog_discards_column.md).
 
-**Fix:** None; it stays open. The file keeps the values, and another import loads them.
+**Fix:** A recovery refuses a field that belongs to no current column, unless `ignored_fields` lists it. A site that later learns of a table which it had served before is fenced.
 
-**What failed on the way:** Nothing was tried. Two fixes are left. Refusing the recovery until a hub has sent the catalog would keep an offline store from selling. Repeating the import at the first handshake needs a stored flag, and does not cover a site that has committed since.
+**What failed on the way:** Waiting for a hub would keep an offline store from selling. Repeating the import at the first handshake does not cover a site that has committed since.
 
-**Cost:** None.
+**Cost:** A recovery from files with extra fields must list them.
 
-**Test:** `StoreSchemaChangeTest.offlineRecoveryKeepsAColumnThatTheSiteLearnsOfLater` is expected to fail.
+**Test:** `RecoveryImportTest.offlineRecoveryRefusesAFieldThatTheSiteLearnsOfLater` and `recoveryUnderAnOutdatedSchemaDoesNotEmptyATableThatTheSiteHasServed`.

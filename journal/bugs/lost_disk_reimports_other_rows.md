@@ -6,15 +6,10 @@
 
 **Cause:** Nothing recorded what the first import had held.
 
-**Fix:** A site keeps a row count and a hash of each table without commits, beside its marker and at its hubs. It fences
-itself if a repeated import differs. That also covers a backup from before an added table. An upgraded site computes the
-summary from its tables.
+**Fix:** [Only a first import is automatic](../site-recovery.md). A new data directory is fenced if the marker or a hub knows any earlier incarnation.
 
-**What failed on the way:** Nothing.
+**What failed on the way:** The first fix compared a row count and a hash of each table. After a change of columns, only the count was comparable.
 
-**Cost:** One scan of each such table after its import, after a change of its columns, and at the first start after the
-upgrade. Replacing the files on purpose now needs a recovery with `import`. After a change of columns that the site
-missed, only the row count is compared.
+**Cost:** A site without commits needs a recovery request after a lost disk. The control run of the reproduction script now sends it.
 
-**Test:** `StoreRecoveryTest.fencesARepeatedImportOfOtherRows` and
-`comparesAnImportOnAReplacementMachineWithTheSummaryOfAHub`. `StoreSchemaChangeTest.fencesAnImportOfOtherValuesAfterAMissedColumnChange` shows the open case, and is expected to fail.
+**Test:** `RecoveryImportTest.siteWithoutCommitsDoesNotImportAgainByItself` and `backupFromBeforeAnAddedTableNeedsARecoveryWithItsFile`; `StoreRecoveryTest.fencesAReplacementMachineIfAHubKnowsAnIncarnationWithoutCommits`.

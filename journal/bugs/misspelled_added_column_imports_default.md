@@ -6,10 +6,10 @@
 
 **Cause:** A file may predate an added column, so that column was always optional.
 
-**Fix:** It is required if an unused field has a similar name. Refusing every unused field would have refused older files with extra columns.
+**Fix:** A file that omits a column may have no unknown field, except dropped columns and those in `import.ignored_fields`.
 
-**What failed on the way:** nothing.
+**What failed on the way:** The first fix required the column only if a field had a similar name. It took `rebate` for an extra field.
 
-**Cost:** A field with an unrelated name is still taken for an extra column.
+**Cost:** An older file with extra fields needs that setting.
 
-**Test:** `ExactImportTest.omitsAddedColumnUnlessAFieldResemblesIt`, which fails on the earlier code. The reproduction script passes.
+**Test:** `ExactImportTest.omitsAddedColumnOnlyIfEveryOtherFieldIsIgnored`.

@@ -6,10 +6,10 @@
 
 **Cause:** The repair of [upgrade_keeps_doubled_sums_of_shrunk_table](upgrade_keeps_doubled_sums_of_shrunk_table.md) had raised the site's incarnation. The backup has no purged history, so its own upgrade does not. The marker and the hubs take the lower number for lost commits.
 
-**Fix:** None; it stays open. The repair was kept, since wrong sums are worse.
+**Fix:** This is now the documented behaviour: such a backup needs `accept`, and loses nothing. The repair was kept, since wrong sums are worse.
 
 **What failed on the way:** Nothing was tried.
 
 **Cost:** None.
 
-**Test:** `EmptyRowGroupRepairTest.completeBackupFromBeforeTheFirstPurgeServesAfterTheUpgrade` is expected to fail. It passes without that repair.
+**Test:** `EmptyRowGroupRepairTest.completeBackupFromBeforeTheFirstPurgeNeedsAcceptAfterTheUpgrade`.

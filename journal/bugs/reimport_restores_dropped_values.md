@@ -7,14 +7,10 @@ again.
 
 **Cause:** It read its old files with the current schema.
 
-**Fix:** The site keeps its first import's catalog beside the marker, imports under that, and migrates. Without that
-file, it is fenced if the rows differ from the summary that its hubs hold. A recovery with `import` still uses the
-current schema, since its files are a new export.
+**Fix:** [Only a first import is automatic](../site-recovery.md). The reproduction script now recovers from an export of the current rows.
 
-**What failed on the way:** Nothing.
+**What failed on the way:** The first fix repeated the import under its original catalog, which needed a record beside the marker.
 
-**Cost:** One more file beside the marker.
+**Cost:** A site without commits needs a recovery request after a lost disk.
 
-**Test:** `StoreSchemaChangeTest.repeatedImportFollowsTheSchemaChangesSinceTheFirst`.
-
-The reproduction drops a table or column, which now needs `--allow-drop`. It passes in a copy that adds this option, with the same trigger and expected values.
+**Test:** `RecoveryImportTest.siteWithoutCommitsDoesNotImportAgainByItself`.

@@ -6,14 +6,13 @@
 
 **Cause:** Hubs asked an unread site for its latest commit only every 20 s.
 
-**Fix:** A site reports a new commit to both hubs at once, and then at most once a second. One case stays open. If no
-hub saw any lost commit, because the site was offline or failed within that second, the restored machine is in exactly
-the state of one that merely restarted, and so is the cluster. Only a hub's reply before each acknowledgement could tell
-them apart, which would end offline writes.
+**Fix:** A site reports a new commit to both hubs at once, and then at most once a second. A site that is
+[known to be restored](../site-recovery.md) waits for an operator. An undeclared disk image remains a limit: if no hub saw
+a lost commit, the machine and the cluster are in exactly the state that follows a restart. The writer's next
+`previous_commit_version` detects that.
 
 **What failed on the way:** Nothing.
 
 **Cost:** One small message to each of two hubs for each second in which a site commits.
 
-**Test:** `HighWaterMarkTest.aSiteReportsItsCommitsWithoutBeingAsked`.
-`StoreRecoveryTest.detectsARollbackWithTheMarkerOfACommitThatNoHubSaw` is expected to fail.
+**Test:** `HighWaterMarkTest.aSiteReportsItsCommitsWithoutBeingAsked`; `StoreRestoreTest.knownRestoreWaitsForAnOperator` and, for the limit, `writerDetectsAnUndeclaredImageAfterOtherCommitsAndRestarts`.

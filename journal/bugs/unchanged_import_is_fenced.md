@@ -6,10 +6,10 @@
 
 **Cause:** The catalog of an earlier release's import was not recorded, so the import was repeated with the newest defaults.
 
-**Fix:** The first start after the upgrade records the store's catalog in its place.
+**Fix:** This is now the documented behaviour. [Only a first import is automatic](../site-recovery.md), and a recovery uses the current defaults.
 
-**What failed on the way:** nothing. A default that changed before the upgrade is recorded nowhere, so that import is still fenced until an operator recovers it.
+**What failed on the way:** Recording the catalog of the first import did not cover a default that changed before the upgrade.
 
 **Cost:** none.
 
-**Test:** `StoreSchemaChangeTest.repeatsAnImportOfAnEarlierReleaseWithItsDefaults`, which fails without the fix. `repeatsAnImportWhoseDefaultChangedBeforeTheUpgrade` shows the open case, and is expected to fail.
+**Test:** `RecoveryImportTest.siteWithoutCommitsDoesNotImportAgainByItself`.

@@ -43,8 +43,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 class SiteNodeTest {
     private static final Catalog CATALOG = SchemaParser.parse("""
@@ -57,6 +55,7 @@ class SiteNodeTest {
             Credentials.createUser("other", UserRole.SOURCE, 8, "other", "password"),
             Credentials.createUser("analyst", UserRole.ANALYST, 7, "analyst", "password"),
             Credentials.createUser("operator", UserRole.OPERATOR, 0, "operator", "password"));
+    private static final String IMPORT_REQUEST = "{'mode': 'import', 'empty_tables': ['waste']}";
     private static final String UPSERT =
             "{'table': 'stock', 'operation': 'upsert', 'row': {'site_id': 7, 'product_id': 2, 'on_hand': 1.01}}";
 
@@ -218,11 +217,9 @@ class SiteNodeTest {
         assertThat(health.status()).isEqualTo(503);
         assertThat(health.body().at("/error/message").asText()).contains("data directory is empty", "/v1/recovery");
         assertThat(post("/v1/transactions", "till", body).status()).isEqualTo(503);
-        assertThat(post("/v1/recovery", "operator", "{'mode': 'import'}").status())
-                .isEqualTo(200);
+        assertThat(post("/v1/recovery", "operator", IMPORT_REQUEST).status()).isEqualTo(200);
         assertThat(post("/v1/transactions", "till", body).status()).isEqualTo(200);
-        JsonNode events = send(HttpRequest.newBuilder(getUri("/v1/audit")).header("Authorization", "Bearer operator"))
-                .body();
+        JsonNode events = getAsOperator("/v1/audit");
         assertThat(events.findValuesAsText("action"))
                 .containsExactly("recovery_finished", "recovery_requested", "recovery_failed", "recovery_requested");
         assertThat(events.findValuesAsText("user")).containsOnly("operator");
@@ -260,9 +257,6 @@ class SiteNodeTest {
             assertThat(post("/v1/transactions", "till", "{'changes': [%s]}".formatted(UPSERT))
                             .status())
                     .isEqualTo(200);
-            // Once the commit is applied, a start removes its table from the import's summary.
-            node.close();
-            node = SiteNode.start(config);
         }
         node.close();
         PathUtils.deleteDirectory(config.dataDirectory());
@@ -270,16 +264,16 @@ class SiteNodeTest {
         node = SiteNode.start(config);
         Reply reply = post("/v1/recovery", "operator", "{'mode': 'import'}");
         assertThat(reply.status()).isEqualTo(409);
-        assertThat(reply.body().at("/error/message").asText()).contains("has no files");
+        assertThat(reply.body().at("/error/message").asText()).contains("empty_tables", "stock", "waste");
 
         Files.writeString(config.importDirectory().resolve("stock.csv"), "product_id,on_hand\n");
-        assertThat(post("/v1/recovery", "operator", "{'mode': 'import'}").status())
-                .isEqualTo(200);
+        assertThat(post("/v1/recovery", "operator", IMPORT_REQUEST).status()).isEqualTo(200);
     }
 
-    @Test
-    @ExpectedToFail(value = "import_recovery_empties_site_with_commits", withExceptions = AssertionFailedError.class)
-    void refusesAnEmptyImportOnAReplacementMachineBeforeAHubConnects(@TempDir Path directory) throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"import", "accept"})
+    void refusesAnEmptyImportOnAReplacementMachineBeforeAHubConnects(String mode, @TempDir Path directory)
+            throws Exception {
         post("/v1/transactions", "till", "{'changes': [%s]}".formatted(UPSERT));
         node.close();
         // Hubs open the connections, so the site never uses this address.
@@ -300,8 +294,44 @@ class SiteNodeTest {
                 new Topology(List.of(), List.of(hub), config.topology().sites(), 1000),
                 Settings.EMPTY));
 
-        assertThat(post("/v1/recovery", "operator", "{'mode': 'import'}").status())
+        assertThat(post("/v1/recovery", "operator", "{'mode': '%s'}".formatted(mode))
+                        .status())
                 .isEqualTo(409);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"{}", "{'mode': 'other'}", "{'mode': 'import', 'ignored_fields': [null]}"})
+    void refusesAMalformedRecovery(String body) throws Exception {
+        assertThat(post("/v1/recovery", "operator", body).status()).isEqualTo(400);
+    }
+
+    @Test
+    void refusesARetryWhosePreviousCommitPrecedesTheLossOfTheKeys() throws Exception {
+        String body = "{'idempotency_key': '%s', 'previous_commit_version': %d, 'changes': []}";
+        long version = post("/v1/transactions", "till", body.formatted("first", 0))
+                .body()
+                .get("commit_version")
+                .asLong();
+        assertThat(post("/v1/transactions", "till", body.formatted("second", -1))
+                        .status())
+                .isEqualTo(400);
+        assertThat(post("/v1/transactions", "till", body.formatted("second", version + 1))
+                        .status())
+                .isEqualTo(409);
+        assertThat(post("/v1/transactions", "till", body.formatted("second", version))
+                        .status())
+                .isEqualTo(200);
+        node.close();
+        PathUtils.deleteDirectory(config.dataDirectory());
+        node = SiteNode.start(config);
+        assertThat(post("/v1/recovery", "operator", IMPORT_REQUEST).status()).isEqualTo(200);
+
+        Reply retry = post("/v1/transactions", "till", body.formatted("second", version));
+
+        assertThat(retry.status()).isEqualTo(409);
+        assertThat(retry.body().at("/error/message").asText()).contains("precedes a recovery");
+        assertThat(getAsOperator("/v1/source_health").toString()).contains("may have lost");
+        assertThat(getAsOperator("/v1/audit").findValuesAsText("action")).startsWith("previous_commit_refused");
     }
 
     @Test
@@ -343,6 +373,11 @@ class SiteNodeTest {
                             .formatted(reader.getSnapshotSql("stock", store.getLatestCommitVersion())),
                     row -> row.getString(1));
         }
+    }
+
+    private JsonNode getAsOperator(String path) throws Exception {
+        return send(HttpRequest.newBuilder(getUri(path)).header("Authorization", "Bearer operator"))
+                .body();
     }
 
     private Reply post(String path, String token, String singleQuotedJson) throws Exception {

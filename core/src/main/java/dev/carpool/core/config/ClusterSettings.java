@@ -53,6 +53,8 @@ public final class ClusterSettings {
             defineOptional("import.date_order[.<site_id>]", ofChoice("dmy", "mdy", "ymd"), "from each file");
     public static final Setting<String> IMPORT_EMPTY_ROWS =
             defineOptional("import.empty_rows[.<site_id>]", ofChoice("keep", "skip"), "refused");
+    public static final Setting<List<String>> IMPORT_IGNORED_FIELDS =
+            define("import.ignored_fields", SettingType.NAMES, "none", _ -> List.of());
 
     // Queries
     public static final Setting<Duration> QUERY_RETENTION = define("query.retention_ms", ofMillis(1), "3600000");

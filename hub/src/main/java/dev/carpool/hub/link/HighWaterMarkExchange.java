@@ -1,7 +1,6 @@
 package dev.carpool.hub.link;
 
 import dev.carpool.core.CarpoolException;
-import dev.carpool.core.ImportSummary;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.SiteLink;
@@ -41,12 +40,12 @@ final class HighWaterMarkExchange {
     private final TimeoutClock clock;
     private final Function<String, ? extends RpcCaller> hubByName;
 
-    record MarkRequest(IntRanges sites, boolean includesImports) {}
+    record MarkRequest(IntRanges sites) {}
 
-    record MarkList(Map<String, Map<Integer, HighWaterMark>> marksByHub, List<ImportSummary> imports) {}
+    record MarkList(Map<String, Map<Integer, HighWaterMark>> marksByHub) {}
 
     /** {@code hasAllReplies} tells whether it includes what the site's primary and standby know. */
-    record Evidence(List<HighWaterMark> marks, List<ImportSummary> imports, boolean hasAllReplies) {}
+    record Evidence(List<HighWaterMark> marks, boolean hasAllReplies) {}
 
     HighWaterMarkExchange(
             String hubName,
@@ -62,19 +61,12 @@ final class HighWaterMarkExchange {
     }
 
     MarkList getMarks(MarkRequest request) {
-        return new MarkList(
-                marks.selectMarks(request.sites()),
-                request.includesImports()
-                        ? request.sites().stream()
-                                .boxed()
-                                .flatMap(siteId -> marks.findImport(siteId).stream())
-                                .toList()
-                        : List.of());
+        return new MarkList(marks.selectMarks(request.sites()));
     }
 
     /** Blocks until the site's other hubs have replied or failed, and returns what they and this hub know of it. */
     Evidence collectEvidence(int siteId) {
-        MarkRequest request = new MarkRequest(IntRanges.of(siteId), true);
+        MarkRequest request = new MarkRequest(IntRanges.of(siteId));
         MarkList own = getMarks(request);
         List<CompletableFuture<Optional<MarkList>>> calls = topology.get().sites().stream()
                 .filter(site -> site.siteId() == siteId)
@@ -88,10 +80,6 @@ final class HighWaterMarkExchange {
                 lists.stream()
                         .flatMap(list -> list.marksByHub().values().stream())
                         .flatMap(marksBySite -> marksBySite.values().stream())
-                        .distinct()
-                        .toList(),
-                lists.stream()
-                        .flatMap(list -> list.imports().stream())
                         .distinct()
                         .toList(),
                 calls.stream().limit(2).allMatch(call -> call.join().isPresent()));
@@ -117,7 +105,7 @@ final class HighWaterMarkExchange {
         sitesByPeer.forEach((peer, siteIds) -> {
             var _ = requestMarks(
                             peer,
-                            new MarkRequest(IntRanges.from(siteIds.stream().mapToInt(Integer::intValue)), false))
+                            new MarkRequest(IntRanges.from(siteIds.stream().mapToInt(Integer::intValue))))
                     .whenComplete((list, error) -> {
                         if (error == null) {
                             marks.mergeMarks(list.marksByHub());

@@ -2,7 +2,6 @@ package dev.carpool.hub.link;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
-import dev.carpool.core.ImportSummary;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.SourceCopy;
 import dev.carpool.transport.protocol.LinkProtocol.HighWaterMark;
@@ -10,7 +9,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -27,9 +25,7 @@ final class HighWaterMarks {
 
     private final String hubName;
     private final HighWaterMarkFile<MarkContent> markFile;
-    private final HighWaterMarkFile<ImportContent> importFile;
     private final Map<String, Map<Integer, HighWaterMark>> marksByHub = new ConcurrentHashMap<>();
-    private final Map<Integer, ImportSummary> imports = new ConcurrentHashMap<>();
     private final Map<Integer, CopyTime> copyTimesBySite = new ConcurrentHashMap<>();
 
     private record CopyTime(long version, long nanos) {}
@@ -40,17 +36,13 @@ final class HighWaterMarks {
             Map<Integer, HighWaterMark> sites,
             @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Map<Integer, HighWaterMark>> copies) {}
 
-    record ImportContent(int formatVersion, Map<Integer, ImportSummary> sites) {}
-
     HighWaterMarks(String hubName, Path directory) {
         this.hubName = hubName;
         markFile = new HighWaterMarkFile<>(directory.resolve("high-water-marks.json"), MarkContent.class);
-        importFile = new HighWaterMarkFile<>(directory.resolve("site-imports.json"), ImportContent.class);
         markFile.readContent().ifPresent(content -> {
             mergeMarks(Map.of(hubName, content.sites()));
             mergeMarks(content.copies());
         });
-        importFile.readContent().ifPresent(content -> imports.putAll(content.sites()));
     }
 
     /** Returns this hub's own mark; zeros if it has none. */
@@ -95,29 +87,12 @@ final class HighWaterMarks {
         copies.forEach((hub, marks) -> marks.forEach((siteId, mark) -> mergeMark(hub, siteId, mark)));
     }
 
-    Optional<ImportSummary> findImport(int siteId) {
-        return Optional.ofNullable(imports.get(siteId));
-    }
-
-    void observeImport(int siteId, ImportSummary summary) {
-        if (!summary.equals(imports.put(siteId, summary))) {
-            importFile.markDirty();
-        }
-    }
-
-    /** A later site with the same id may import other rows. */
-    void removeImport(int siteId) {
-        imports.remove(siteId);
-        importFile.markDirty();
-    }
-
     void flush() throws IOException {
         markFile.writeIfDirty(() -> {
             Map<String, Map<Integer, HighWaterMark>> copies = selectMarks(IntRanges.ALL);
             return new MarkContent(
                     FORMAT_VERSION, Objects.requireNonNullElse(copies.remove(hubName), Map.of()), copies);
         });
-        importFile.writeIfDirty(() -> new ImportContent(FORMAT_VERSION, new TreeMap<>(imports)));
     }
 
     private void mergeMark(String hub, int siteId, HighWaterMark mark) {

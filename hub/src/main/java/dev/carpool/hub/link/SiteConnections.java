@@ -115,7 +115,6 @@ final class SiteConnections implements ConnectionListener {
         for (int siteId : List.copyOf(channels.keySet())) {
             if (!siteIds.contains(siteId)) {
                 siteIdsByName.remove(SiteLink.getNodeName(siteId));
-                highWaterMarks.removeImport(siteId);
                 Objects.requireNonNull(channels.remove(siteId)).close();
             }
         }
@@ -311,7 +310,6 @@ final class SiteConnections implements ConnectionListener {
         Optional.ofNullable(reply.copy())
                 .ifPresent(copy -> highWaterMarks.observeCopy(siteId, mark.incarnation(), copy));
         observeCommit(siteId, mark, reply.catalogVersion());
-        highWaterMarks.observeImport(siteId, reply.importSummary());
         findChannel(connection).ifPresent(channel -> channel.attachConnection(connection, mark.incarnation()));
         if (connection.isOpen()) {
             refreshStatistics(siteId, mark.incarnation());
@@ -343,7 +341,6 @@ final class SiteConnections implements ConnectionListener {
         return new Handshake(
                 LinkProtocol.VERSION,
                 evidence.marks(),
-                evidence.imports(),
                 evidence.hasAllReplies() || !evidence.marks().isEmpty() || addedSiteIds.contains(siteId),
                 closedVersion.get());
     }

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.WriteTracker;
+import dev.carpool.core.config.RestoreDetector;
 import dev.carpool.core.config.Settings;
+import dev.carpool.storage.version.TableLoader;
 import dev.carpool.transport.protocol.LinkProtocol.HighWaterMark;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -48,7 +50,13 @@ class HighWaterMarkTest {
             waitUntil(() -> !cluster.getGateway(0).getConnectedSites().contains(1));
             Files.move(cluster.getSiteDirectory(1), directory.resolve("lost"));
 
-            cluster.startSite(1);
+            cluster.startSite(1, options -> options.withHubs(true));
+            waitUntil(() -> cluster.getSite(1)
+                    .store()
+                    .findUnavailableReason()
+                    .orElse("")
+                    .contains("has served"));
+            cluster.getSite(1).store().recover(TableLoader.EMPTY);
             waitUntil(() -> cluster.getGateway(0).getConnectedSites().contains(1));
 
             assertThat(cluster.commit(1, List.of(upsert("stock", 1, 1, 5)))).isGreaterThan(futureVersion);
@@ -148,7 +156,9 @@ class HighWaterMarkTest {
         try (TestingLinkCluster cluster = new TestingLinkCluster(directory)) {
             cluster.stopSite(1);
             IntStream.range(0, 3).forEach(cluster::stopHub);
-            Files.move(cluster.getHubDirectory(0), directory.resolve("lost-hub"));
+            for (int index = 0; index < 3; index++) {
+                PathUtils.deleteDirectory(Files.createDirectories(cluster.getHubDirectory(index)));
+            }
             Files.move(cluster.getSiteDirectory(1), directory.resolve("lost-site"));
             cluster.startHub(0);
             cluster.startSite(1, options -> options.withHubs(true));
@@ -181,6 +191,10 @@ class HighWaterMarkTest {
             IntStream.range(0, 3).forEach(cluster::stopHub);
             PathUtils.deleteDirectory(cluster.getSiteDirectory(1));
             Files.move(directory.resolve("image"), cluster.getSiteDirectory(1));
+            // A block-level restore keeps the stamps valid.
+            for (String name : List.of("marker", "commit-log")) {
+                new RestoreDetector(cluster.getSiteDirectory(1).resolve(name)).confirmState();
+            }
             cluster.startSite(1);
             long version = cluster.commit(1, List.of(upsert("stock", 1, 2, 5)));
             assertThat(version).isLessThan(closedVersion);

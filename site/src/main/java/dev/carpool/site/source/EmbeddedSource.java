@@ -8,6 +8,7 @@ import dev.carpool.core.config.NodeConfig;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.load.CsvOptions;
 import dev.carpool.storage.load.FileImporter;
+import dev.carpool.storage.load.ImportOmissions;
 import dev.carpool.storage.version.StoreOptions;
 import dev.carpool.storage.version.TableLoader;
 import dev.carpool.storage.version.Transaction;
@@ -17,14 +18,16 @@ import dev.carpool.transport.http.HttpRequest;
 import dev.carpool.transport.http.HttpResponse;
 import dev.carpool.transport.http.Routes;
 import dev.carpool.transport.security.LiveUsers;
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Metrics;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.SynchronousQueue;
@@ -33,7 +36,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** The default source: an import of Parquet or CSV files, then transactions over HTTP. */
 public final class EmbeddedSource implements SiteSource {
@@ -47,11 +49,11 @@ public final class EmbeddedSource implements SiteSource {
             (int) Math.min(Runtime.getRuntime().maxMemory() / 4, 1 << 30);
 
     private final VersionedStore store;
-    private final TableLoader loader;
     private final StoreOptions options;
     private final SiteAudit audit;
     private final CommitAudit commitAudit;
-    private final @Nullable Path importDirectory;
+    private final NodeConfig config;
+    private final Counter lostCommitCounter = Metrics.counter("carpool.site.lost.commit.refusals");
     /** A transaction holds the read lock from its parsing to its commit, so both see one catalog. */
     private final ReadWriteLock catalogLock = new ReentrantReadWriteLock();
 
@@ -72,19 +74,19 @@ public final class EmbeddedSource implements SiteSource {
 
     private volatile boolean hasUnconvertedRows;
 
-    record CommitResponse(long commitVersion) {}
+    /** The users whose previous_commit_version was refused since the last start or recovery. */
+    private final Set<String> refusedUsers = new ConcurrentSkipListSet<>();
 
-    record RecoveryRequest(@Nullable String mode) {}
+    record CommitResponse(long commitVersion) {}
 
     record RecoveryResponse(long incarnation) {}
 
-    private EmbeddedSource(VersionedStore store, TableLoader loader, StoreOptions options, NodeConfig config) {
+    private EmbeddedSource(VersionedStore store, StoreOptions options, NodeConfig config) {
         this.audit = new SiteAudit(config);
         this.commitAudit =
                 new CommitAudit(config.dataDirectory().resolve("commit-tokens.jsonl"), audit::recordRevokedToken);
-        this.importDirectory = config.importDirectory();
+        this.config = config;
         this.store = store;
-        this.loader = loader;
         this.options = options;
         inspectTables();
     }
@@ -92,11 +94,13 @@ public final class EmbeddedSource implements SiteSource {
     /** Opens the store, and imports the site's files into it if it is new. */
     public static EmbeddedSource open(NodeConfig config, Database database) {
         StoreOptions options = StoreOptions.of(config);
-        Path importDirectory = config.importDirectory();
-        TableLoader loader = importDirectory == null
-                ? TableLoader.EMPTY
-                : new FileImporter(importDirectory, options, CsvOptions.of(config.settings(), config.siteId()));
-        return new EmbeddedSource(VersionedStore.open(database, options, loader), loader, options, config);
+        TableLoader loader = createImporter(config, options, ImportOmissions.of(config.settings()));
+        return new EmbeddedSource(VersionedStore.open(database, options, loader), options, config);
+    }
+
+    private static TableLoader createImporter(NodeConfig config, StoreOptions options, ImportOmissions omissions) {
+        return new FileImporter(
+                config.importDirectory(), options, CsvOptions.of(config.settings(), config.siteId()), omissions);
     }
 
     @Override
@@ -123,6 +127,10 @@ public final class EmbeddedSource implements SiteSource {
         if (hasUnconvertedRows) {
             warnings.add("Some acknowledged rows did not fit a table or column that was added again. They are in the"
                     + " directory unconverted of the site's data directory");
+        }
+        store.getVerifier().findLateCommitWarning().ifPresent(warnings::add);
+        if (!refusedUsers.isEmpty()) {
+            warnings.add("A writer has named a commit that the site may have lost; see the site's GET /v1/audit");
         }
         return warnings;
     }
@@ -183,6 +191,7 @@ public final class EmbeddedSource implements SiteSource {
             TransactionRequest body = request.readJson(TransactionRequest.class);
             long version = store.prepareCommit(body.idempotencyKey(), body.getRequestDigest())
                     .orElseGet(() -> {
+                        checkPreviousCommit(request, body.previousCommitVersion());
                         long newVersion = parseAndCommit(body, request.getBody());
                         commitAudit.recordCommit(
                                 request.getTokenSha256(), request.getUser().name(), newVersion);
@@ -193,6 +202,22 @@ public final class EmbeddedSource implements SiteSource {
         } finally {
             catalogLock.readLock().unlock();
             parsedBytes.release(permitCount);
+        }
+    }
+
+    /** Refuses a transaction whose predecessor the site may have lost, and alerts the operators. */
+    private void checkPreviousCommit(HttpRequest request, long version) {
+        Optional<String> reason =
+                version == 0 ? Optional.empty() : store.getVerifier().findLossReason(version);
+        if (reason.isPresent()) {
+            String message = "previous_commit_version=%d %s".formatted(version, reason.get());
+            lostCommitCounter.increment();
+            if (refusedUsers.add(request.getUser().name())) {
+                audit.recordEvent(request, "previous_commit_refused", message);
+            }
+            throw new CarpoolException(
+                    ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    message + "; nothing was applied. Send the transactions that the site lacks again, in order");
         }
     }
 
@@ -214,40 +239,25 @@ public final class EmbeddedSource implements SiteSource {
     }
 
     private RecoveryResponse recoverStore(HttpRequest request) {
-        String mode = request.readJson(RecoveryRequest.class).mode();
-        if (!"import".equals(mode) && !"accept".equals(mode)) {
-            throw new CarpoolException(
-                    ErrorCode.INVALID_PARAMETER_VALUE, "mode=%s is not import or accept".formatted(mode));
-        }
-        audit.recordEvent(request, "recovery_requested", "mode=" + mode);
+        RecoveryRequest body = request.readJson(RecoveryRequest.class);
+        audit.recordEvent(request, "recovery_requested", body.describe());
+        TableLoader loader = createImporter(
+                config,
+                options,
+                ImportOmissions.of(config.settings()).withRecovery(body.emptyTables(), body.ignoredFields()));
+        // An unconfirmed import has not accounted for its tables and fields, so it is repeated.
+        boolean keepsRows = "accept".equals(body.mode()) && !store.getVerifier().isProvisional();
         try {
-            if ("import".equals(mode)) {
-                checkImportFiles();
-            }
-            store.recover("import".equals(mode) ? loader : null);
+            store.recover(keepsRows ? null : loader, loader);
         } catch (CarpoolException e) {
             audit.recordEvent(
                     request, "recovery_failed", "SQLSTATE " + e.getCode().getSqlState());
             throw e;
         }
         audit.recordEvent(request, "recovery_finished", "incarnation=" + store.getIncarnation());
+        refusedUsers.clear();
         inspectTables();
         return new RecoveryResponse(store.getIncarnation());
-    }
-
-    /** An import directory that is not configured, or not mounted, must not replace the site's rows with none. */
-    private void checkImportFiles() {
-        String[] names =
-                importDirectory == null ? null : importDirectory.toFile().list((_, name) -> !name.startsWith("."));
-        // Without an import directory, this recovery is the only way to start again after the loss of all commits.
-        if ((names == null || names.length == 0)
-                && (store.hasHadRows() || (importDirectory != null && store.hasHadCommits()))) {
-            throw new CarpoolException(
-                    ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                    ("mode=import would leave the site without rows, since import_directory=%s has no files."
-                                    + " To empty the site on purpose, give it a CSV file with only a header")
-                            .formatted(importDirectory));
-        }
     }
 
     /** Keeps fsync and DuckDB off the virtual threads' carriers, of which a small site has one. */

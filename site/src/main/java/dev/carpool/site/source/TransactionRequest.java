@@ -25,10 +25,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * The body of {@code POST /v1/transactions}, apart from the schema. Its changes stay in the body, since their objects
  * would take many times its size.
+ *
+ * @param previousCommitVersion the version that this site last acknowledged to the writer; 0 for no check
  */
 record TransactionRequest(
         @Nullable String idempotencyKey,
         long minVersion,
+        long previousCommitVersion,
         @Nullable ChangeList changes) {
     static final int MAX_CHANGE_COUNT = 100_000;
     static final int MAX_KEY_LENGTH = 1024;
@@ -47,6 +50,11 @@ record TransactionRequest(
     record Row(Map<String, @Nullable RequestedValue> values) {}
 
     TransactionRequest {
+        if (previousCommitVersion < 0) {
+            throw new CarpoolException(
+                    ErrorCode.INVALID_PARAMETER_VALUE,
+                    "previous_commit_version=%d is negative".formatted(previousCommitVersion));
+        }
         if (idempotencyKey != null && idempotencyKey.isEmpty()) {
             throw new CarpoolException(ErrorCode.INVALID_PARAMETER_VALUE, "idempotency_key is empty");
         }

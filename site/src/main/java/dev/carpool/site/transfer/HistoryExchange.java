@@ -79,7 +79,7 @@ final class HistoryExchange implements ConnectionListener {
         store.getWriteTracker().findStall().ifPresent(reason -> refuseHub(connection, reason));
         HistoryVerifier verifier = store.getVerifier();
         handshake.marks().forEach(seen -> verifier.verifyCommit(seen.incarnation(), seen.latestCommitVersion()));
-        handshake.imports().forEach(verifier::verifyImport);
+        handshake.marks().forEach(seen -> verifier.observeCatalogVersion(seen.catalogVersion()));
         handshake
                 .marks()
                 .forEach(seen -> verifier.verifyClosedVersion(
@@ -107,7 +107,6 @@ final class HistoryExchange implements ConnectionListener {
         return new HandshakeReply(
                 report,
                 store.getCatalog().version(),
-                store.getVerifier().getImportSummary(),
                 store.getVerifier().findSourceCopy().orElse(null));
     }
 

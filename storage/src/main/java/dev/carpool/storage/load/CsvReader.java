@@ -56,13 +56,13 @@ final class CsvReader {
         void accept(CSVRecord record, long line) throws SQLException;
     }
 
-    CsvReader(Path file, RowParser parser, CsvOptions options) throws IOException {
+    CsvReader(Path file, RowParser parser, CsvOptions options, ImportOmissions omissions) throws IOException {
         this.file = file;
         this.parser = parser;
         this.table = parser.getTable();
         this.options = options;
         this.headerLine = findHeader();
-        this.fieldIndexes = headerLine.header().getFieldIndexes(table);
+        this.fieldIndexes = headerLine.header().getFieldIndexes(table, omissions);
         this.omittedIndexes = Header.getOmittedIndexes(fieldIndexes);
         this.emptyFieldIndexes = headerLine.header().getEmptyFieldIndexes(table);
         this.dates = new RegionalDates(options, this::scanConventions);

@@ -2,6 +2,7 @@ package dev.carpool.storage.load;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.Json;
 import dev.carpool.core.SqlText;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.SqlType;
@@ -24,6 +25,7 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.duckdb.DuckDBConnection;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,18 +37,22 @@ public final class FileImporter implements TableLoader {
     private static final Logger LOGGER = LoggerFactory.getLogger(FileImporter.class);
     private static final List<String> EXTENSIONS = List.of(".parquet", ".csv");
 
-    private final Path directory;
+    private final @Nullable Path directory;
     private final StoreOptions options;
     private final CsvOptions csvOptions;
+    private final ImportOmissions omissions;
 
     public FileImporter(Path directory, StoreOptions options) {
-        this(directory, options, CsvOptions.DEFAULT);
+        this(directory, options, CsvOptions.DEFAULT, ImportOmissions.DEFAULT);
     }
 
-    public FileImporter(Path directory, StoreOptions options, CsvOptions csvOptions) {
+    /** A null {@code directory} has no files. */
+    public FileImporter(
+            @Nullable Path directory, StoreOptions options, CsvOptions csvOptions, ImportOmissions omissions) {
         this.directory = directory;
         this.csvOptions = csvOptions;
         this.options = options;
+        this.omissions = omissions;
     }
 
     /** Refuses every visible entry that belongs to no table, since ignoring it would silently leave rows out. */
@@ -55,16 +61,40 @@ public final class FileImporter implements TableLoader {
         checkFileNames(List.of());
     }
 
+    /** In a recovery, each table either has a file or is declared empty. */
+    @Override
+    public void checkTables(List<TableSchema> tables) {
+        if (!omissions.isRecovery()) {
+            return;
+        }
+        List<String> emptyTables = tables.stream()
+                .filter(table -> findFile(table).isEmpty())
+                .map(TableSchema::declaredName)
+                .toList();
+        List<String> declaredTables = tables.stream()
+                .map(TableSchema::declaredName)
+                .filter(omissions.emptyTables()::contains)
+                .toList();
+        if (!emptyTables.equals(declaredTables)) {
+            throw new CarpoolException(
+                    ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    ("empty_tables must list exactly the tables without a file in import_directory=%s."
+                                    + " Add the missing files, or send \"empty_tables\": %s")
+                            .formatted(directory, Json.toText(emptyTables)));
+        }
+    }
+
     private void checkFileNames(List<String> addedNames) {
         List<String> names = Stream.concat(
                         options.getTables().stream().map(TableSchema::declaredName), addedNames.stream())
                 .distinct()
                 .toList();
+        // A recovering site may not know yet that a dropped table was added again.
+        List<TableSchema> skippedTables = omissions.isRecovery()
+                ? List.of()
+                : options.catalog().getSnapshot().droppedTables();
         for (Path file : listFiles()) {
-            if (Stream.concat(
-                            names.stream(),
-                            options.catalog().getSnapshot().droppedTables().stream()
-                                    .map(TableSchema::declaredName))
+            if (Stream.concat(names.stream(), skippedTables.stream().map(TableSchema::declaredName))
                     .noneMatch(name -> isFileOf(file, name))) {
                 throw createFileError(
                         file,
@@ -77,7 +107,7 @@ public final class FileImporter implements TableLoader {
     /** The directory may have been deleted after the first import. */
     @Override
     public void loadAddedTable(DuckDBConnection connection, VersionedTable table) throws SQLException {
-        if (Files.exists(directory)) {
+        if (directory != null && Files.exists(directory)) {
             if (findFile(table.getSchema()).isEmpty()) {
                 // The store may have got other tables since this importer was created.
                 checkFileNames(Database.query(
@@ -105,8 +135,8 @@ public final class FileImporter implements TableLoader {
                     Stream.concat(table.getSchema().columns().stream(), Stream.of(LOCATION))
                             .toList());
             String relationSql = parquet == null
-                    ? new CsvReader(file, parser, csvOptions).read(staging)
-                    : new ParquetReader(connection, parquet, parser, options.siteId()).read(staging);
+                    ? new CsvReader(file, parser, csvOptions, omissions).read(staging)
+                    : new ParquetReader(connection, parquet, parser, options.siteId(), omissions).read(staging);
             table.insertInitialRows(connection, relationSql);
             checkUniqueKeys(connection, table, relationSql, isCsv ? "lines" : "rows");
             staging.drop();
@@ -138,6 +168,9 @@ public final class FileImporter implements TableLoader {
     }
 
     private List<Path> listFiles() {
+        if (directory == null || (omissions.isRecovery() && Files.notExists(directory))) {
+            return List.of();
+        }
         try (Stream<Path> files = Files.list(directory)) {
             return files.filter(file -> !getLowerCaseName(file).startsWith("."))
                     .sorted()

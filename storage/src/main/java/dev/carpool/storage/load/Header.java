@@ -2,17 +2,18 @@ package dev.carpool.storage.load;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.Json;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.storage.value.ValueParser;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** The column names of a file. They match a table's in any order and case, and with spaces for underscores. */
 record Header(List<String> names) {
@@ -27,7 +28,7 @@ record Header(List<String> names) {
     }
 
     /** Returns the field index of each of the table's columns. Other fields are not imported. */
-    List<Integer> getFieldIndexes(TableSchema table) {
+    List<Integer> getFieldIndexes(TableSchema table, ImportOmissions omissions) {
         List<Integer> fieldIndexes = new ArrayList<>();
         for (ColumnSchema column : table.columns()) {
             List<Integer> indexes = findIndexes(column);
@@ -48,6 +49,7 @@ record Header(List<String> names) {
             }
             fieldIndexes.add(indexes.getFirst());
         }
+        checkUnusedFields(table, fieldIndexes, omissions);
         return fieldIndexes;
     }
 
@@ -65,50 +67,59 @@ record Header(List<String> names) {
      */
     List<Integer> getEmptyFieldIndexes(TableSchema table) {
         List<Integer> namedIndexes = findIndexes(name -> !name.isBlank());
-        boolean omitsColumn = table.columns().stream()
-                .anyMatch(column -> !column.name().equals(table.siteColumn())
-                        && findIndexes(column).isEmpty());
-        int startIndex = omitsColumn ? namedIndexes.getFirst() : namedIndexes.getLast();
+        int startIndex = findOmittedColumn(table).isPresent() ? namedIndexes.getFirst() : namedIndexes.getLast();
         return findIndexes(String::isBlank).stream()
                 .filter(index -> index > startIndex)
                 .toList();
     }
 
-    /** A file may predate an added column, unless it has a similar name. Otherwise a default applies only if no field could be the misspelled column. */
-    private boolean isOptional(TableSchema table, ColumnSchema column) {
-        boolean hasDefault = column.defaultValue() != null;
+    /** A file may omit a column with a default, and may predate an added one. */
+    private static boolean isOptional(TableSchema table, ColumnSchema column) {
         return column.name().equals(table.siteColumn())
-                || (column.addedVersion() > 0
-                        && (hasDefault || (column.isNullable() && column.defaultError() == null))
-                        && !hasSimilarField(table, column))
-                || (hasDefault
-                        && countMatches(table)
-                                == names.stream()
-                                        .filter(name -> !name.isBlank())
-                                        .count());
+                || column.defaultValue() != null
+                || (column.addedVersion() > 0 && column.isNullable() && column.defaultError() == null);
     }
 
-    /** Only a field that belongs to no current or dropped column counts. */
-    private boolean hasSimilarField(TableSchema table, ColumnSchema column) {
-        Set<Integer> usedIndexes = Stream.concat(table.columns().stream(), table.droppedColumns().stream())
-                .flatMap(other -> findIndexes(other).stream())
-                .collect(Collectors.toSet());
-        String expected = normalize(column.declaredName());
-        return !usedIndexes.containsAll(findIndexes(name -> isSimilar(normalize(name), expected)));
+    private Optional<ColumnSchema> findOmittedColumn(TableSchema table) {
+        return table.columns().stream()
+                .filter(column -> !column.name().equals(table.siteColumn())
+                        && findIndexes(column).isEmpty())
+                .findFirst();
     }
 
-    /** Returns whether one name starts with the other, or they differ only within two adjacent characters. */
-    private static boolean isSimilar(String left, String right) {
-        int minLength = Math.min(left.length(), right.length());
-        int prefixLength = 0;
-        while (prefixLength < minLength && left.charAt(prefixLength) == right.charAt(prefixLength)) {
-            prefixLength++;
+    /**
+     * Refuses an unused field that may hold a column's values: those of an omitted column under another name, or, in a
+     * recovery, those of a column that the site's catalog lacks so far.
+     */
+    private void checkUnusedFields(TableSchema table, List<Integer> fieldIndexes, ImportOmissions omissions) {
+        Set<Integer> knownIndexes = new HashSet<>(fieldIndexes);
+        if (!omissions.isRecovery()) {
+            table.droppedColumns().forEach(column -> knownIndexes.addAll(findIndexes(column)));
         }
-        int suffixLength = Math.max(0, Math.max(left.length(), right.length()) - prefixLength - 2);
-        return minLength > 2
-                && (prefixLength == minLength
-                        || left.regionMatches(
-                                left.length() - suffixLength, right, right.length() - suffixLength, suffixLength));
+        List<String> ignoredFields =
+                omissions.ignoredFields().stream().map(Header::normalize).toList();
+        List<String> unknownFields = findIndexes(name -> !name.isBlank()).stream()
+                .filter(index -> !knownIndexes.contains(index))
+                .map(index -> table.declaredName() + "." + names.get(index).strip())
+                .filter(field -> !ignoredFields.contains(normalize(field)))
+                .toList();
+        if (unknownFields.isEmpty()) {
+            return;
+        }
+        if (omissions.isRecovery()) {
+            throw new CarpoolException(
+                    ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    ("some fields belong to no column. If the schema has changed, let the site reach a hub first."
+                                    + " To leave them out, add \"ignored_fields\": %s to the request")
+                            .formatted(Json.toText(unknownFields)));
+        }
+        findOmittedColumn(table).ifPresent(column -> {
+            throw new CarpoolException(
+                    ErrorCode.UNDEFINED_COLUMN,
+                    ("column \"%s\" is missing from the header, and the fields %s belong to no column."
+                                    + " Rename the field that holds it, or list them in import.ignored_fields")
+                            .formatted(column.declaredName(), Json.toText(unknownFields)));
+        });
     }
 
     private List<Integer> findIndexes(ColumnSchema column) {

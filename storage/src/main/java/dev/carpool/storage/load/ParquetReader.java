@@ -61,7 +61,8 @@ final class ParquetReader {
 
     private record TextRow(long rowNumber, List<@Nullable String> texts) {}
 
-    ParquetReader(Connection connection, ParquetFile file, RowParser parser, int siteId) throws SQLException {
+    ParquetReader(Connection connection, ParquetFile file, RowParser parser, int siteId, ImportOmissions omissions)
+            throws SQLException {
         this.connection = connection;
         this.parser = parser;
         this.siteId = siteId;
@@ -70,7 +71,7 @@ final class ParquetReader {
                 connection, "DESCRIBE FROM " + scanSql, row -> Map.entry(row.getString(1), row.getString(2)));
         List<Integer> indexes = new Header(
                         file.getColumns().stream().map(ParquetFile.Column::name).toList())
-                .getFieldIndexes(parser.getTable());
+                .getFieldIndexes(parser.getTable(), omissions);
         for (ColumnSchema column : parser.getTable().columns()) {
             if (indexes.get(fields.size()) == Header.OMITTED) {
                 String value = parser.getOmittedValue(column);

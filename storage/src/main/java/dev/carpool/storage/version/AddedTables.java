@@ -25,14 +25,12 @@ final class AddedTables {
     private static final String ORIGINAL_NAME = "$import";
 
     private final StoreTables tables;
-    private final TableLoader loader;
 
-    AddedTables(StoreTables tables, TableLoader loader) {
+    AddedTables(StoreTables tables) {
         this.tables = tables;
-        this.loader = loader;
     }
 
-    static boolean isImported(StoreState state, String table) {
+    private static boolean isImported(StoreState state, String table) {
         return state.columnStates().getState(table, ColumnStates.ROWS).status() == Status.FILLED;
     }
 
@@ -50,27 +48,42 @@ final class AddedTables {
         });
     }
 
-    /** Tries every table that is not imported yet. The caller serializes it with the other writes. */
-    void importTables() {
-        for (VersionedTable table : tables.getTables()) {
-            TableSchema schema = table.getSchema();
-            if (!isImported(tables.getState(), schema.name())) {
-                try {
-                    importTable(table);
-                    tables.recordLoadedRows(schema.name());
-                } catch (CarpoolException e) {
-                    LOGGER.error("Table {} is unavailable: {}", schema.declaredName(), e.getMessage());
-                    tables.saveState(createState(schema, Status.MISSING));
-                }
+    /**
+     * Tries every table that is not imported yet. The caller serializes it with the other writes.
+     *
+     * @param importRecorder runs before each import becomes durable
+     */
+    void importTables(TableLoader loader, Runnable importRecorder) {
+        for (VersionedTable table : findPendingTables()) {
+            try {
+                importTable(table, loader, importRecorder);
+            } catch (CarpoolException e) {
+                LOGGER.error("Table {} is unavailable: {}", table.getSchema().declaredName(), e.getMessage());
+                tables.saveState(createState(table.getSchema(), Status.MISSING));
             }
         }
     }
 
+    /** Like {@link #importTables}, for a recovery, which fails if a file is refused. */
+    void recoverTables(TableLoader loader) {
+        List<VersionedTable> pending = findPendingTables();
+        loader.checkTables(pending.stream().map(VersionedTable::getSchema).toList());
+        pending.forEach(table -> importTable(table, loader, () -> {}));
+    }
+
+    private List<VersionedTable> findPendingTables() {
+        return tables.getTables().stream()
+                .filter(table ->
+                        !isImported(tables.getState(), table.getSchema().name()))
+                .toList();
+    }
+
     /** A site that had followed each change would have read the file with the table's first columns. */
-    private void importTable(VersionedTable table) {
+    private void importTable(VersionedTable table, TableLoader loader, Runnable importRecorder) {
         TableSchema schema = table.getSchema();
         VersionedTable original = new VersionedTable(createOriginalSchema(schema));
-        boolean isOriginalLoaded = !original.getSchema().columns().equals(schema.columns()) && tryLoad(original);
+        boolean isOriginalLoaded =
+                !original.getSchema().columns().equals(schema.columns()) && tryLoad(original, loader);
         tables.write(connection -> {
             if (isOriginalLoaded) {
                 table.drop(connection);
@@ -79,11 +92,12 @@ final class AddedTables {
                 original.drop(connection);
                 loader.loadAddedTable(connection, table);
             }
+            importRecorder.run();
             return createState(schema, Status.FILLED);
         });
     }
 
-    private boolean tryLoad(VersionedTable table) {
+    private boolean tryLoad(VersionedTable table, TableLoader loader) {
         try {
             tables.write(connection -> {
                 table.createEmpty(connection);

@@ -54,11 +54,17 @@ final class CommitGaps {
     /** Call it before a commit can become durable. It writes the file only for the first one after a reset. */
     void prepareCommit(long version) {
         if (!hasCommitted) {
-            List<Gap> gaps = new ArrayList<>(restartGaps);
-            gaps.removeIf(gap -> gap.previousVersion() == recentVersions[0]);
-            gaps.add(new Gap(recentVersions[0], version));
-            writeGaps(gaps.subList(Math.max(0, gaps.size() - MAX_RESTART_COUNT), gaps.size()));
+            recordGap(version);
         }
+    }
+
+    /** Durably records that no commit lies between the latest one and {@code nextVersion}. */
+    void recordGap(long nextVersion) {
+        long latestVersion = recentVersions[recentCount - 1];
+        List<Gap> gaps = new ArrayList<>(restartGaps);
+        gaps.removeIf(gap -> gap.previousVersion() == latestVersion);
+        gaps.add(new Gap(latestVersion, nextVersion));
+        writeGaps(gaps.subList(Math.max(0, gaps.size() - MAX_RESTART_COUNT), gaps.size()));
     }
 
     void addCommit(long version) {

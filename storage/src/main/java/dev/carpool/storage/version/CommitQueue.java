@@ -105,8 +105,10 @@ final class CommitQueue {
 
     /** Returns the first version of a new incarnation. */
     synchronized long issueStartVersion(long sourceMicros) {
-        return clock.issueVersion(
+        long version = clock.issueVersion(
                 sourceMicros > 0 && clock.isPlausible(sourceMicros) ? sourceMicros : clock.getWallVersion());
+        gaps.recordGap(version);
+        return version;
     }
 
     /** Makes every later commit's version greater than {@code version}. */

@@ -2,14 +2,16 @@ package dev.carpool.storage.version;
 
 import static dev.carpool.storage.version.VersionedStore.IMPORT_VERSION;
 
-import dev.carpool.core.ImportSummary;
 import dev.carpool.core.SourceCopy;
+import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.version.StoreState.Incarnation;
-import java.util.Map;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,25 +23,21 @@ public final class HistoryVerifier {
     private final StoreTables tables;
     private final CommitQueue queue;
     private final StoreWriter writer;
-    private final ImportRecord importRecord;
     private final Runnable incarnationListener;
-    private volatile boolean hasSeenImport;
     private volatile boolean hasSeenIncarnation;
-    private volatile boolean hasSeenCommits;
-    private volatile boolean hasSeenImportedRows;
+    private final AtomicLong seenCatalogVersion = new AtomicLong();
+    private volatile @Nullable String lateCommitWarning;
 
     HistoryVerifier(
             Database database,
             StoreTables tables,
             CommitQueue queue,
             StoreWriter writer,
-            ImportRecord importRecord,
             Runnable incarnationListener) {
         this.database = database;
         this.tables = tables;
         this.queue = queue;
         this.writer = writer;
-        this.importRecord = importRecord;
         this.incarnationListener = incarnationListener;
     }
 
@@ -49,17 +47,41 @@ public final class HistoryVerifier {
         if (seenIncarnation > 0) {
             hasSeenIncarnation = true;
         }
-        if (seenCommitVersion > IMPORT_VERSION) {
-            hasSeenCommits = true;
-        }
         Incarnation own = tables.getState().incarnation();
         boolean hasLostCommits = own.hasHadNumber(seenIncarnation)
                 ? queue.isLostVersion(seenCommitVersion)
                 : seenIncarnation > own.number() || !own.isAuthoritative();
         if (seenCommitVersion > IMPORT_VERSION && hasLostCommits) {
+            queue.advanceClock(seenCommitVersion);
             writer.fence(
                     "The cluster has seen commit_version=%d of incarnation=%d, which this store (incarnation=%d) lacks."
                             .formatted(seenCommitVersion, seenIncarnation, own.number()));
+        }
+        verifyFirstImport(seenIncarnation);
+    }
+
+    /** Fences an import that nobody has asked for if the site has had another incarnation, whose rows may have differed. */
+    void verifyFirstImport(long seenIncarnation) {
+        Incarnation own = tables.getState().incarnation();
+        if (own.isProvisional() && seenIncarnation > 0 && !own.hasHadNumber(seenIncarnation)) {
+            writer.fence(
+                    "Its data directory is new, but it has served incarnation=%d before.".formatted(seenIncarnation));
+        }
+    }
+
+    /** Records a catalog version that another node has seen this site apply. */
+    public void observeCatalogVersion(long version) {
+        seenCatalogVersion.accumulateAndGet(version, Math::max);
+    }
+
+    /** Fences an embedded store if its next migration adds one of {@code nextTables} that the site has served before. */
+    void verifyAddedTables(List<TableSchema> nextTables) {
+        for (TableSchema table : nextTables) {
+            if (table.addedVersion() > Math.max(0, tables.getCatalog().version())
+                    && table.addedVersion() <= seenCatalogVersion.get()) {
+                writer.fence("Its data directory lacks table %s, which it has served before."
+                        .formatted(table.declaredName()));
+            }
         }
     }
 
@@ -85,6 +107,11 @@ public final class HistoryVerifier {
             saveIncarnation(own.withNumber(Math.max(own.number(), seenIncarnation + 1)));
             writer.publishMark();
         });
+        if (seenIncarnation == number) {
+            lateCommitWarning =
+                    "The site was rolled back. Earlier answers at versions %d to %d may lack a commit that it has made since"
+                            .formatted(seenCommitVersion + 1, seenClosedVersion);
+        }
         LOGGER.warn(
                 "The hubs discard their data of incarnation={}, which does not match this store up to version={}",
                 seenIncarnation,
@@ -92,16 +119,17 @@ public final class HistoryVerifier {
         incarnationListener.run();
     }
 
-    /** Fences the store if it has imported other rows than the history that it claims to continue. */
-    public void verifyImport(ImportSummary seen) {
-        hasSeenImport = true;
-        if (hasRows(seen)) {
-            hasSeenImportedRows = true;
+    /** Describes the closed versions in which {@link #verifyClosedVersion} has found a later commit. */
+    public Optional<String> findLateCommitWarning() {
+        return Optional.ofNullable(lateCommitWarning);
+    }
+
+    /** Returns why this history may lack a commit that the site has acknowledged to a writer. */
+    public Optional<String> findLossReason(long commitVersion) {
+        if (commitVersion < tables.getState().incarnation().reloadVersion()) {
+            return Optional.of("precedes a recovery whose import may or may not contain it and the later transactions");
         }
-        Incarnation own = tables.getState().incarnation();
-        if (own.isProvisional() || own.hasHadNumber(seen.incarnation())) {
-            getImportSummary().findDifference(seen).ifPresent(writer::fence);
-        }
+        return queue.isLostVersion(commitVersion) ? Optional.of("is not in this site's history") : Optional.empty();
     }
 
     /** Lets the store serve an import that nothing has contradicted. It does nothing if the store is fenced. */
@@ -109,7 +137,6 @@ public final class HistoryVerifier {
         if (isProvisional()) {
             writer.runLocked(() -> {
                 if (isProvisional() && !writer.isFenced()) {
-                    importRecord.save(database, getImportSummary());
                     saveIncarnation(tables.getState().incarnation().withConfirmation());
                     writer.publishMark();
                 }
@@ -122,31 +149,13 @@ public final class HistoryVerifier {
         return hasSeenIncarnation;
     }
 
-    /** Returns whether another node has said that this site has had a commit or a recovery. */
-    boolean hasSeenCommits() {
-        return hasSeenCommits;
-    }
-
-    /** Returns whether the import record, or another node, lists a table with imported rows. */
-    boolean hasImportedRows() {
-        return hasSeenImportedRows
-                || importRecord.findSummary().filter(HistoryVerifier::hasRows).isPresent();
-    }
-
-    private static boolean hasRows(ImportSummary summary) {
-        return summary.tables().values().stream().anyMatch(table -> table.rowCount() > 0);
-    }
-
     public boolean isProvisional() {
         return tables.getState().incarnation().isProvisional();
     }
 
     /** Returns whether nobody can have read the store's import, or an earlier one. */
     boolean isFirstImport() {
-        return isProvisional()
-                && !writer.isFenced()
-                && !hasSeenImport
-                && importRecord.findSummary().isEmpty();
+        return isProvisional() && !writer.isFenced() && !hasSeenIncarnation;
     }
 
     /** Only the wall clock dates a copy by an earlier process. That copy is omitted if the clock is now behind it. */
@@ -159,25 +168,6 @@ public final class HistoryVerifier {
         return own.reloadVersion() > IMPORT_VERSION && ageNanos >= 0
                 ? Optional.of(new SourceCopy(own.reloadVersion(), ageNanos))
                 : Optional.empty();
-    }
-
-    public ImportSummary getImportSummary() {
-        Incarnation own = tables.getState().incarnation();
-        return new ImportSummary(own.number(), own.importedTables());
-    }
-
-    /** Summarizes an embedded store's imported tables, and compares them with the record before it replaces that. */
-    void updateImportSummary() {
-        writer.runLocked(() -> {
-            Map<String, ImportSummary.Table> summaries = ImportRecord.summarizeTables(database, tables);
-            if (!summaries.equals(getImportSummary().tables())) {
-                saveIncarnation(tables.getState().incarnation().withImportedTables(summaries));
-            }
-            importRecord.findSummary().ifPresent(this::verifyImport);
-            if (!writer.isFenced() && !isProvisional()) {
-                importRecord.save(database, getImportSummary());
-            }
-        });
     }
 
     private void saveIncarnation(Incarnation incarnation) {

@@ -1,8 +1,6 @@
 package dev.carpool.storage.version;
 
-import com.fasterxml.jackson.annotation.JsonSetter;
-import com.fasterxml.jackson.annotation.Nulls;
-import dev.carpool.core.ImportSummary;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import dev.carpool.core.catalog.ColumnStates;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -41,21 +39,16 @@ record StoreState(
      * @param isProvisional whether the site has imported it by itself, and no hub has confirmed it yet
      * @param firstNumber its number before any {@link #withNumber}
      * @param reloadVersion the version at which a recovery last replaced the rows; or 0
-     * @param importedTables see {@link ImportSummary#tables}
      */
+    @JsonIgnoreProperties("imported_tables") // Formats 3 and 4 have it.
     record Incarnation(
-            long number,
-            boolean isAuthoritative,
-            boolean isProvisional,
-            long firstNumber,
-            long reloadVersion,
-            @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, ImportSummary.Table> importedTables) {
+            long number, boolean isAuthoritative, boolean isProvisional, long firstNumber, long reloadVersion) {
         Incarnation {
             firstNumber = firstNumber == 0 ? number : firstNumber;
         }
 
         Incarnation(long number, boolean isAuthoritative, boolean isProvisional, long reloadVersion) {
-            this(number, isAuthoritative, isProvisional, number, reloadVersion, Map.of());
+            this(number, isAuthoritative, isProvisional, number, reloadVersion);
         }
 
         /** Returns whether another node may know this history under {@code seenNumber}. */
@@ -65,16 +58,11 @@ record StoreState(
 
         /** Keeps the history, but makes the hubs discard what they hold of it. */
         Incarnation withNumber(long newNumber) {
-            return new Incarnation(
-                    newNumber, isAuthoritative, isProvisional, firstNumber, reloadVersion, importedTables);
+            return new Incarnation(newNumber, isAuthoritative, isProvisional, firstNumber, reloadVersion);
         }
 
         Incarnation withConfirmation() {
-            return new Incarnation(number, isAuthoritative, false, firstNumber, reloadVersion, importedTables);
-        }
-
-        Incarnation withImportedTables(Map<String, ImportSummary.Table> tables) {
-            return new Incarnation(number, isAuthoritative, isProvisional, firstNumber, reloadVersion, tables);
+            return new Incarnation(number, isAuthoritative, false, firstNumber, reloadVersion);
         }
     }
 

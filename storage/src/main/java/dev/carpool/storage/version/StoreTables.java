@@ -224,7 +224,6 @@ final class StoreTables {
         Layout nextLayout = createLayout(options, catalog);
         write(catalog, connection -> {
             IdempotencyKeys.insertKeys(connection, unappliedCommits);
-            StoredCatalog.saveImportCatalog(connection, catalog);
             for (VersionedTable table : layout.tables.values()) {
                 if (!nextLayout.tables.containsKey(table.getSchema().name())) {
                     table.drop(connection);

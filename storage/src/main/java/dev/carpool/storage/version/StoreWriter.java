@@ -239,6 +239,8 @@ final class StoreWriter implements AutoCloseable {
             }
             // No start after this may replay what the log still holds.
             unreplayedCommits.forEach(commit -> queue.restoreClock(commit.version()));
+            // The new history starts above the lost commits, even if the clock is behind.
+            queue.advanceClock(marker.getMark().commitVersion());
             long version = queue.issueStartVersion(sourceMicros);
             long reloadVersion =
                     loader == null ? tables.getState().incarnation().reloadVersion() : version;

@@ -12,7 +12,6 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 
 /** The catalog that describes the store's tables and commit log. It changes in the same transaction as they do. */
 final class StoredCatalog {
@@ -22,32 +21,10 @@ final class StoredCatalog {
     private StoredCatalog() {}
 
     static void save(Connection connection, CatalogSnapshot catalog) throws SQLException {
-        saveInTable(connection, "catalog", catalog);
-    }
-
-    static void saveImportCatalog(Connection connection, CatalogSnapshot catalog) throws SQLException {
-        saveInTable(connection, "import_catalog", catalog);
-    }
-
-    /** Returns the catalog under which the tables were loaded; empty if that was in format 1 or 2. */
-    static Optional<CatalogSnapshot> findImportCatalog(Database database) {
-        return database.queryLong(
-                                "SELECT count(*) FROM duckdb_tables() WHERE schema_name = 'store' AND table_name = 'import_catalog'")
-                        == 0
-                ? Optional.empty()
-                : database
-                        .query(
-                                "SELECT json FROM store.import_catalog",
-                                row -> Json.fromText(row.getString(1), CatalogSnapshot.class))
-                        .stream()
-                        .findFirst();
-    }
-
-    private static void saveInTable(Connection connection, String table, CatalogSnapshot catalog) throws SQLException {
         Database.execute(
                 connection,
-                "CREATE OR REPLACE TABLE store.%s AS SELECT %s AS json"
-                        .formatted(table, SqlText.quoteLiteral(Json.toText(catalog))));
+                "CREATE OR REPLACE TABLE store.catalog AS SELECT %s AS json"
+                        .formatted(SqlText.quoteLiteral(Json.toText(catalog))));
     }
 
     /** Returns the stored catalog, which must be an earlier or later version of the configured one. */

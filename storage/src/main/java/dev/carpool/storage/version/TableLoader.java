@@ -14,6 +14,9 @@ public interface TableLoader {
     /** Runs before the first table is loaded, also at a site without tables. */
     default void checkInputs() {}
 
+    /** Runs before {@code tables} are loaded, and throws if the loader must not leave one of them empty. */
+    default void checkTables(List<TableSchema> tables) {}
+
     /** Returns the columns that {@link #load} left without values, or gave their default, until the source has them. */
     default List<ColumnSchema> getMissingColumns(TableSchema table) {
         return List.of();

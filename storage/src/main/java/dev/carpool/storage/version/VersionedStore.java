@@ -57,15 +57,10 @@ public final class VersionedStore implements AutoCloseable {
     private final RetryCheck retryCheck;
     private final LargeRowLimit largeRowLimit;
     private final AddedTables addedTables;
-    private final ImportRecord importRecord;
+    private final RestoreGuard restoreGuard;
     private final HistoryVerifier verifier;
     private final DiskFaults diskFaults;
     private volatile long lastMergeVersion;
-    /** The catalog version under which {@link #open} repeated an earlier import, until a commit begins; else Long.MAX_VALUE. */
-    private volatile long repeatedImportCatalogVersion = Long.MAX_VALUE;
-
-    /** Either a recovery sees that a commit has begun, or that commit sees the store suspended. */
-    private final Object recoveryStartLock = new Object();
 
     private VersionedStore(
             Database database, StoreOptions options, @Nullable SourceBarrier source, TableLoader loader) {
@@ -75,6 +70,7 @@ public final class VersionedStore implements AutoCloseable {
         this.loader = loader;
         this.tables = new StoreTables(database, options, source != null);
         this.marker = new StoreMarker(options.markerFile(), options.writes());
+        this.restoreGuard = new RestoreGuard(options, tables.getState(), marker.getMark());
         this.keys = new IdempotencyKeys(database);
         this.statistics = new StatisticsCache(database, tables);
         this.queue = new CommitQueue(
@@ -84,26 +80,27 @@ public final class VersionedStore implements AutoCloseable {
         this.writer = new StoreWriter(options, tables, queue, keys, recovery, marker, readers);
         this.retryCheck = new RetryCheck(database, tables);
         this.largeRowLimit = new LargeRowLimit(database, writer::flush);
-        this.addedTables = new AddedTables(tables, loader);
-        this.importRecord = new ImportRecord(options.markerFile(), tables.getCatalog());
-        this.verifier =
-                new HistoryVerifier(database, tables, queue, writer, importRecord, this::notifyIncarnationListeners);
+        this.addedTables = new AddedTables(tables);
+        this.verifier = new HistoryVerifier(database, tables, queue, writer, this::notifyIncarnationListeners);
         this.diskFaults = new DiskFaults(database, options);
     }
 
-    /** Opens the store of the embedded source. {@code loader} fills a new store, unless commits would be lost. */
+    /** Opens the store of the embedded source. {@code loader} fills the store of a site that has never had one. */
     public static VersionedStore open(Database database, StoreOptions options, TableLoader loader) {
         VersionedStore store = new VersionedStore(database, options, null, loader);
+        store.verifier.verifyFirstImport(store.marker.getMark().incarnation());
         if (!store.writer.hasUnreplayedCommits()) {
             if (store.needsImport()) {
-                store.importTables();
+                store.restoreGuard.confirmState();
+                store.writer.startProvisionalImport(loader, options.catalog().getSnapshot());
             }
             store.prepareTables(options.catalog().getSnapshot());
         }
         if (!options.hasHubs()) {
             store.verifier.confirmImport();
         }
-        if (store.writer.isFenced()) {
+        store.restoreGuard.renewStamps(!store.writer.isFenced());
+        if (store.writer.isFenced() || store.restoreGuard.isRestored()) {
             store.findUnavailableReason().ifPresent(LOGGER::error);
         }
         return store;
@@ -123,9 +120,6 @@ public final class VersionedStore implements AutoCloseable {
     public long commit(Transaction transaction) {
         String key = transaction.idempotencyKey();
         UUID keyDigest = key == null ? null : IdempotencyKeys.computeDigest(key);
-        synchronized (recoveryStartLock) {
-            repeatedImportCatalogVersion = Long.MAX_VALUE;
-        }
         return callAsWriter(() -> {
             IdempotencyKey known = Optional.ofNullable(keyDigest)
                     .flatMap(keys::findKey)
@@ -299,17 +293,6 @@ public final class VersionedStore implements AutoCloseable {
         return tables.getState().hasCommits(table);
     }
 
-    /** Returns whether a table has rows, or had imported ones before the data directory was lost. */
-    public boolean hasHadRows() {
-        return (tables.getState().isLoaded() && tables.getTables().stream().anyMatch(tables::hasRows))
-                || verifier.hasImportedRows();
-    }
-
-    /** Returns whether the marker or a hub knows of a commit or a recovery, which may have left rows in a table. */
-    public boolean hasHadCommits() {
-        return !tables.getTables().isEmpty() && (marker.getMark().hasCommits() || verifier.hasSeenCommits());
-    }
-
     /** Returns the tables that have neither imported rows nor commits, or none while unavailable. */
     public List<TableSchema> findEmptyTables() {
         return findUnavailableReason().isPresent() ? List.of() : tables.findEmptyTables();
@@ -317,7 +300,7 @@ public final class VersionedStore implements AutoCloseable {
 
     /** Returns why the store serves no reads or writes, and how to recover. */
     public Optional<String> findUnavailableReason() {
-        return writer.findUnavailableReason();
+        return writer.findUnavailableReason().or(restoreGuard::findUnavailableReason);
     }
 
     /** Returns why an available store acknowledges no transaction at present. */
@@ -362,30 +345,52 @@ public final class VersionedStore implements AutoCloseable {
         incarnationListeners.add(listener);
     }
 
+    /** Lets a restored store serve its history, since an operator has confirmed the cluster's restore. A fence remains. */
+    public synchronized void confirmRestore() {
+        if (restoreGuard.isRestored() && !writer.isFenced()) {
+            restoreGuard.confirmState();
+            prepareTables(getCatalog());
+        }
+    }
+
+    /** Like the other method, with the store's own loader for added tables. */
+    public void recover(@Nullable TableLoader replacementLoader) {
+        recover(replacementLoader, loader);
+    }
+
     /**
-     * Recovers a fenced, provisional or corrupt embedded store as a new incarnation: with the loader's rows, or if null
-     * with its own. A loader may also replace {@link #hasOutdatedImport an outdated import}.
+     * Recovers a fenced, restored, provisional or corrupt embedded store as a new incarnation.
+     *
+     * @param replacementLoader supplies all rows; null to keep the store's own
+     * @param additionLoader supplies the added tables that a store which keeps its rows has not imported
      */
-    public synchronized void recover(@Nullable TableLoader loader) {
+    public synchronized void recover(@Nullable TableLoader replacementLoader, TableLoader additionLoader) {
         CatalogSnapshot configured = options.catalog().getSnapshot();
         CatalogSnapshot catalog = configured.version() > getCatalog().version() ? configured : getCatalog();
-        synchronized (recoveryStartLock) {
-            checkRecoverable(loader);
+        // The lock keeps a hub from confirming a provisional store, and so admitting commits, after the check.
+        writer.runLocked(() -> {
+            checkRecoverable(replacementLoader);
+            if (replacementLoader != null) {
+                replacementLoader.checkInputs();
+                replacementLoader.checkTables(options.withCatalog(catalog).getTables());
+            }
             writer.suspend("An operator has begun a recovery, which has not finished.");
-        }
+        });
         readers.awaitNoReaders();
-        writer.startIncarnation(loader, catalog, 0, null);
+        if (replacementLoader == null) {
+            writer.runLocked(() -> addedTables.recoverTables(additionLoader));
+        }
+        writer.startIncarnation(replacementLoader, catalog, 0, null);
+        restoreGuard.confirmState();
         diskFaults.clearCorruption();
         prepareTables(catalog);
         notifyIncarnationListeners();
     }
 
     private void checkRecoverable(@Nullable TableLoader loader) {
-        boolean isFenced = writer.isFenced() || verifier.isProvisional() || diskFaults.isCorrupt();
-        boolean isRecoverable = isFenced || (loader != null && hasOutdatedImport());
-        if (source != null
-                || !isRecoverable
-                || (loader == null && !tables.getState().isLoaded())) {
+        boolean isFenced =
+                writer.isFenced() || verifier.isProvisional() || diskFaults.isCorrupt() || restoreGuard.isRestored();
+        if (source != null || !isFenced || (loader == null && !tables.getState().isLoaded())) {
             throw new CarpoolException(
                     ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
                     "Recovery needs a fenced site with the embedded source, and mode=accept needs data: isFenced=%b, isEmbedded=%b, hasData=%b"
@@ -426,48 +431,22 @@ public final class VersionedStore implements AutoCloseable {
     /** Closes the store's own files. Pending commits stay in the log. The caller closes the database. */
     @Override
     public void close() {
+        if (source == null) {
+            restoreGuard.renewStamps();
+        }
         writer.close();
     }
 
-    /** A store from before the marker's incarnation is replaced too, but only if it has no commits of its own. */
     private boolean needsImport() {
         StoreState state = tables.getState();
-        StoreMarker.Mark mark = marker.getMark();
-        return (!state.isLoaded() || state.incarnation().number() < mark.incarnation())
-                && !mark.hasCommits()
-                && state.progress().commitVersion() == IMPORT_VERSION
-                && state.fenceReason() == null;
-    }
-
-    /** Repeats an earlier import under its own catalog, so that the later schema changes give the same rows again. */
-    private void importTables() {
-        CatalogSnapshot configured = options.catalog().getSnapshot();
-        Optional<CatalogSnapshot> earlier = importRecord
-                .findCatalog()
-                .filter(catalog -> configured.ancestors().contains(catalog.computeId()));
-        if (earlier.isPresent()) {
-            try {
-                writer.startProvisionalImport(loader, earlier.get());
-                repeatedImportCatalogVersion = earlier.get().version();
-                return;
-            } catch (CarpoolException e) {
-                LOGGER.warn(
-                        "The files do not fit catalog_version={} any more: {}",
-                        earlier.get().version(),
-                        e.getMessage());
-            }
-        }
-        writer.startProvisionalImport(loader, configured);
-    }
-
-    /** Returns whether the store has only a repeated import, which has not read the columns that were added since the first. */
-    private boolean hasOutdatedImport() {
-        return repeatedImportCatalogVersion < getCatalog().version() && getLatestCommitVersion() == IMPORT_VERSION;
+        return !state.isLoaded()
+                && state.fenceReason() == null
+                && marker.getMark().incarnation() == 0;
     }
 
     /** The files may have columns that the site's node.json lacked, and that a migration would fill with defaults. */
     private void repeatFirstImport(CatalogSnapshot catalog) {
-        RepeatedImport repeated = new RepeatedImport(loader, verifier.getImportSummary());
+        RepeatedImport repeated = new RepeatedImport(loader, database, tables.getTables());
         try {
             writer.startProvisionalImport(repeated, catalog);
         } catch (CarpoolException e) {
@@ -487,6 +466,9 @@ public final class VersionedStore implements AutoCloseable {
             repeatFirstImport(catalog);
         }
         if (catalog.version() > getCatalog().version()) {
+            if (source == null) {
+                verifier.verifyAddedTables(options.withCatalog(catalog).getTables());
+            }
             if (!tables.areColumnsCurrent(catalog)) {
                 readers.awaitNoReaders(READER_TIMEOUT);
             }
@@ -496,9 +478,16 @@ public final class VersionedStore implements AutoCloseable {
                     "Altered the tables in elapsed_ms={}",
                     TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
         }
-        if (source == null && tables.getState().isLoaded()) {
-            writer.runLocked(addedTables::importTables);
-            verifier.updateImportSummary();
+        if (source == null && !writer.isFenced() && !restoreGuard.isRestored()) {
+            writer.runLocked(() -> addedTables.importTables(loader, this::recordImport));
+        }
+    }
+
+    /** Logs an empty commit, so that the marker and the hubs recognize a backup from before an added table's import. */
+    private void recordImport() {
+        if (!verifier.isProvisional()) {
+            writer.makeDurable(queue.addTransaction(new Transaction(null, 0, List.of()), null, log)
+                    .version());
         }
     }
 

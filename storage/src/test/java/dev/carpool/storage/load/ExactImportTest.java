@@ -125,8 +125,8 @@ class ExactImportTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"discounts, false", "dicsount, false", "Discount EUR, false", "cashier, true"})
-    void omitsAddedColumnUnlessAFieldResemblesIt(String fieldName, boolean isAccepted) {
+    @ValueSource(strings = {"discounts", "dicsount", "Discount EUR", "rebate"})
+    void omitsAddedColumnOnlyIfEveryOtherFieldIsIgnored(String fieldName) {
         String ddl = "CREATE TABLE t (id int%s)";
         TableSchema table = SchemaChange.derive(
                         Catalog.of(SchemaParser.parseTables(ddl.formatted(""), Settings.EMPTY)),
@@ -135,11 +135,10 @@ class ExactImportTest {
                 .getTable("t");
         Header header = new Header(List.of("id", fieldName));
 
-        if (isAccepted) {
-            assertThat(header.getFieldIndexes(table)).containsExactly(0, Header.OMITTED);
-        } else {
-            assertThatThrownBy(() -> header.getFieldIndexes(table)).hasMessageContaining("\"discount\" is missing");
-        }
+        assertThatThrownBy(() -> header.getFieldIndexes(table, ImportOmissions.DEFAULT))
+                .hasMessageContainingAll("\"discount\" is missing", "t." + fieldName, "import.ignored_fields");
+        Settings settings = new Settings(Map.of("import.ignored_fields", "other.id, t." + fieldName));
+        assertThat(header.getFieldIndexes(table, ImportOmissions.of(settings))).containsExactly(0, Header.OMITTED);
     }
 
     @Test
@@ -279,7 +278,8 @@ class ExactImportTest {
                 .getFirst();
         try (ParquetFile file = new ParquetFile(importDirectory.resolve("t.parquet"), directory.resolve("copy"));
                 Connection connection = database.openConnection()) {
-            assertThat(new ParquetReader(connection, file, new RowParser(table, 7), 7).findBatchEnds(0, 40))
+            assertThat(new ParquetReader(connection, file, new RowParser(table, 7), 7, ImportOmissions.DEFAULT)
+                            .findBatchEnds(0, 40))
                     .containsExactly(16L, 33L, 40L);
         }
         assertThat(importValues("id int, v json")).hasSize(40);
@@ -427,7 +427,10 @@ class ExactImportTest {
                 7,
                 SchemaParser.parse("CREATE TABLE t (%s)".formatted(columnsSql), Set.of(), Settings.EMPTY));
         try (VersionedStore store = VersionedStore.open(
-                        database, options, new FileImporter(importDirectory, options, CsvOptions.of(settings, 7)));
+                        database,
+                        options,
+                        new FileImporter(
+                                importDirectory, options, CsvOptions.of(settings, 7), ImportOmissions.of(settings)));
                 StoreReader reader = store.openReader(1)) {
             return database.query(
                     "SELECT CAST(v AS VARCHAR) FROM %s ORDER BY id".formatted(reader.getSnapshotSql("t", 1)),

@@ -262,7 +262,10 @@ class FileImporterTest {
     private List<String> importRows() {
         StoreOptions options = StoreOptions.of(directory, 7, CATALOG);
         try (VersionedStore store = VersionedStore.open(
-                        database, options, new FileImporter(importDirectory, options, CsvOptions.of(settings, 7)));
+                        database,
+                        options,
+                        new FileImporter(
+                                importDirectory, options, CsvOptions.of(settings, 7), ImportOmissions.of(settings)));
                 StoreReader reader = store.openReader(1)) {
             return database.query(
                     "SELECT concat_ws('|', *COLUMNS(*)) FROM " + reader.getSnapshotSql("items", 1),

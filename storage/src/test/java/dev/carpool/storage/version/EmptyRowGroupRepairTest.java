@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EmptyRowGroupRepairTest {
     private TestingStore site;
@@ -110,8 +109,8 @@ class EmptyRowGroupRepairTest {
     }
 
     @Test
-    @ExpectedToFail(value = "outdated_backup_across_upgrade", withExceptions = AssertionError.class)
-    void completeBackupFromBeforeTheFirstPurgeServesAfterTheUpgrade(@TempDir Path backupDirectory) throws IOException {
+    void completeBackupFromBeforeTheFirstPurgeNeedsAcceptAfterTheUpgrade(@TempDir Path backupDirectory)
+            throws IOException {
         deleteStoredSale();
         long commitVersion = site.store.getLatestCommitVersion();
         downgradeFormatVersion();
@@ -127,7 +126,11 @@ class EmptyRowGroupRepairTest {
         PathUtils.copyDirectory(backupDirectory, site.dataDirectory);
         site.open();
         site.store.getVerifier().verifyCommit(seenIncarnation, commitVersion);
+        assertThat(site.store.findUnavailableReason()).get().asString().contains("accept");
+        site.store.recover(null);
+        site.store.getVerifier().verifyCommit(seenIncarnation, commitVersion);
 
+        assertThat(site.store.getIncarnation()).isGreaterThan(seenIncarnation);
         assertThat(site.store.findUnavailableReason()).isEmpty();
     }
 

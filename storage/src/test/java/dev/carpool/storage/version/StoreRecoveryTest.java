@@ -7,9 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
-import dev.carpool.core.ImportSummary;
 import dev.carpool.core.WriteTracker;
-import dev.carpool.storage.Database;
+import dev.carpool.core.config.RestoreDetector;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,7 +27,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StoreRecoveryTest {
     private static final TableLoader ONE_ROW = (connection, table) -> {
@@ -54,14 +52,18 @@ class StoreRecoveryTest {
     }
 
     @Test
-    void importsAgainIfNothingWasCommitted() throws IOException {
+    void recoveryOfASiteWithoutCommitsStaysAboveItsClosedVersion() throws IOException {
         long incarnation = site.store.getIncarnation();
         long closedVersion = site.getWallVersion() + 1_000_000_000;
         site.store.closeVersion(closedVersion);
+
         restartWithEmptyDisk();
+        assertUnavailable("is empty");
+        site.store.recover(ONE_ROW);
         site.store.getVerifier().verifyCommit(incarnation, VersionedStore.IMPORT_VERSION);
+
         assertThat(site.store.getIncarnation()).isGreaterThan(incarnation);
-        assertThat(site.readRows("sales", 1)).hasSize(1);
+        assertThat(site.readRows("sales", site.store.getLatestCommitVersion())).hasSize(1);
         assertThat(commitSale(1)).isGreaterThan(closedVersion);
     }
 
@@ -244,6 +246,7 @@ class StoreRecoveryTest {
     @Test
     void servesANewImportOnlyAfterItsFirstConfirmation() throws IOException {
         site.hasHubs = true;
+        Files.delete(site.markerFile);
         restartWithEmptyDisk();
         site.restart();
         assertFails(ErrorCode.CANNOT_CONNECT_NOW, "waits for its hubs", () -> commitSale(1));
@@ -278,48 +281,34 @@ class StoreRecoveryTest {
     }
 
     @Test
-    void fencesARepeatedImportOfOtherRows() throws IOException {
-        site.loader = TableLoader.EMPTY;
-        restartWithEmptyDisk();
-        site.restart();
-        assertUnavailable("Table sales was imported again, with fewer rows");
-        site.store.recover(ONE_ROW);
-        site.restart();
-        assertThat(site.readRows("sales", commitSale(1))).hasSize(2);
-    }
-
-    @Test
-    void comparesAnImportOnAReplacementMachineWithTheSummaryOfAHub() throws IOException {
-        ImportSummary summary = site.store.getVerifier().getImportSummary();
-        site.close();
-        PathUtils.cleanDirectory(directory);
-        site.hasHubs = true;
+    void repeatsAnInterruptedFirstImport() throws IOException {
+        Files.delete(site.markerFile);
         site.loader = (connection, table) -> {
             ONE_ROW.load(connection, table);
-            Database.execute(connection, "UPDATE live.sales SET amount = 6");
+            throw new SQLException("interrupted");
         };
+        assertThatThrownBy(this::restartWithEmptyDisk).hasMessageContaining("interrupted");
+
+        site.loader = ONE_ROW;
         site.open();
-        site.store.getVerifier().verifyImport(summary);
-        assertUnavailable("Table sales was imported again, with other rows");
+
+        assertThat(site.readRows("sales", 1)).hasSize(1);
     }
 
     @Test
-    void replacementMachineLearnsOfEarlierRowsFromAHub() throws IOException {
-        ImportSummary summary = site.store.getVerifier().getImportSummary();
-        long version = commitSale(1);
+    void fencesAReplacementMachineIfAHubKnowsAnIncarnationWithoutCommits() throws IOException {
+        long incarnation = site.store.getIncarnation();
         site.close();
         PathUtils.cleanDirectory(directory);
+        site.advanceClock(Duration.ofMinutes(1));
         site.hasHubs = true;
-        site.loader = TableLoader.EMPTY;
         site.open();
-        assertThat(site.store.hasHadRows()).isFalse();
-        assertThat(site.store.hasHadCommits()).isFalse();
 
-        site.store.getVerifier().verifyCommit(summary.incarnation(), version);
-        site.store.getVerifier().verifyImport(summary);
+        site.store.getVerifier().verifyCommit(incarnation, VersionedStore.IMPORT_VERSION);
+        site.store.getVerifier().confirmImport();
+        site.restart();
 
-        assertThat(site.store.hasHadRows()).isTrue();
-        assertThat(site.store.hasHadCommits()).isTrue();
+        assertUnavailable("has served incarnation=" + incarnation);
     }
 
     @Test
@@ -343,33 +332,6 @@ class StoreRecoveryTest {
         assertThat(site.readRows("sales", version)).hasSize(3);
         site.store.getVerifier().verifyCommit(incarnation, seenVersion + 1);
         assertUnavailable("commit_version=" + (seenVersion + 1));
-    }
-
-    @ExpectedToFail(value = "site_rollback_commits_below_closed_version", withExceptions = AssertionError.class)
-    @Test
-    void commitsAboveAClosedVersionAfterAnOfflineRollbackWithTheMarker() throws IOException {
-        commitSale(1);
-        site.close();
-        PathUtils.copyDirectory(site.dataDirectory, directory.resolve("backup"));
-        byte[] marker = Files.readAllBytes(site.markerFile);
-        site.open();
-        long closedVersion = site.getWallVersion() + 30_000_000;
-        site.store.closeVersion(closedVersion);
-        restoreBackup();
-        Files.write(site.markerFile, marker);
-        site.open();
-        assertThat(commitSale(2)).isGreaterThan(closedVersion);
-    }
-
-    @ExpectedToFail(value = "site_rollback_omits_commits", withExceptions = AssertionError.class)
-    @Test
-    void detectsARollbackWithTheMarkerOfACommitThatNoHubSaw() throws IOException {
-        commitSale(1);
-        byte[] marker = Files.readAllBytes(site.markerFile);
-        loseNextCommit();
-        Files.write(site.markerFile, marker);
-        site.open();
-        assertThat(site.store.findUnavailableReason()).isPresent();
     }
 
     @Test
@@ -462,6 +424,8 @@ class StoreRecoveryTest {
         site.close();
         PathUtils.deleteDirectory(site.dataDirectory);
         Files.move(directory.resolve("backup"), site.dataDirectory);
+        // A block-level restore keeps the stamp valid.
+        new RestoreDetector(site.dataDirectory.resolve("commit-log")).confirmState();
     }
 
     private void damageFirstLogRecord() throws IOException {

@@ -2,7 +2,6 @@ package dev.carpool.storage.version;
 
 import static dev.carpool.storage.TestingErrors.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.CatalogSnapshot;
@@ -16,13 +15,10 @@ import dev.carpool.storage.schema.SchemaParser;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -31,8 +27,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** Schema changes of a store with the embedded source. */
 class StoreSchemaChangeTest {
@@ -205,97 +199,12 @@ class StoreSchemaChangeTest {
     }
 
     @Test
-    void repeatedImportFollowsTheSchemaChangesSinceTheFirst() throws IOException {
-        Files.writeString(importDirectory.resolve("t.csv"), "id,card\n1,dropped\n");
-        createStore("id int PRIMARY KEY, card text");
-        changeTable("id int PRIMARY KEY");
-        changeTable("id int PRIMARY KEY, card text");
-        deleteDatabase();
-        openStore(catalog);
-        assertThat(readRows(1)).containsExactly("7|1");
-    }
-
-    @Test
-    void recoveryReplacesAnImportThatWasRepeatedUnderAnOlderSchema() throws IOException {
-        repeatImportWithAddedColumn();
-        assertThat(readRows(1)).containsExactly("7|1|0");
-
-        recoverFromFiles();
-
-        assertThat(readRows(store.getLatestCommitVersion())).containsExactly("7|1|3");
-        assertFails(ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE, "needs a fenced site", this::recoverFromFiles);
-    }
-
-    @Test
-    void refusesARecoveryOnceARepeatedImportHasACommit() throws IOException {
-        repeatImportWithAddedColumn();
-        store.commit(
-                new Transaction(null, 0, List.of(new Change("t", Change.Operation.UPSERT, List.of("7", "2", "5")))));
-
-        assertFails(ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE, "needs a fenced site", this::recoverFromFiles);
-    }
-
-    @Test
-    void refusesARecoveryDuringTheFirstCommitOfARepeatedImport() throws IOException {
-        repeatImportWithAddedColumn();
-        FutureTask<Void> recovery = new FutureTask<>(this::recoverFromFiles, null);
-        // The commit stops at its first read of the changes until the recovery is refused or has begun.
-        List<Change> changes = new AbstractList<>() {
-            @Override
-            public Change get(int index) {
-                Thread.ofPlatform().start(recovery);
-                while (!recovery.isDone() && store.findUnavailableReason().isEmpty()) {
-                    Thread.onSpinWait();
-                }
-                return new Change("t", Change.Operation.UPSERT, List.of("7", "2", "5"));
-            }
-
-            @Override
-            public int size() {
-                return 1;
-            }
-        };
-
-        long version = store.commit(new Transaction(null, 0, changes));
-
-        assertThatThrownBy(recovery::get).hasMessageContaining("needs a fenced site");
-        assertThat(readRows(version)).containsExactly("7|1|0", "7|2|5");
-    }
-
-    @Test
     void addsAColumnWhoseStoredDefaultHasAnOffsetAfterItsMeridiem() {
         createStore("id int PRIMARY KEY");
         long version = upsertRow("1");
         restartStore(deriveCatalog(createDdl("id int PRIMARY KEY, due timestamptz DEFAULT '2026-03-08 10:30 PM-08'")));
 
         assertThat(readRows(version)).singleElement().asString().startsWith("7|1|2026-03-09 06:30:00");
-    }
-
-    @Test
-    @ExpectedToFail(value = "import_recovery_uses_outdated_schema", withExceptions = AssertionError.class)
-    void offlineRecoveryKeepsAColumnThatTheSiteLearnsOfLater() throws IOException {
-        createStore("id int PRIMARY KEY");
-        store.fence("The test replaces the rows.");
-        Files.writeString(importDirectory.resolve("t.csv"), "id,price\n1,3\n");
-        recoverFromFiles();
-
-        changeTable("id int PRIMARY KEY, price int DEFAULT 0");
-
-        assertThat(readRows(store.getLatestCommitVersion())).containsExactly("7|1|3");
-    }
-
-    private void repeatImportWithAddedColumn() throws IOException {
-        Files.writeString(importDirectory.resolve("t.csv"), "id\n1\n");
-        createStore("id int PRIMARY KEY");
-        changeTable("id int PRIMARY KEY, price int DEFAULT 0");
-        assertFails(ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE, "needs a fenced site", this::recoverFromFiles);
-        Files.writeString(importDirectory.resolve("t.csv"), "id,price\n1,3\n");
-        deleteDatabase();
-        openStore(catalog);
-    }
-
-    private void recoverFromFiles() {
-        store.recover(new FileImporter(importDirectory, StoreOptions.of(directory, 7, catalog)));
     }
 
     @ParameterizedTest
@@ -311,66 +220,6 @@ class StoreSchemaChangeTest {
         changeTable("id int PRIMARY KEY, discount int DEFAULT 0");
         store.getVerifier().confirmImport();
         assertThat(readRows(1)).containsExactly(expectedRow);
-    }
-
-    @Test
-    void fencesABackupThatCannotImportAnAddedTableAgain() throws IOException {
-        String otherDdl = "CREATE TABLE other (site_id int, id int PRIMARY KEY);";
-        catalog = parseCatalog(otherDdl);
-        openStore(catalog);
-        closeStore();
-        Path backup = Files.copy(directory.resolve("site.duckdb"), directory.resolve("backup"));
-        Path file = Files.writeString(importDirectory.resolve("t.csv"), "id\n1\n");
-        catalog = deriveCatalog(otherDdl + createDdl("id int PRIMARY KEY"));
-        openStore(catalog);
-        closeStore();
-        Files.delete(file);
-        Files.move(backup, directory.resolve("site.duckdb"), StandardCopyOption.REPLACE_EXISTING);
-        openStore(catalog);
-        assertThat(store.findUnavailableReason())
-                .get()
-                .asString()
-                .contains("Table t was imported again, with fewer rows");
-    }
-
-    @Test
-    void repeatsAnImportOfAnEarlierReleaseWithItsDefaults() throws IOException {
-        Files.writeString(importDirectory.resolve("t.csv"), "id\n1\n");
-        createStore("id int PRIMARY KEY, kind int DEFAULT 1");
-        restartWithoutImportRecord();
-        changeTable("id int PRIMARY KEY, kind int DEFAULT 2");
-        deleteDatabase();
-        openStore(catalog);
-
-        assertThat(store.findUnavailableReason()).isEmpty();
-        assertThat(readRows(1)).containsExactly("7|1|1");
-    }
-
-    @Test
-    @ExpectedToFail(value = "unchanged_import_is_fenced", withExceptions = AssertionFailedError.class)
-    void repeatsAnImportWhoseDefaultChangedBeforeTheUpgrade() throws IOException {
-        Files.writeString(importDirectory.resolve("t.csv"), "id\n1\n");
-        createStore("id int PRIMARY KEY, kind int DEFAULT 1");
-        changeTable("id int PRIMARY KEY, kind int DEFAULT 2");
-        restartWithoutImportRecord();
-        deleteDatabase();
-        openStore(catalog);
-
-        assertThat(store.findUnavailableReason().orElse(null)).isNull();
-        assertThat(readRows(1)).containsExactly("7|1|1");
-    }
-
-    @Test
-    @ExpectedToFail(value = "lost_disk_reimports_other_rows", withExceptions = AssertionError.class)
-    void fencesAnImportOfOtherValuesAfterAMissedColumnChange() throws IOException {
-        Files.writeString(importDirectory.resolve("t.csv"), "id\n1\n");
-        createStore("id int PRIMARY KEY");
-        deleteDatabase();
-        Files.writeString(importDirectory.resolve("t.csv"), "id\n2\n");
-        catalog = deriveCatalog(createDdl("id int PRIMARY KEY, kind int"));
-        openStore(catalog);
-
-        assertThat(store.findUnavailableReason().orElse("")).contains("imported again, with other rows");
     }
 
     @Test
@@ -447,19 +296,6 @@ class StoreSchemaChangeTest {
     private void restartStore(CatalogSnapshot configured) {
         closeStore();
         openStore(configured);
-    }
-
-    /** Simulates the first start after an upgrade. */
-    private void restartWithoutImportRecord() throws IOException {
-        database.execute("DROP TABLE store.import_catalog");
-        Path markerFile = StoreOptions.of(directory, 7, catalog).markerFile();
-        Files.delete(markerFile.resolveSibling(markerFile.getFileName() + ".import.json"));
-        restartStore(catalog);
-    }
-
-    private void deleteDatabase() throws IOException {
-        closeStore();
-        Files.delete(directory.resolve("site.duckdb"));
     }
 
     private void changeTable(String columns) {

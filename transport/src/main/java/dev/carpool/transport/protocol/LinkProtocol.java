@@ -1,7 +1,6 @@
 package dev.carpool.transport.protocol;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
-import dev.carpool.core.ImportSummary;
 import dev.carpool.core.SourceCopy;
 import dev.carpool.core.SourceHealth;
 import dev.carpool.core.config.LiveTopology;
@@ -67,22 +66,16 @@ public final class LinkProtocol {
      * The hub's protocol version, and what the cluster remembers of the site.
      *
      * @param marks the latest state of the site that each of its hubs has seen
-     * @param imports what those hubs know of its imported rows
      * @param isComplete whether the absence of a commit from marks shows that the site has made none
      * @param closedVersion the highest version that any site has confirmed to this hub, or 0
      */
-    public record Handshake(
-            int protocolVersion,
-            List<HighWaterMark> marks,
-            List<ImportSummary> imports,
-            boolean isComplete,
-            long closedVersion) {}
+    public record Handshake(int protocolVersion, List<HighWaterMark> marks, boolean isComplete, long closedVersion) {}
 
     /** The site's history, and the catalog version to which it has durably altered its tables. */
     public record HandshakeReply(
             CommitReport latestCommit,
             long catalogVersion,
-            ImportSummary importSummary,
+
             @Nullable SourceCopy copy) {}
 
     /** A history of a site, its last commit, and its wall clock in microseconds since the Unix epoch. */

@@ -1,0 +1,30 @@
+package dev.carpool.storage.load;
+
+import dev.carpool.core.config.ClusterSettings;
+import dev.carpool.core.config.Settings;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * What an operator has allowed an import to leave out.
+ *
+ * @param isRecovery whether the import replaces earlier rows, and so may leave out nothing else
+ * @param emptyTables the tables that have no file
+ * @param ignoredFields the fields that belong to no column, as {@code table.field}
+ */
+public record ImportOmissions(boolean isRecovery, List<String> emptyTables, List<String> ignoredFields) {
+    public static final ImportOmissions DEFAULT = of(Settings.EMPTY);
+
+    /** Returns the omissions of a table's first import. */
+    public static ImportOmissions of(Settings settings) {
+        return new ImportOmissions(false, List.of(), settings.get(ClusterSettings.IMPORT_IGNORED_FIELDS));
+    }
+
+    /** Adds what a recovery request has declared. */
+    public ImportOmissions withRecovery(List<String> declaredTables, List<String> declaredFields) {
+        return new ImportOmissions(
+                true,
+                declaredTables,
+                Stream.concat(ignoredFields.stream(), declaredFields.stream()).toList());
+    }
+}

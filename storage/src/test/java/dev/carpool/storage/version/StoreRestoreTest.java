@@ -1,0 +1,151 @@
+package dev.carpool.storage.version;
+
+import static dev.carpool.storage.version.TestingStore.upsertSale;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.carpool.core.config.RestoreDetector;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Rolls a store back together with its marker. */
+class StoreRestoreTest {
+    @TempDir
+    Path directory;
+
+    @TempDir
+    Path backupDirectory;
+
+    private TestingStore site;
+    private long keptVersion;
+
+    @BeforeEach
+    void backUpStore() throws IOException {
+        site = new TestingStore(directory, TableLoader.EMPTY);
+        keptVersion = commitSale(1);
+        site.close();
+        PathUtils.copyDirectory(directory, backupDirectory);
+        site.open();
+    }
+
+    @AfterEach
+    void closeStore() {
+        site.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"copy", "copy without marker", "declared image"})
+    void knownRestoreWaitsForAnOperator(String method) throws IOException {
+        long lostVersion = commitSale(2);
+        restoreFiles();
+        if (method.equals("copy without marker")) {
+            Files.delete(site.markerFile);
+            Files.deleteIfExists(directory.resolve("marker.stamp"));
+        } else if (method.equals("declared image")) {
+            validateStamps();
+            new RestoreDetector(site.markerFile).markRestored();
+        }
+        site.open();
+        site.store.getVerifier().verifyCommit(site.store.getIncarnation(), keptVersion);
+        site.restart();
+        assertThatThrownBy(() -> commitSale(3)).hasMessageContaining("restored from a backup");
+        assertThatThrownBy(() -> site.readRows("sales", keptVersion)).hasMessageContaining("restored from a backup");
+
+        site.store.recover(null);
+        site.restart();
+
+        assertThat(site.readRows("sales", commitSale(3))).hasSize(2);
+        assertOnlyLostVersionIsRefused(lostVersion);
+    }
+
+    @Test
+    void originalMarkerConfirmsACompleteCopy() throws IOException {
+        site.close();
+        PathUtils.deleteDirectory(site.dataDirectory);
+        Files.move(backupDirectory.resolve("data"), site.dataDirectory);
+        site.open();
+
+        assertThat(site.readRows("sales", commitSale(2))).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void clusterConfirmationCoversOnlyCommitsThatNoHubKnows(boolean isLossKnown) throws IOException {
+        long lostVersion = commitSale(2);
+        restoreFiles();
+        site.open();
+        site.store.getVerifier().verifyCommit(site.store.getIncarnation(), isLossKnown ? lostVersion : keptVersion);
+        site.store.confirmRestore();
+        site.restart();
+
+        assertThat(site.store.findUnavailableReason().isPresent()).isEqualTo(isLossKnown);
+    }
+
+    @Test
+    void writerDetectsAnUndeclaredImageAfterOtherCommitsAndRestarts() throws IOException {
+        long lostVersion = commitSale(2);
+        restoreFiles();
+        validateStamps();
+        site.open();
+        assertOnlyLostVersionIsRefused(lostVersion);
+
+        long laterVersion = commitSale(3);
+        site.restart();
+
+        assertOnlyLostVersionIsRefused(lostVersion);
+        assertThat(site.store.getVerifier().findLossReason(laterVersion)).isEmpty();
+    }
+
+    @Test
+    void commitOfAnUndeclaredImageBelowAClosedVersionIsKeptAndReported() throws IOException {
+        long incarnation = site.store.getIncarnation();
+        long closedVersion = site.getWallVersion() + 30_000_000;
+        site.store.closeVersion(closedVersion);
+        restoreFiles();
+        validateStamps();
+        site.open();
+        commitSale(2);
+
+        site.store.getVerifier().verifyCommit(incarnation, keptVersion);
+        site.store.getVerifier().verifyClosedVersion(incarnation, keptVersion, closedVersion);
+
+        assertThat(site.store.getIncarnation()).isGreaterThan(incarnation);
+        assertThat(site.readRows("sales", closedVersion)).hasSize(2);
+        assertThat(site.store.getVerifier().findLateCommitWarning().orElseThrow())
+                .contains((keptVersion + 1) + " to " + closedVersion);
+        assertThat(commitSale(3)).isGreaterThan(closedVersion);
+    }
+
+    private void assertOnlyLostVersionIsRefused(long lostVersion) {
+        assertThat(site.store.getVerifier().findLossReason(lostVersion)).isPresent();
+        assertThat(site.store.getVerifier().findLossReason(keptVersion)).isEmpty();
+    }
+
+    private long commitSale(long receiptId) {
+        site.advanceClock(Duration.ofSeconds(1));
+        long version = site.commit(upsertSale(receiptId, 1, "2029-12-31", "1.00"));
+        site.advanceClock(Duration.ofSeconds(1));
+        return version;
+    }
+
+    private void restoreFiles() throws IOException {
+        site.close();
+        PathUtils.cleanDirectory(directory);
+        PathUtils.copyDirectory(backupDirectory, directory);
+    }
+
+    /** Simulates a block-level restore, which keeps the stamps' birth times. */
+    private void validateStamps() {
+        new RestoreDetector(site.markerFile).confirmState();
+        new RestoreDetector(site.dataDirectory.resolve("commit-log")).confirmState();
+    }
+}
