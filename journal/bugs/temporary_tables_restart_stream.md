@@ -6,10 +6,10 @@
 
 **Cause:** Much DDL makes PostgreSQL invalidate all prepared statements. The site took that for DDL on a partition.
 
-**Fix:** A second prepared statement, which names no table, reveals such a reset. Only the statistics of `pg_inherits` count then.
+**Fix:** `CommitGate` merges the transactions before an invalidation, and the stream continues.
 
-**What failed on the way:** Nothing.
+**What failed on the way:** A second prepared statement, which named no table, revealed such a reset, and the site then relied on the statistics of `pg_inherits`. Those are late, so temporary tables could hide a partition that came and went.
 
-**Cost:** During a reset, a partition that comes and goes is only found through those statistics.
+**Cost:** Each invalidation makes the versions since the previous heartbeat [unreadable](../merge-intervals.md).
 
-**Test:** `SourcePartitionsTest.keepsEachVersionWhenUnrelatedDdlInvalidatesAllStatements`. On a cluster, the same job now causes no reconnect.
+**Test:** `SourcePartitionsTest.advancesWithoutReconnectingWhileEveryCatalogReadInvalidatesAllStatements`, and the second case of `noVersionLacksAPartitionThatCameAndWentBetweenCatalogReads`.

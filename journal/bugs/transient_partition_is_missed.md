@@ -6,19 +6,13 @@
 
 **Cause:** The stream has no DDL, and the catalog is the same as before.
 
-**Fix:** The rows are gone, so the site merges the transactions between the two reads into one version, as it does for a repair. It needs evidence of the DDL:
+**Fix:** The rows are gone, so the site [merges](../merge-intervals.md) the transactions of any period in which that may have happened, and no query reads inside it:
 
-- While it is connected, it executes a prepared statement that names the partitioned tables after each catalog read. PostgreSQL analyzes that statement again after any DDL on them, which changes its literal `'now'`.
-- After a reconnect, or when PostgreSQL has invalidated all statements, it compares PostgreSQL's count of changed rows in `pg_inherits` with the earlier one.
+- While it is connected, it executes a prepared statement that names the partitioned tables after each catalog read. PostgreSQL analyzes that statement again after any DDL on them, which changes its literal `'now'`. Every such change counts.
+- The time between two sessions always counts.
 
-One case stays open. A backend reports its statistics up to 10 s late, and only while it is idle outside a transaction. A site that must rely on them, and looks before either statement is reported, has no evidence.
+**What failed on the way:** While the versions inside a merge were readable, each needless merge reordered commits. So the site asked the statistics of `pg_inherits`, which can be late for as long as the backend stays in a transaction. `test_decoding` shows DDL only as an empty transaction, and not at all if the transaction also writes rows. Decoding does replay invalidations, but then resets every prepared statement of its backend.
 
-**What failed on the way:** Merging whenever the statement was invalidated let a job with many temporary tables discard one merge after another, as the source tester found. A second statement now shows such resets, and a merge is never discarded for this evidence. `test_decoding` shows DDL only as an empty transaction, and not at all if the transaction also writes rows. Decoding does replay invalidations, but then resets every prepared statement of its backend.
+**Cost:** If a followed table is partitioned: one more round trip for each catalog read, and no snapshot from within an outage.
 
-Merging after each reconnect was implemented and undone. The test of the open case passed, but `SourcePartitionsTest.keepsEachVersionOfAnOutageWithoutPartitionDdl` failed: after a plain restart, a snapshot from the outage lacked a row that had been committed by then. That makes [repair_reorders_commits_across_sites](repair_reorders_commits_across_sites.md) span every outage.
-
-An event trigger that writes a message for each DDL statement is left to try. Only a superuser can create one, and the site's user need not be one.
-
-**Cost:** One more round trip for each catalog read, if a followed table is partitioned. Other DDL on such a table, or a partition change of any table during an outage merges transactions without need.
-
-**Test:** `SourcePartitionsTest.noVersionLacksAPartitionThatCameAndWentBetweenCatalogReads` and `noVersionLacksAPartitionThatCameAndWentDuringAnOutage` fail without the fix, and `keepsEachVersionWhenUnrelatedDdlInvalidatesAllStatements` without the second statement. `SourceLimitsTest.noVersionLacksAPartitionThatTheStatisticsOmit` is expected to fail.
+**Test:** `SourcePartitionsTest.noVersionLacksAPartitionThatCameAndWentBetweenCatalogReads` and `noVersionLacksAPartitionThatCameAndWentDuringAnOutage`.

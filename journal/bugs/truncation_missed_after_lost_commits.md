@@ -6,10 +6,10 @@
 
 **Cause:** A crash with `synchronous_commit = off` can move the ids back, and every row then counted as older than the position.
 
-**Fix:** No row counts as old while the stored id is ahead of the server's. Once the server has passed it again, the site cannot tell.
+**Fix:** The position also has the highest transaction id that the stream has carried. The stream has only flushed WAL, and crash recovery continues above every id in that. A row counts as old only up to that id.
 
-**What failed on the way:** nothing.
+**What failed on the way:** The first fix distrusted a stored id only while it was ahead of the server's. Trusting it only while one connection stays open was considered, but would read a table again after each `VACUUM FULL` during an outage.
 
-**Cost:** none.
+**Cost:** A position of an earlier release lacks the id, so a table that is rewritten during the upgrade is read again.
 
-**Test:** `SourcePartitionsTest.noticesTruncationAfterTransactionIdsHaveMovedBack`, which rewrites the position, and fails on the earlier code. `noticesTruncationWithAReusedTransactionId` shows the open case in the same way, and is expected to fail.
+**Test:** `SourcePartitionsTest.noticesTruncationAfterTransactionIdsHaveMovedBack` and `noticesTruncationWithAReusedTransactionId`. Both simulate the crash by rewriting the position.
