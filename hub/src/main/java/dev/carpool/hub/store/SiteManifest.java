@@ -1,6 +1,7 @@
 package dev.carpool.hub.store;
 
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.MergeIntervals;
 import dev.carpool.hub.link.Freshness;
 import dev.carpool.hub.store.SiteState.SiteConfirmation;
 import dev.carpool.hub.store.policy.MaterializationPolicy;
@@ -36,6 +37,7 @@ record SiteManifest(
         long createdAtMs,
         @Nullable Long writerNanos,
         List<ConfirmationEntry> confirmations,
+        MergeIntervals merges,
         Map<String, TableEntry> tables,
         ChangedDates changedDates,
         List<List<Long>> aggregates,
@@ -76,6 +78,7 @@ record SiteManifest(
                                 nowNanos - entry.getValue().freshness().completeAtNanos(),
                                 entry.getValue().freshness().latestCommitVersion()))
                         .toList(),
+                state.merges(),
                 describeTables(state),
                 state.changedDates(),
                 revisions.stream()
@@ -156,6 +159,7 @@ record SiteManifest(
                 headVersion,
                 discardedVersion,
                 restored,
+                merges,
                 Map.copyOf(replicas),
                 changedDates,
                 new SiteAggregates());

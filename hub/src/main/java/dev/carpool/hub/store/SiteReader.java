@@ -83,6 +83,7 @@ final class SiteReader {
         Optional<Freshness> freshness = state.findFreshness(context.version(), isConnected);
         if (freshness.isPresent()
                 && state.findMissingDates(demand, dates, context.version()).isEmpty()) {
+            state.merges().checkReadable(site.store().siteId, context.version());
             coverReads.addSite(site.store().siteId);
             return CompletableFuture.completedFuture(new SiteInput(
                     readRows(site.store().siteId, state, demand, dates), Optional.empty(), freshness.get(), false));
@@ -137,6 +138,7 @@ final class SiteReader {
     private Optional<SiteInput> tryRead(RetainedSite site, ColumnDemand demand, IntRanges dates, int attempt) {
         int siteId = site.store().siteId;
         SiteState state = extendLogs(site.store(), confirmVersion(site.store()), demand, dates);
+        state.merges().checkReadable(siteId, context.version());
         Optional<Freshness> freshness = state.findFreshness(context.version(), false);
         IntRanges missingDates = state.findMissingDates(demand, dates, context.version());
         if (freshness.isEmpty() || missingDates.isEmpty()) {

@@ -1,6 +1,7 @@
 package dev.carpool.hub.store;
 
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.MergeIntervals;
 import dev.carpool.core.aggregate.ColumnDemand;
 import dev.carpool.hub.link.Freshness;
 import dev.carpool.hub.store.table.ChangedDates;
@@ -23,12 +24,14 @@ import java.util.stream.Stream;
  * @param headVersion the version up to which the change logs and the changed dates are complete; 0 before the first
  * @param discardedVersion the site no longer has the changes after a head below this, so such a state is useless
  * @param confirmations by version
+ * @param merges complete for the confirmed versions, and for those that the change logs or the changed dates cover
  */
 record SiteState(
         long incarnation,
         long headVersion,
         long discardedVersion,
         NavigableMap<Long, SiteConfirmation> confirmations,
+        MergeIntervals merges,
         Map<String, TableReplica> tables,
         ChangedDates changedDates,
         SiteAggregates aggregates) {
@@ -43,7 +46,15 @@ record SiteState(
     record SiteConfirmation(Freshness freshness, boolean isRestored) {}
 
     static SiteState createEmpty(long incarnation) {
-        return new SiteState(incarnation, 0, 0, new TreeMap<>(), Map.of(), ChangedDates.UNKNOWN, new SiteAggregates());
+        return new SiteState(
+                incarnation,
+                0,
+                0,
+                new TreeMap<>(),
+                MergeIntervals.EMPTY,
+                Map.of(),
+                ChangedDates.UNKNOWN,
+                new SiteAggregates());
     }
 
     TableReplica getTable(String name) {
@@ -93,20 +104,32 @@ record SiteState(
             updated.remove(updated.higherKey(updated.firstKey()));
         }
         updated.put(version, new SiteConfirmation(freshness, false));
-        SiteState state =
-                new SiteState(incarnation, headVersion, discardedVersion, updated, tables, changedDates, aggregates);
+        SiteState state = new SiteState(
+                incarnation, headVersion, discardedVersion, updated, merges, tables, changedDates, aggregates);
         return headVersion == 0 ? state.moveHead(version, ChangedDates.startAt(version)) : state;
+    }
+
+    SiteState addMerges(MergeIntervals added) {
+        return new SiteState(
+                incarnation,
+                headVersion,
+                discardedVersion,
+                confirmations,
+                merges.union(added),
+                tables,
+                changedDates,
+                aggregates);
     }
 
     SiteState moveHead(long version, ChangedDates newChangedDates) {
         return new SiteState(
-                incarnation, version, discardedVersion, confirmations, tables, newChangedDates, aggregates);
+                incarnation, version, discardedVersion, confirmations, merges, tables, newChangedDates, aggregates);
     }
 
     /** Gives up the tables, whose changes after the head version are lost. */
     SiteState discardHistory() {
         return new SiteState(
-                incarnation, 0, headVersion + 1, confirmations, Map.of(), ChangedDates.UNKNOWN, aggregates);
+                incarnation, 0, headVersion + 1, confirmations, merges, Map.of(), ChangedDates.UNKNOWN, aggregates);
     }
 
     /** A table without logged columns has no segments either, and is removed. */
@@ -121,6 +144,7 @@ record SiteState(
                         headVersion,
                         discardedVersion,
                         confirmations,
+                        merges,
                         Map.copyOf(updated),
                         changedDates,
                         aggregates);
@@ -136,6 +160,6 @@ record SiteState(
 
     SiteState withAggregates(SiteAggregates newAggregates) {
         return new SiteState(
-                incarnation, headVersion, discardedVersion, confirmations, tables, changedDates, newAggregates);
+                incarnation, headVersion, discardedVersion, confirmations, merges, tables, changedDates, newAggregates);
     }
 }

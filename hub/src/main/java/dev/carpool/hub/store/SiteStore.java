@@ -292,7 +292,8 @@ final class SiteStore {
         }
         ChangeLog truncated = log.removeRowsAfter(services.catalog().getTable(table), fromVersion);
         return appendChanges(
-                current.updateTable(table, replica -> replica.withLog(truncated, current.headVersion())),
+                current.addMerges(advance.merges())
+                        .updateTable(table, replica -> replica.withLog(truncated, current.headVersion())),
                 table,
                 names,
                 fromVersion,
@@ -347,6 +348,7 @@ final class SiteStore {
         return (advance.incarnation() == current.incarnation() ? current : SiteState.createEmpty(advance.incarnation()))
                 .addConfirmation(
                         version,
-                        new Freshness(advance.completeAtNanos(), advance.latestCommitVersion(), IntRanges.EMPTY));
+                        new Freshness(advance.completeAtNanos(), advance.latestCommitVersion(), IntRanges.EMPTY))
+                .addMerges(advance.merges());
     }
 }
