@@ -10,7 +10,7 @@ import dev.carpool.core.syntax.Lexer;
 import dev.carpool.sql.bind.Binder;
 import dev.carpool.sql.function.Literals;
 import dev.carpool.sql.plan.Relation;
-import dev.carpool.sql.value.DateTimes;
+import dev.carpool.sql.value.TimeZones;
 import dev.carpool.sql.value.Values;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -29,7 +29,7 @@ public final class ConstantRows {
         if (!(bindSelectList(selectList, context) instanceof Relation.Project project)) {
             return Optional.empty();
         }
-        ZoneId zone = DateTimes.parseSessionZone(context.timeZone());
+        ZoneId zone = TimeZones.parseSessionZone(context.timeZone());
         List<@Nullable String> row = new ArrayList<>();
         for (Relation.Assignment assignment : project.assignments()) {
             if (!(assignment.value() instanceof Expression.Literal literal)) {

@@ -160,7 +160,7 @@ public final class ClusterUsers {
                 return client.replaceUsers(
                                 current.version(),
                                 users.stream()
-                                        .map(ClusterUsers::removeIgnoredDefaults)
+                                        .map(ClusterUsers::convertStoredDefaults)
                                         .toList())
                         .version();
             }
@@ -168,7 +168,7 @@ public final class ClusterUsers {
     }
 
     /** Omits the invalid defaults that an earlier release stored in users.json, which a cluster that lacks them refuses. */
-    private static User removeIgnoredDefaults(User user) {
+    private static User convertStoredDefaults(User user) {
         return new User(
                 user.name(),
                 user.role(),
@@ -176,7 +176,7 @@ public final class ClusterUsers {
                 user.tokenSha256(),
                 user.scramVerifier(),
                 user.previous(),
-                Session.removeIgnoredDefaults(user.settings()),
+                Session.convertStoredDefaults(user.settings()),
                 user.privileges());
     }
 

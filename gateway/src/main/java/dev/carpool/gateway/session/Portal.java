@@ -7,7 +7,7 @@ import dev.carpool.gateway.types.Argument;
 import dev.carpool.gateway.types.Field;
 import dev.carpool.gateway.types.ScalarType;
 import dev.carpool.gateway.types.WireType;
-import dev.carpool.sql.value.DateTimes;
+import dev.carpool.sql.value.TimeZones;
 import dev.carpool.sql.value.Values;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -109,7 +109,7 @@ public final class Portal {
         if (timeZone.equals(resultTimeZone) || fields == null) {
             return remaining.rows();
         }
-        ZoneId zone = DateTimes.parseSessionZone(timeZone);
+        ZoneId zone = TimeZones.parseSessionZone(timeZone);
         List<WireType> types = fields.stream().map(Field::type).toList();
         return new Iterator<>() {
             @Override

@@ -34,6 +34,7 @@ import dev.carpool.gateway.types.Argument;
 import dev.carpool.gateway.types.Field;
 import dev.carpool.gateway.types.WireType;
 import dev.carpool.sql.QueryDescription;
+import dev.carpool.sql.value.LegacyZones;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -95,7 +96,7 @@ public final class Session {
         this.catalog = catalog;
         this.client = client;
         Map<String, String> initialSettings =
-                removeIgnoredDefaults(client.user().settings());
+                convertStoredDefaults(client.user().settings());
         initialSettings.putAll(client.startupSettings());
         settings = new SessionSettings(client.user().name(), initialSettings);
         relations = new SessionRelations(client.user(), service.getNamespaces(), client.audit());
@@ -106,7 +107,7 @@ public final class Session {
 
     /** Throws the error of SET unless a session accepts all of the values as a user's defaults. */
     public static void checkSettings(Map<String, String> values) {
-        removeIgnoredDefaults(values).forEach(SessionSettings::normalizeValue);
+        convertStoredDefaults(values).forEach(SessionSettings::normalizeValue);
     }
 
     /** Like {@link #checkSettings}, but refuses every invalid value that {@code storedValues} does not have. */
@@ -118,13 +119,14 @@ public final class Session {
 
     /** Returns the settings of a new session of the user, by display name. */
     public static Map<String, String> getDefaultSettings(User user) {
-        return new SessionSettings(user.name(), removeIgnoredDefaults(user.settings())).getValues(false);
+        return new SessionSettings(user.name(), convertStoredDefaults(user.settings())).getValues(false);
     }
 
-    /** Returns a mutable copy without an invalid {@code bytea_output}, which an earlier release stored and ignored. */
-    public static Map<String, String> removeIgnoredDefaults(Map<String, String> userDefaults) {
+    /** Returns a mutable copy in which the values that only earlier releases accepted have the effect that they had. */
+    public static Map<String, String> convertStoredDefaults(Map<String, String> userDefaults) {
         Map<String, String> values = new HashMap<>(userDefaults);
         values.computeIfPresent("bytea_output", (_, value) -> value.matches("(?i)hex|escape") ? value : null);
+        values.computeIfPresent("timezone", (_, value) -> LegacyZones.rewriteSessionZone(value));
         return values;
     }
 

@@ -1,9 +1,7 @@
 package dev.carpool.gateway.session;
 
-import dev.carpool.sql.value.DateTimes;
-import dev.carpool.sql.value.PosixZones;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
+import dev.carpool.sql.value.TimeZones;
+import dev.carpool.sql.value.ZoneDatabase;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Map;
@@ -76,11 +74,8 @@ record SettingDefinition(
             defineIgnored("work_mem", "4MB"));
 
     private static Optional<String> normalizeTimeZone(String value) {
-        ZoneId zone = DateTimes.parseSessionZone(value);
-        if (zone instanceof ZoneOffset || PosixZones.isPosixZone(zone)) {
-            return Optional.of(value.contains("/") ? value : value.toUpperCase(Locale.ROOT));
-        }
-        return Optional.of(zone.getId());
+        return ZoneDatabase.findName(TimeZones.parseSessionZone(value))
+                .or(() -> Optional.of(value.contains("/") ? value : value.toUpperCase(Locale.ROOT)));
     }
 
     private static Optional<String> normalizeEncoding(String value) {

@@ -22,6 +22,19 @@ class UserDefaultsTest {
         assertThat(Session.getDefaultSettings(user)).containsEntry("bytea_output", expectedValue);
     }
 
+    @ParameterizedTest
+    @CsvSource({"+0530, 5.5", "GMT+0100, -1", "jst, 9"})
+    void storedTimeZoneKeepsItsOffset(String storedValue, String expectedHours) {
+        Map<String, String> settings = Map.of("timezone", storedValue);
+        User user = new User("ana", User.UserRole.ANALYST, 0, "", "", null, settings, Privileges.ALL);
+
+        Session.checkSettings(settings);
+
+        assertThat(Session.getDefaultSettings(user)).containsEntry("TimeZone", expectedHours);
+        assertThatThrownBy(() -> Session.checkChangedSettings(settings, Map.of()))
+                .hasMessageContaining("time zone");
+    }
+
     @Test
     void refusesAnInvalidByteaOutputInASession() {
         assertThatThrownBy(() -> SessionSettings.normalizeValue("bytea_output", "base64"))

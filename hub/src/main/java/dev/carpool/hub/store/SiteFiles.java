@@ -113,6 +113,9 @@ final class SiteFiles {
         site.importState(manifest.createState(content.segments(), createdAtNanos, true), _ -> true);
         site.policy.restoreHistory(manifest.policy());
         manifest.importAggregates(content.segments(), site.getState(), services.getNanos());
+        site.getState()
+                .aggregates()
+                .removeRevisions(revision -> StoredAggregates.hasOtherZoneRules(revision.description.definition()));
         if (manifest.formatVersion() < SiteManifest.FORMAT_VERSION) {
             site.getState()
                     .aggregates()

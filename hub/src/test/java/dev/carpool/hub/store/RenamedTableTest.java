@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -109,25 +110,46 @@ class RenamedTableTest {
     @ParameterizedTest
     @CsvSource({"1, false", "2, false", "3, true"})
     void upgradeDiscardsAggregatesOfJavaFunctions(int formatVersion, boolean isKept) throws IOException {
+        retainFilteredAggregate("channel::text ~ '[[:<:]]1'", json -> json);
+
+        restartFromFormat(formatVersion);
+
+        assertThat(hub.store.getRetained()).hasSize(isKept ? 2 : 1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"Asia/Tokyo, true, true", "Asia/Tokyo, false, false", "+09:00, false, true"})
+    void restartDiscardsAggregatesOfOtherZoneRules(String zone, boolean hasDigest, boolean isKept) throws IOException {
+        retainFilteredAggregate(
+                "(CASE WHEN channel = 1 THEN timestamp '2026-01-01' END AT TIME ZONE '%s') > '2025-01-01'"
+                        .formatted(zone),
+                json -> hasDigest ? json : json.replaceAll("@\\p{XDigit}{12}", ""));
+
+        restartFromFormat(SiteManifest.FORMAT_VERSION);
+
+        assertThat(hub.store.getRetained()).hasSize(isKept ? 2 : 1);
+    }
+
+    /** Starts a hub that retains the total, and a sum under condition whose JSON definition has passed editDefinition. */
+    private void retainFilteredAggregate(String condition, UnaryOperator<String> editDefinition) {
         hub = new TestingHub(sources, TestingHub.AGGREGATES, directory);
         hub.verifyRead(new Slice(TestingDefinitions.TOTAL, SITES, IntRanges.ALL), 1);
         SiteAggregates aggregates =
                 hub.store.getSites().getSite(1).store().getState().aggregates();
         AggregateRevision total = aggregates.getAllRevisions().getFirst();
         AggregateDefinition definition = new SqlCompiler(hub.catalog)
-                .compile(
-                        "SELECT sum(amount) FROM sales WHERE channel::text ~ '[[:<:]]1'",
-                        new QueryContext(0, "UTC", List.of()))
+                .compile("SELECT sum(amount) FROM sales WHERE " + condition, new QueryContext(0, "UTC", List.of()))
                 .fragments()
                 .getFirst()
                 .definition();
         AggregateRevision.Description description = new AggregateRevision.Description(
-                definition, IntRanges.ALL, IntRanges.ALL, 1, AggregateRevision.ReferenceVersion.NONE, null);
+                Json.fromText(editDefinition.apply(Json.toText(definition)), AggregateDefinition.class),
+                IntRanges.ALL,
+                IntRanges.ALL,
+                1,
+                AggregateRevision.ReferenceVersion.NONE,
+                null);
         aggregates.importRevision(new AggregateRevision(description, total.base, null), 0);
-
-        restartFromFormat(formatVersion);
-
-        assertThat(hub.store.getRetained()).hasSize(isKept ? 2 : 1);
     }
 
     @Test

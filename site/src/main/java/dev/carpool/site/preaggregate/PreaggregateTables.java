@@ -74,8 +74,11 @@ final class PreaggregateTables {
         return preaggregates;
     }
 
-    /** Removes, once, the pre-aggregates that an earlier release computed with other results of Java functions. */
+    /** Removes the pre-aggregates that were computed with other time zone rules, or with other results of Java functions. */
     private void unregisterOutdated() {
+        readRegistry().stream()
+                .filter(preaggregate -> StoredAggregates.hasOtherZoneRules(preaggregate.definition()))
+                .forEach(preaggregate -> unregister(preaggregate.id()));
         String markerSql = "FROM duckdb_tables() WHERE schema_name = ? AND table_name = ?";
         if (database.query(markerSql, _ -> true, SCHEMA, FUNCTIONS_MARKER).isEmpty()) {
             readRegistry().stream()

@@ -162,13 +162,11 @@ final class TransactionParser {
         List<@Nullable String> texts = new ArrayList<>(table.columns().size());
         int knownCount = 0;
         for (ColumnSchema column : table.columns()) {
+            boolean isSent = row.containsKey(column.declaredName());
             String omittedText = column.name().equals(table.siteColumn())
                     ? Integer.toString(siteId)
-                    : appliesDefaults && column.defaultValue() != null
-                            ? column.defaultValue().text()
-                            : null;
+                    : appliesDefaults && !isSent ? RowParser.getDefaultText(column) : null;
             RequestedValue value = row.get(column.declaredName());
-            boolean isSent = row.containsKey(column.declaredName());
             if (appliesDefaults && !isSent) {
                 column.checkDefault();
             }

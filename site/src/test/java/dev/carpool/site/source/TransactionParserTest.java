@@ -41,7 +41,7 @@ class TransactionParserTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"1000000000 hours", "-2562047788 hours -00:00:54.775808"})
+    @ValueSource(strings = {"1000000000 hours", "-2562047788 hours -54.775808 seconds"})
     void refusesAnIntervalThatNoQueryCouldReturn(String text) {
         assertThatThrownBy(() -> parseRows("v interval", Long.MAX_VALUE, "{\"v\": \"" + text + "\"}"))
                 .hasFieldOrPropertyWithValue("code", ErrorCode.DATETIME_FIELD_OVERFLOW);

@@ -20,10 +20,10 @@ import dev.carpool.sql.function.BindingSession;
 import dev.carpool.sql.function.Casts;
 import dev.carpool.sql.function.Literals;
 import dev.carpool.sql.parser.Node;
-import dev.carpool.sql.value.IntervalParser;
+import dev.carpool.sql.value.Interval;
 import dev.carpool.sql.value.SystemTypes;
-import dev.carpool.sql.value.TimeUnit;
 import dev.carpool.sql.value.Types;
+import dev.carpool.storage.value.TimeUnit;
 import java.util.List;
 import java.util.Optional;
 
@@ -61,7 +61,9 @@ final class CastBinder {
             Expression interval = value instanceof Literal(String text, SqlType source)
                             && text != null
                             && source.equals(Types.UNKNOWN)
-                    ? Literals.of(IntervalParser.parse(text, unit), type)
+                    ? Literals.of(
+                            BindingSession.parseLiteral(text, type, unit, spelling -> Interval.parse(spelling, unit)),
+                            type)
                     : Casts.convert(value, type);
             return recordModifiers(
                     unit == TimeUnit.SECOND ? interval : call("date_trunc", literal(unit.getName()), interval), cast);

@@ -8,7 +8,11 @@ import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Literal;
 import dev.carpool.core.query.QueryContext;
 import dev.carpool.sql.value.DateTimes;
+import dev.carpool.sql.value.LegacyZones;
+import dev.carpool.sql.value.TimeZones;
 import dev.carpool.sql.value.Types;
+import dev.carpool.storage.value.LegacyLiterals;
+import dev.carpool.storage.value.TimeUnit;
 import java.time.Duration;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
@@ -20,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -42,13 +47,14 @@ public final class BindingSession {
     private final IdentityHashMap<Expression, List<Expression>> modifierSources = new IdentityHashMap<>();
     private ZoneId literalZone;
     private long literalMicros;
+    private boolean isInView;
     private boolean dependsOnTime;
     private long foldedLength;
     private long foldingNanos;
 
     public BindingSession(QueryContext context) {
-        zone = DateTimes.parseSessionZone(context.timeZone());
-        literalZone = context.literalTimeZone() == null ? zone : DateTimes.parseSessionZone(context.literalTimeZone());
+        zone = TimeZones.parseSessionZone(context.timeZone());
+        literalZone = context.literalTimeZone() == null ? zone : TimeZones.parseSessionZone(context.literalTimeZone());
         nowMicros = context.nowMicros();
         literalMicros = context.literalMicros();
         escapesBytea = context.escapesBytea();
@@ -69,19 +75,30 @@ public final class BindingSession {
         return CURRENT.isBound() ? CURRENT.get().literalZone : ZoneOffset.UTC;
     }
 
-    /** Runs an action with another {@link #getLiteralZone} and {@link #readLiteralNow}. Null and 0 select those of the session. */
+    /** Binds a stored view with its own {@link #getLiteralZone} and {@link #readLiteralNow}. Null and 0 select those of the session. */
     public static <T> T runWithLiteralContext(@Nullable String timeZone, long creationMicros, Supplier<T> action) {
         BindingSession session = CURRENT.get();
         ZoneId previous = session.literalZone;
         long previousMicros = session.literalMicros;
+        boolean wasInView = session.isInView;
         session.literalMicros = creationMicros;
-        session.literalZone = timeZone == null ? session.zone : DateTimes.parseSessionZone(timeZone);
+        session.literalZone =
+                timeZone == null ? session.zone : TimeZones.parseSessionZone(LegacyZones.rewriteSessionZone(timeZone));
+        session.isInView = true;
         try {
             return action.get();
         } finally {
             session.literalZone = previous;
             session.literalMicros = previousMicros;
+            session.isInView = wasInView;
         }
+    }
+
+    /** Applies parser to the text of a literal. In a stored view, it does so through {@link LegacyLiterals#parseViewLiteral}. */
+    public static <T> T parseLiteral(String text, SqlType type, TimeUnit defaultUnit, Function<String, T> parser) {
+        return CURRENT.isBound() && CURRENT.get().isInView
+                ? LegacyLiterals.parseViewLiteral(text, type, defaultUnit, parser)
+                : parser.apply(text);
     }
 
     /** Records a column that the text names. Folding may remove it from the plan. */

@@ -26,6 +26,8 @@ import dev.carpool.sql.value.SystemTypes;
 import dev.carpool.sql.value.TypedText;
 import dev.carpool.sql.value.Types;
 import dev.carpool.sql.value.Values;
+import dev.carpool.storage.value.InputText;
+import dev.carpool.storage.value.TimeUnit;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
@@ -36,7 +38,6 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
@@ -189,7 +190,7 @@ public final class Casts {
         }
         ZoneId zone = isParameter ? BindingSession.getZone() : BindingSession.getLiteralZone();
         if (Types.getCategory(target) == Types.Category.DATETIME) {
-            String word = text.strip().toLowerCase(Locale.ROOT);
+            String word = InputText.toLowerCase(InputText.stripWhitespace(text));
             if (word.equals("now") || RELATIVE_DAYS.containsKey(word)) {
                 LocalDateTime now = isParameter ? BindingSession.readNow() : BindingSession.readLiteralNow();
                 LocalDateTime local = DateTimes.toLocal(now, zone);
@@ -201,7 +202,10 @@ public final class Casts {
                 text = DateTimes.formatDate(local.toLocalDate().plusDays(RELATIVE_DAYS.get(word)));
             }
         }
-        return Literals.of(Values.parseInput(text, target, zone), target);
+        return Literals.of(
+                BindingSession.parseLiteral(
+                        text, target, TimeUnit.SECOND, spelling -> Values.parseInput(spelling, target, zone)),
+                target);
     }
 
     private static boolean isCastable(SqlType source, SqlType target) {

@@ -17,8 +17,9 @@ import dev.carpool.sql.value.DateTimePattern;
 import dev.carpool.sql.value.DateTimeScanner;
 import dev.carpool.sql.value.DateTimes;
 import dev.carpool.sql.value.Interval;
-import dev.carpool.sql.value.TimeUnit;
+import dev.carpool.sql.value.TimeZones;
 import dev.carpool.sql.value.Types;
+import dev.carpool.storage.value.TimeUnit;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
@@ -253,7 +254,7 @@ final class DateTimeFunctions {
         registry.define(
                         "date_trunc(text, timestamptz, text) timestamptz",
                         call -> DateTimeFields.truncate(
-                                getUnit(call), call.getTimestamp(1), DateTimes.parseZone(call.getText(2))))
+                                getUnit(call), call.getTimestamp(1), TimeZones.parseZone(call.getText(2))))
                 .neverFailsIf(hasValidUnit);
         registry.define(
                         "date_trunc(text, interval) interval",
@@ -360,7 +361,7 @@ final class DateTimeFunctions {
                     ? ZoneOffset.ofTotalSeconds(offset.getSpanMicros()
                             .divide(BigInteger.valueOf(Interval.MICROS_PER_SECOND))
                             .intValueExact())
-                    : DateTimes.parseZone(call.getText(0));
+                    : TimeZones.parseZone(call.getText(0));
             registry.define(
                             "timezone(" + zoneType + ", timestamptz) timestamp",
                             call -> DateTimes.toLocal(call.getTimestamp(1), zone.apply(call)))
@@ -405,7 +406,8 @@ final class DateTimeFunctions {
                 FunctionRegistry.BUILT_IN.getByKey("to_char(timestamp,text)"),
                 List.of(SqlType.TIMESTAMP, SqlType.TEXT),
                 SqlType.TEXT,
-                ZoneOffset.UTC);
+                ZoneOffset.UTC,
+                Optional.empty());
         return "(CASE WHEN {0} NOT BETWEEN DATE '0001-01-01' AND DATE '9999-12-31' THEN %s ELSE %s END)"
                 .formatted(javaCall.toTemplate(), nativeSql);
     }

@@ -145,7 +145,11 @@ final class ScalarFunction {
             return nullOf(resultType);
         }
         JavaCall javaCall = new JavaCall(
-                this, arguments.stream().map(Expression::type).toList(), resultType, BindingSession.getZone());
+                this,
+                arguments.stream().map(Expression::type).toList(),
+                resultType,
+                BindingSession.getZone(),
+                ZoneDependencies.findArgumentDigest(name, arguments, resultType));
         if (arguments.stream().allMatch(Literal.class::isInstance)) {
             List<@Nullable String> texts = arguments.stream()
                     .<@Nullable String>map(argument -> ((Literal) argument).text())

@@ -22,7 +22,6 @@ import dev.carpool.core.catalog.SqlType.Kind;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.core.query.CompiledQuery;
-import dev.carpool.sql.value.DateTimes;
 import dev.carpool.sql.value.SystemTypes;
 import dev.carpool.sql.value.Types;
 import java.util.ArrayList;
@@ -111,16 +110,6 @@ public final class SpecialFunctions {
                 yield SystemTypes.isVector(arguments.getFirst().type())
                         ? arithmetic("-", subscript, literal(1))
                         : subscript;
-            }
-            // The implementations must not refuse more zones, since retained aggregates hold calls that never fail.
-            case "timezone", "date_trunc" -> {
-                int zoneIndex = name.equals("timezone") ? 0 : 2;
-                if (zoneIndex < count
-                        && arguments.get(zoneIndex) instanceof Expression.Literal(String zone, SqlType _)
-                        && zone != null) {
-                    DateTimes.checkPosixOffset(zone);
-                }
-                yield FunctionRegistry.BUILT_IN.createCall(name, arguments);
             }
             case "position" -> FunctionRegistry.BUILT_IN.createCall("strpos", arguments);
             case "num_nulls", "num_nonnulls" ->

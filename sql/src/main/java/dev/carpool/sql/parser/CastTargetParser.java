@@ -4,7 +4,7 @@ import static dev.carpool.sql.value.SqlErrors.unsupported;
 
 import dev.carpool.core.syntax.Token;
 import dev.carpool.core.syntax.TypeName;
-import dev.carpool.sql.value.TimeUnit;
+import dev.carpool.storage.value.TimeUnit;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 

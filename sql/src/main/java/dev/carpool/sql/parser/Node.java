@@ -1,6 +1,6 @@
 package dev.carpool.sql.parser;
 
-import dev.carpool.sql.value.TimeUnit;
+import dev.carpool.storage.value.TimeUnit;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;

@@ -3,6 +3,7 @@ package dev.carpool.sql.value;
 import static dev.carpool.core.ErrorCode.INVALID_PARAMETER_VALUE;
 import static dev.carpool.sql.value.SqlErrors.fail;
 
+import dev.carpool.storage.value.TimeUnit;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.DayOfWeek;

@@ -6,6 +6,7 @@ import static dev.carpool.sql.value.SqlErrors.unsupported;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.sql.value.DateTimePattern.Element;
+import dev.carpool.storage.value.TemporalErrors;
 import java.time.DateTimeException;
 import java.time.DayOfWeek;
 import java.time.Month;
@@ -47,7 +48,7 @@ public final class DateTimeScanner {
             scanner.readElements(DateTimePattern.parse(format).elements());
             return scanner.fields.toDateTime(sessionZone);
         } catch (DateTimeException | NumberFormatException _) {
-            throw DateTimeParser.createRangeError(text);
+            throw TemporalErrors.createOverflowError(text);
         }
     }
 

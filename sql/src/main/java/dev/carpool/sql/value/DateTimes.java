@@ -1,9 +1,7 @@
 package dev.carpool.sql.value;
 
 import static dev.carpool.core.ErrorCode.DATETIME_FIELD_OVERFLOW;
-import static dev.carpool.core.ErrorCode.INVALID_PARAMETER_VALUE;
 import static dev.carpool.sql.value.SqlErrors.fail;
-import static dev.carpool.sql.value.SqlErrors.unsupported;
 
 import java.math.BigDecimal;
 import java.time.LocalDate;
@@ -13,14 +11,9 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoField;
 import java.time.temporal.ChronoUnit;
-import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 
-/** Dates, timestamps and time zones. A timestamptz is a LocalDateTime in UTC. */
+/** Converts and formats dates and timestamps. A timestamptz is a LocalDateTime in UTC. */
 public final class DateTimes {
     public static final LocalDateTime EPOCH = LocalDateTime.of(1970, 1, 1, 0, 0);
 
@@ -33,100 +26,7 @@ public final class DateTimes {
     private static final Map<LocalDate, String> BOUNDARY_DATE_TEXTS =
             Map.of(LocalDate.of(0, 12, 31), "0001-12-31 (BC)", LocalDate.of(MAX_YEAR + 1, 1, 1), "10000-01-01");
 
-    private static final Pattern OFFSET = Pattern.compile("([-+]?)(\\d{1,2})(?::?(\\d{2}))?(?::(\\d{2}))?");
-    private static final Pattern POSIX_ZONE = Pattern.compile("(?:[a-z]*|<[^>]*>)([-+]?\\d[\\d:]*)");
-
-    /** Abbreviations denote fixed offsets, in minutes, also where an IANA zone has the same name. */
-    private static final Map<String, Integer> ABBREVIATIONS = Map.ofEntries(
-            Map.entry("z", 0),
-            Map.entry("utc", 0),
-            Map.entry("gmt", 0),
-            Map.entry("wet", 0),
-            Map.entry("bst", 60),
-            Map.entry("cet", 60),
-            Map.entry("met", 60),
-            Map.entry("cest", 120),
-            Map.entry("eet", 120),
-            Map.entry("eest", 180),
-            Map.entry("jst", 540),
-            Map.entry("aest", 600),
-            Map.entry("edt", -240),
-            Map.entry("est", -300),
-            Map.entry("cdt", -300),
-            Map.entry("cst", -360),
-            Map.entry("mdt", -360),
-            Map.entry("mst", -420),
-            Map.entry("pdt", -420),
-            Map.entry("pst", -480),
-            Map.entry("hst", -600));
-
-    /** Loads the time zone database on first use. */
-    private static final class Regions {
-        static final Map<String, String> BY_LOWER_CASE_NAME = ZoneId.getAvailableZoneIds().stream()
-                .collect(Collectors.toMap(name -> name.toLowerCase(Locale.ROOT), name -> name));
-    }
-
     private DateTimes() {}
-
-    /** Resolves the value of the TimeZone setting, in which a bare number counts hours east of Greenwich. */
-    public static ZoneId parseSessionZone(String name) {
-        if (name.equals("UTC")) {
-            return ZoneOffset.UTC;
-        }
-        String region = Regions.BY_LOWER_CASE_NAME.get(name.toLowerCase(Locale.ROOT));
-        if (region != null) {
-            return ZoneId.of(region).normalized();
-        }
-        if (name.matches("[-+]?(\\d|1[0-5])\\.\\d{1,9}")) {
-            return ZoneOffset.ofTotalSeconds((int) (Double.parseDouble(name) * 3600));
-        }
-        return name.contains(":") ? parseZone(name) : findOffset(name).orElseGet(() -> parseZone(name));
-    }
-
-    /** Resolves an abbreviation, an IANA name, or a POSIX zone, whose offset counts west of Greenwich. */
-    public static ZoneId parseZone(String name) {
-        return findZone(name).orElseThrow(() -> fail(INVALID_PARAMETER_VALUE, "time zone \"%s\" not recognized", name));
-    }
-
-    /** Refuses a POSIX zone such as GMT+0100, whose offset PostgreSQL reads as 100 hours. */
-    public static void checkPosixOffset(String name) {
-        Matcher posix = POSIX_ZONE.matcher(name.toLowerCase(Locale.ROOT));
-        if (posix.matches() && posix.group(1).matches("[-+]?(?![0:]+$)\\d{3}.*")) {
-            throw unsupported("the time zone \"%s\", which has no colon after its hours,".formatted(name));
-        }
-    }
-
-    static Optional<ZoneId> findZone(String name) {
-        String lowerCase = name.toLowerCase(Locale.ROOT);
-        Integer minutes = ABBREVIATIONS.get(lowerCase);
-        if (minutes != null) {
-            return Optional.of(ZoneOffset.ofTotalSeconds(minutes * 60));
-        }
-        String region = Regions.BY_LOWER_CASE_NAME.get(lowerCase);
-        if (region != null) {
-            return Optional.of(ZoneId.of(region).normalized());
-        }
-        Matcher posix = POSIX_ZONE.matcher(lowerCase);
-        return posix.matches() ? findOffset(posix.group(1), -1) : PosixZones.findZone(lowerCase);
-    }
-
-    /** Parses an ISO 8601 offset. */
-    static Optional<ZoneId> findOffset(String text) {
-        return findOffset(text, 1);
-    }
-
-    static Optional<ZoneId> findOffset(String text, int direction) {
-        Matcher offset = OFFSET.matcher(text);
-        if (!offset.matches()) {
-            return Optional.empty();
-        }
-        int seconds = 0;
-        for (int group = 2; group <= 4; group++) {
-            seconds = seconds * 60 + (offset.group(group) == null ? 0 : Integer.parseInt(offset.group(group)));
-        }
-        int sign = offset.group(1).equals("-") ? -direction : direction;
-        return seconds < 16 * 3600 ? Optional.of(ZoneOffset.ofTotalSeconds(sign * seconds)) : Optional.empty();
-    }
 
     public static LocalDateTime toLocal(LocalDateTime utc, ZoneId zone) {
         return LocalDateTime.ofInstant(utc.toInstant(ZoneOffset.UTC), zone);

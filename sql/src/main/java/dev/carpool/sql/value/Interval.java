@@ -1,5 +1,7 @@
 package dev.carpool.sql.value;
 
+import dev.carpool.storage.value.IntervalLiteral;
+import dev.carpool.storage.value.TimeUnit;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +19,12 @@ public record Interval(int months, int days, long micros) implements Comparable<
     /** Throws ArithmeticException if months or days exceed 32 bits. */
     public static Interval of(long months, long days, long micros) {
         return new Interval(Math.toIntExact(months), Math.toIntExact(days), micros);
+    }
+
+    /** Parses input, in which a last number without a unit counts {@code defaultUnit}. */
+    public static Interval parse(String text, TimeUnit defaultUnit) {
+        IntervalLiteral literal = IntervalLiteral.parse(text, defaultUnit);
+        return new Interval(literal.months(), literal.days(), literal.micros());
     }
 
     public Interval plus(Interval other) {

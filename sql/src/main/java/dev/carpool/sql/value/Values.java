@@ -1,15 +1,15 @@
 package dev.carpool.sql.value;
 
 import static dev.carpool.core.ErrorCode.DATETIME_FIELD_OVERFLOW;
-import static dev.carpool.core.ErrorCode.INVALID_TEXT_REPRESENTATION;
 import static dev.carpool.core.ErrorCode.NUMERIC_VALUE_OUT_OF_RANGE;
 import static dev.carpool.sql.value.SqlErrors.fail;
-import static dev.carpool.sql.value.SqlErrors.unsupported;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.SqlType.Kind;
 import dev.carpool.storage.value.ArrayText;
+import dev.carpool.storage.value.ScalarText;
+import dev.carpool.storage.value.TimeUnit;
 import dev.carpool.storage.value.ValueParser;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -22,12 +22,7 @@ import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
-import java.util.Map;
 import java.util.UUID;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /**
  * Converts between text and the Java values of SQL types: Boolean, Long, BigDecimal, Double, String, LocalDate,
@@ -36,22 +31,6 @@ import java.util.stream.Stream;
  * <p>Input and output text are PostgreSQL's. Stored text is what DuckDB casts from and to the type's representation.
  */
 public final class Values {
-    private static final Pattern INTEGER = Pattern.compile("[-+]?\\d+");
-    private static final Pattern DECIMAL = Pattern.compile("[-+]?(\\d+(\\.\\d*)?|\\.\\d+)([eE][-+]?\\d{1,9})?");
-    private static final Pattern UUID_DIGITS =
-            Pattern.compile("(\\p{XDigit}{8})(\\p{XDigit}{4})(\\p{XDigit}{4})(\\p{XDigit}{4})(\\p{XDigit}{12})");
-    private static final int MAX_NUMBER_LENGTH = 150_000;
-    private static final Map<String, Double> SPECIAL_FLOATS = Map.of(
-            "nan", Double.NaN,
-            "-nan", Double.NaN,
-            "+nan", Double.NaN,
-            "inf", Double.POSITIVE_INFINITY,
-            "+inf", Double.POSITIVE_INFINITY,
-            "infinity", Double.POSITIVE_INFINITY,
-            "+infinity", Double.POSITIVE_INFINITY,
-            "-inf", Double.NEGATIVE_INFINITY,
-            "-infinity", Double.NEGATIVE_INFINITY);
-
     private Values() {}
 
     /** Parses and validates a user's text. Type modifiers are not applied. */
@@ -69,27 +48,15 @@ public final class Values {
         }
         return switch (type.kind()) {
             case TEXT, VARCHAR -> text;
-            case BOOLEAN -> parseBoolean(text);
-            case SMALLINT, INTEGER, BIGINT -> toInteger(new BigDecimal(checkNumber(text, INTEGER, type)), type);
-            case NUMERIC -> {
-                if (SPECIAL_FLOATS.containsKey(text.strip().toLowerCase(Locale.ROOT))) {
-                    throw unsupported("the numeric value " + text);
-                }
-                yield Numerics.normalize(new BigDecimal(checkNumber(text, DECIMAL, type)));
-            }
-            case REAL, DOUBLE -> parseFloat(text, type);
+            case BOOLEAN -> ScalarText.parseBoolean(text);
+            case SMALLINT, INTEGER, BIGINT -> ScalarText.parseInteger(text, type);
+            case NUMERIC -> Numerics.normalize(ScalarText.parseNumeric(text, type));
+            case REAL, DOUBLE -> ScalarText.parseFloat(text, type);
             case DATE -> DateTimeParser.parse(text, type, zone).toLocalDate();
             case TIME -> DateTimeParser.parseTime(text);
             case TIMESTAMP, TIMESTAMPTZ -> DateTimeParser.parse(text, type, zone);
-            case INTERVAL -> IntervalParser.parse(text, TimeUnit.SECOND);
-            case UUID -> {
-                Matcher digits =
-                        UUID_DIGITS.matcher(text.replaceAll("^\\{(.*)}$", "$1").replace("-", ""));
-                if (!digits.matches()) {
-                    throw createSyntaxError(text, type);
-                }
-                yield digits.replaceFirst("$1-$2-$3-$4-$5").toLowerCase(Locale.ROOT);
-            }
+            case INTERVAL -> Interval.parse(text, TimeUnit.SECOND);
+            case UUID -> ScalarText.parseUuid(text, type);
         };
     }
 
@@ -196,47 +163,5 @@ public final class Values {
                 Arrays.compare(
                         ((List<?>) left).toArray(), ((List<?>) right).toArray(), Comparator.nullsLast(Values::compare));
         };
-    }
-
-    private static boolean parseBoolean(String text) {
-        String word = text.strip().toLowerCase(Locale.ROOT);
-        if (!word.isEmpty() && !word.equals("o")) {
-            if (Stream.of("true", "yes", "on", "1").anyMatch(spelling -> spelling.startsWith(word))) {
-                return true;
-            }
-            if (Stream.of("false", "no", "off", "0").anyMatch(spelling -> spelling.startsWith(word))) {
-                return false;
-            }
-        }
-        throw createSyntaxError(text, SqlType.BOOLEAN);
-    }
-
-    private static double parseFloat(String text, SqlType type) {
-        Double special = SPECIAL_FLOATS.get(text.strip().toLowerCase(Locale.ROOT));
-        if (special != null) {
-            return special;
-        }
-        String number = checkNumber(text, DECIMAL, type);
-        double value = type.kind() == Kind.REAL ? Float.parseFloat(number) : Double.parseDouble(number);
-        if (Double.isInfinite(value) || (value == 0 && new BigDecimal(number).signum() != 0)) {
-            throw createRangeError(type);
-        }
-        return value;
-    }
-
-    private static String checkNumber(String text, Pattern syntax, SqlType type) {
-        String number = text.strip();
-        if (number.length() > MAX_NUMBER_LENGTH) {
-            throw createRangeError(type);
-        }
-        if (!syntax.matcher(number).matches()) {
-            throw createSyntaxError(text, type);
-        }
-        return number;
-    }
-
-    private static CarpoolException createSyntaxError(String text, SqlType type) {
-        return fail(
-                INVALID_TEXT_REPRESENTATION, "invalid input syntax for type %s: \"%s\"", type.getPostgresName(), text);
     }
 }

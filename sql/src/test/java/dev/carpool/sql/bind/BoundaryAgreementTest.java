@@ -329,7 +329,6 @@ final class BoundaryAgreementTest {
         longConditionListKeepsItsGuards(200);
     }
 
-    @ExpectedToFail(value = "unread_zone_column_fails_view", withExceptions = AssertionError.class)
     @Test
     void unreadColumnMayHaveAZoneWithoutAColon() {
         assertAgreement("SELECT a FROM (SELECT 1 a, timestamp '2026-03-08' AT TIME ZONE '+0100' b) s", "UTC");
@@ -457,12 +456,7 @@ final class BoundaryAgreementTest {
     @ParameterizedTest
     @ValueSource(strings = {"+05:60", "-0599", "+599", "+05:30:99", "+05:99:30"})
     void refusesAnOffsetWithOver59MinutesOrSeconds(String offset) {
-        String sql = "SELECT timestamptz '2026-03-08 10:30 " + offset + "'";
-
-        assertThat(engines.runInPostgres(sql, "UTC").lines()).containsExactly("22009");
-        assertThat(engines.runInDuckDb(sql, new QueryContext(0, "UTC", List.of()))
-                        .lines())
-                .containsExactly("22008");
+        assertAgreement("SELECT timestamptz '2026-03-08 10:30 " + offset + "'", "UTC");
     }
 
     @Test
@@ -470,7 +464,6 @@ final class BoundaryAgreementTest {
         assertAgreement("SELECT '{a{{\\ ;\\  ;\\\\ ;\\\\\\ ; \\  b ; \\ }},c}'::text[]", "UTC");
     }
 
-    @ExpectedToFail(value = "malformed_literals_are_accepted", withExceptions = AssertionError.class)
     @Test
     void refusesMalformedLiterals() {
         assertAgreement(
@@ -478,14 +471,23 @@ final class BoundaryAgreementTest {
                 "UTC");
     }
 
-    @ExpectedToFail(value = "zone_offset_without_colon_differs", withExceptions = AssertionError.class)
+    /** PostgreSQL reads all digits as hours. */
+    @ParameterizedTest
+    @ValueSource(strings = {"+0010", "+0100", "GMT-0100"})
+    void refusesASessionOffsetWithoutAColon(String timeZone) {
+        String sql = "SELECT extract(timezone FROM timestamptz '2026-03-08')";
+
+        assertThat(engines.runInDuckDb(sql, new QueryContext(0, timeZone, List.of()))
+                        .lines())
+                .containsExactly("0A000");
+    }
+
     @Test
-    void readsTheDigitsOfASessionOffsetAsHours() {
-        assertAgreement("SELECT extract(timezone FROM timestamptz '2026-03-08')", "+0010");
+    void refusesAComputedOffsetWithoutAColon() {
+        assertUnsupported("SELECT ts AT TIME ZONE ('+01' || id * 0 || '0') FROM samples");
     }
 
     /** The expected value is that of Debian's tzdata 2025b, so the test does not depend on the installed version. */
-    @ExpectedToFail(value = "zones_differ_before_1970", withExceptions = AssertionError.class)
     @Test
     void mergedZoneKeepsItsHistory() {
         Outcome outcome = engines.runInDuckDb(

@@ -49,7 +49,9 @@ final class RegionalDates {
             case MDY -> formatDate(date.group(4), date.group(1), date.group(3));
             case YMD -> formatDate(date.group(1), date.group(3), date.group(4));
         };
-        return yearFirst + text.substring(date.end());
+        // After the name of a month, PostgreSQL reads a "T" as a part of the date.
+        boolean hasTimeLabel = text.regionMatches(true, date.end(), "t", 0, 1) && date.end() + 1 < text.length();
+        return yearFirst + (hasTimeLabel ? " " + text.substring(date.end() + 1) : text.substring(date.end()));
     }
 
     private @Nullable DateOrder observe(Matcher date, ColumnSchema column, long line) {

@@ -26,7 +26,7 @@ public final class ArrayText {
     private ArrayText() {}
 
     public static List<@Nullable Object> parse(String text, Function<String, Object> elementParser) {
-        String input = text.strip();
+        String input = InputText.stripWhitespace(text);
         List<@Nullable Object> elements = new ArrayList<>();
         if (input.matches("\\{\\s*}")) {
             return elements;

@@ -59,9 +59,14 @@ public final class RowParser {
         if (column.name().equals(table.siteColumn())) {
             return siteIdText;
         }
-        return column.defaultValue() == null
-                ? null
-                : parseValue(column, column.defaultValue().text());
+        return column.defaultValue() == null ? null : parseValue(column, getDefaultText(column));
+    }
+
+    /** Returns the input text of a column's default; null for NULL, and without a default. */
+    public static @Nullable String getDefaultText(ColumnSchema column) {
+        String text =
+                column.defaultValue() == null ? null : column.defaultValue().text();
+        return text == null ? null : LegacyLiterals.rewriteDefault(text, column.type());
     }
 
     public static CarpoolException addColumnName(CarpoolException error, ColumnSchema column) {

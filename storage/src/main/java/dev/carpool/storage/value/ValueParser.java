@@ -5,7 +5,6 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.SqlType;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
-import java.util.Locale;
 import java.util.UUID;
 import java.util.regex.Pattern;
 
@@ -18,10 +17,7 @@ public final class ValueParser {
 
     private static final int MAX_NUMERIC_DIGITS = 1000;
     private static final int MAX_QUOTED_LENGTH = 80;
-    private static final Pattern NUMBER =
-            Pattern.compile("[+-]?+(?:[0-9]++\\.?+[0-9]*+|\\.[0-9]++)(?:[eE][+-]?[0-9]{1,9})?");
-    private static final Pattern NON_FINITE = Pattern.compile("(?i)nan|[+-]?inf(inity)?");
-    private static final Pattern UUID = Pattern.compile("(?:[0-9a-f]{4}-?){7}[0-9a-f]{4}");
+    private static final Pattern ZERO_FRACTION = Pattern.compile("(?<=\\d)\\.0*+\\z");
 
     private static final Pattern CANONICAL_MICROS = Pattern.compile("(?<=\\.)\\d{6}|\\d++(?= microseconds)");
 
@@ -55,15 +51,13 @@ public final class ValueParser {
         }
         return switch (type.kind()) {
             case TEXT, VARCHAR -> parseText(type.isBlankPadded() ? stripPadding(text) : text, type);
-            case BOOLEAN -> parseBoolean(text.trim(), type);
-            case SMALLINT -> parseInteger(text.trim(), type, Short.MAX_VALUE);
-            case INTEGER -> parseInteger(text.trim(), type, Integer.MAX_VALUE);
-            case BIGINT -> parseInteger(text.trim(), type, Long.MAX_VALUE);
-            case NUMERIC -> parseNumeric(text.trim(), type);
-            case REAL, DOUBLE -> parseFloat(text.trim(), type);
-            case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> TemporalValues.parseDateTime(text.trim(), type);
-            case INTERVAL -> TemporalValues.parseInterval(text.trim(), type);
-            case UUID -> parseUuid(text, type);
+            case BOOLEAN -> Boolean.toString(ScalarText.parseBoolean(text));
+            case SMALLINT, INTEGER, BIGINT -> parseInteger(InputText.stripWhitespace(text), type);
+            case NUMERIC -> parseNumeric(InputText.stripWhitespace(text), type);
+            case REAL, DOUBLE -> parseFloat(InputText.stripWhitespace(text), type);
+            case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> TemporalValues.parseDateTime(text, type);
+            case INTERVAL -> TemporalValues.parseInterval(text, type);
+            case UUID -> ScalarText.parseUuid(text, type);
         };
     }
 
@@ -138,46 +132,18 @@ public final class ValueParser {
         throw createLossError(text, "%s(%d)".formatted(type.getPostgresName(), maxLength));
     }
 
-    private static String parseBoolean(String text, SqlType type) {
-        return switch (text.toLowerCase(Locale.ROOT)) {
-            case "t", "tr", "tru", "true", "y", "ye", "yes", "on", "1" -> "true";
-            case "f", "fa", "fal", "fals", "false", "n", "no", "of", "off", "0" -> "false";
-            default -> throw createSyntaxError(text, type);
-        };
-    }
-
     /** Data frame libraries write the integers of a column with missing values as 12.0, so that is accepted. */
-    private static String parseInteger(String text, SqlType type, long maxValue) {
-        int start = text.startsWith("-") || text.startsWith("+") ? 1 : 0;
-        int end = start;
-        while (end < text.length() && text.charAt(end) >= '0' && text.charAt(end) <= '9') {
-            end++;
-        }
-        if (end == start || (end < text.length() && !text.substring(end).matches("\\.0*"))) {
-            throw createSyntaxError(text, type);
-        }
-        try {
-            long value = Long.parseLong(text, 0, end, 10);
-            if (value > maxValue || value < -maxValue - 1) {
-                throw createRangeError(text, type.getPostgresName());
-            }
-            return Long.toString(value);
-        } catch (NumberFormatException e) {
-            throw createRangeError(text, type.getPostgresName());
-        }
+    private static String parseInteger(String text, SqlType type) {
+        String digits =
+                text.indexOf('.') < 0 ? text : ZERO_FRACTION.matcher(text).replaceFirst("");
+        return Long.toString(ScalarText.parseInteger(digits, type));
     }
 
     private static String parseNumeric(String text, SqlType type) {
-        if (!NUMBER.matcher(text).matches()) {
-            if (NON_FINITE.matcher(text).matches()) {
-                throw new CarpoolException(
-                        ErrorCode.FEATURE_NOT_SUPPORTED, "numeric value %s is not supported".formatted(quote(text)));
-            }
-            throw createSyntaxError(text, type);
-        }
-        BigDecimal value = text.length() <= MAX_NUMERIC_DIGITS ? new BigDecimal(text) : null;
+        BigDecimal value = text.length() <= MAX_NUMERIC_DIGITS ? ScalarText.parseNumeric(text, type) : null;
         if (value == null || Math.abs(value.scale()) > MAX_NUMERIC_DIGITS) {
-            throw createRangeError(text, "numeric, which is limited to %d digits".formatted(MAX_NUMERIC_DIGITS));
+            throw ScalarText.createRangeError(
+                    text, "numeric, which is limited to %d digits".formatted(MAX_NUMERIC_DIGITS));
         }
         if (type.scale() == SqlType.VARIABLE_SCALE) {
             return value.setScale(Math.max(0, value.scale()), RoundingMode.UNNECESSARY)
@@ -185,7 +151,7 @@ public final class ValueParser {
         }
         BigDecimal rounded = value.setScale(type.scale(), RoundingMode.HALF_UP);
         if (rounded.precision() > type.precision()) {
-            throw createRangeError(text, "numeric(%d,%d)".formatted(type.precision(), type.scale()));
+            throw ScalarText.createRangeError(text, "numeric(%d,%d)".formatted(type.precision(), type.scale()));
         }
         if (rounded.compareTo(value) != 0) {
             throw createLossError(text, "numeric(%d,%d)".formatted(type.precision(), type.scale()));
@@ -194,19 +160,12 @@ public final class ValueParser {
     }
 
     private static String parseFloat(String text, SqlType type) {
-        if (NON_FINITE.matcher(text).matches()) {
-            return text.equalsIgnoreCase("nan") ? "NaN" : text.startsWith("-") ? "-Infinity" : "Infinity";
-        }
-        if (!NUMBER.matcher(text).matches()) {
-            throw createSyntaxError(text, type);
-        }
-        boolean isReal = type.kind() == SqlType.Kind.REAL;
-        double value = isReal ? Float.parseFloat(text) : Double.parseDouble(text);
-        if (Double.isInfinite(value) || (value == 0 && text.matches("[+\\-.0]*+[1-9].*"))) {
-            throw createRangeError(text, type.getPostgresName());
-        }
-        String shortest = isReal ? Float.toString((float) value) : Double.toString(value);
-        if (value != 0 && !shortest.equals(text) && !isRepresentation(text, value, shortest)) {
+        double value = ScalarText.parseFloat(text, type);
+        String shortest = type.kind() == SqlType.Kind.REAL ? Float.toString((float) value) : Double.toString(value);
+        if (value != 0
+                && Double.isFinite(value)
+                && !shortest.equals(text)
+                && !isRepresentation(text, value, shortest)) {
             throw createLossError(text, type.getPostgresName());
         }
         return shortest;
@@ -229,26 +188,5 @@ public final class ValueParser {
                                 .multiply(BigDecimal.TWO)
                                 .compareTo(written.ulp())
                         <= 0;
-    }
-
-    private static String parseUuid(String text, SqlType type) {
-        String digits = (text.startsWith("{") && text.endsWith("}") ? text.substring(1, text.length() - 1) : text)
-                .toLowerCase(Locale.ROOT);
-        if (!UUID.matcher(digits).matches()) {
-            throw createSyntaxError(text, type);
-        }
-        return digits.replace("-", "").replaceFirst("(.{8})(.{4})(.{4})(.{4})", "$1-$2-$3-$4-");
-    }
-
-    private static CarpoolException createSyntaxError(String text, SqlType type) {
-        return new CarpoolException(
-                ErrorCode.INVALID_TEXT_REPRESENTATION,
-                "invalid input syntax for type %s: %s".formatted(type.getPostgresName(), quote(text)));
-    }
-
-    private static CarpoolException createRangeError(String text, String typeName) {
-        return new CarpoolException(
-                ErrorCode.NUMERIC_VALUE_OUT_OF_RANGE,
-                "value %s is out of range for type %s".formatted(quote(text), typeName));
     }
 }

@@ -11,6 +11,7 @@ import dev.carpool.core.catalog.ColumnStates.Status;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.storage.value.DecimalText;
+import dev.carpool.storage.value.LegacyLiterals;
 import dev.carpool.storage.value.ValueParser;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -107,7 +108,7 @@ final class TableMigration {
     private State addColumn(TableSchema table, ColumnSchema column) throws SQLException {
         Optional<String> value = Optional.ofNullable(isReplica ? column.defaultValue() : column.initialValue())
                 .map(ColumnSchema.DefaultValue::text)
-                .map(text -> ValueParser.parse(text, column.type()));
+                .map(text -> ValueParser.parse(LegacyLiterals.rewriteDefault(text, column.type()), column.type()));
         new VersionedTable(table)
                 .alterBoth(
                         connection,

@@ -2,10 +2,12 @@ package dev.carpool.storage.value;
 
 import static dev.carpool.storage.TestingErrors.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.SqlText;
+import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.config.Settings;
 import dev.carpool.core.testing.TestingPostgres;
@@ -20,7 +22,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compares the stored value, or the SQLSTATE, with that of an INSERT in PostgreSQL. */
 class ValueParserTest {
@@ -100,7 +101,6 @@ class ValueParserTest {
     }
 
     @Test
-    @ExpectedToFail(value = "stored_time_differs_from_postgres", withExceptions = AssertionError.class)
     void refusesTextThatPostgresDividesIntoOtherFields() {
         Map<String, String> typeNamesByText = Map.of(
                 "2026-03-08 10:30 PM-08", "timestamptz",
@@ -108,6 +108,25 @@ class ValueParserTest {
                 "01:023 days", "interval");
         typeNamesByText.forEach((text, typeName) -> assertFails(
                 ErrorCode.INVALID_DATETIME_FORMAT, text, () -> ValueParser.parse(text, parseType(typeName))));
+    }
+
+    /** The expected values are those of release 77df4f52. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            timestamptz | 2026-03-08 10:30 PM-08  | 2026-03-09 06:30:00.000000
+            timestamptz | 2026-03-08 10:30+001500 | 2026-03-08 10:15:00.000000
+            timestamptz | 2026-03-08 18:30+18:00  | 2026-03-08 00:30:00.000000
+            date[]      | {2026/03-08,NULL}       | {2026-03-08,NULL}
+            interval    | 01:023 days             | 0 months 3 days 3720000000 microseconds
+            interval    | 3 days 3 days           | 0 months 6 days 0 microseconds
+            """)
+    void storedDefaultKeepsAValueThatNewInputCannotHave(String typeName, String text, String expected) {
+        ColumnSchema column =
+                new ColumnSchema("v", parseType(typeName), true).withDefault(new ColumnSchema.DefaultValue(text));
+
+        assertThat(ValueParser.parse(RowParser.getDefaultText(column), column.type()))
+                .isEqualTo(expected);
+        assertThatThrownBy(() -> ValueParser.parse(text, column.type())).isInstanceOf(CarpoolException.class);
     }
 
     @Test

@@ -4,6 +4,7 @@ import static dev.carpool.storage.TestingErrors.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.Json;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.SchemaChange;
@@ -202,7 +203,9 @@ class StoreSchemaChangeTest {
     void addsAColumnWhoseStoredDefaultHasAnOffsetAfterItsMeridiem() {
         createStore("id int PRIMARY KEY");
         long version = upsertRow("1");
-        restartStore(deriveCatalog(createDdl("id int PRIMARY KEY, due timestamptz DEFAULT '2026-03-08 10:30 PM-08'")));
+        CatalogSnapshot added =
+                deriveCatalog(createDdl("id int PRIMARY KEY, due timestamptz DEFAULT '2026-03-08 10:30 PM -08'"));
+        restartStore(Json.fromText(Json.toText(added).replace("PM -08", "PM-08"), CatalogSnapshot.class));
 
         assertThat(readRows(version)).singleElement().asString().startsWith("7|1|2026-03-09 06:30:00");
     }

@@ -1,8 +1,7 @@
-package dev.carpool.sql.value;
+package dev.carpool.storage.value;
 
 import static dev.carpool.core.ErrorCode.FEATURE_NOT_SUPPORTED;
 import static dev.carpool.core.ErrorCode.INVALID_PARAMETER_VALUE;
-import static dev.carpool.sql.value.SqlErrors.fail;
 
 import dev.carpool.core.CarpoolException;
 import java.util.Arrays;
@@ -64,14 +63,17 @@ public enum TimeUnit {
     }
 
     public static Optional<TimeUnit> find(String name) {
-        return Optional.ofNullable(BY_NAME.get(name.toLowerCase(Locale.ROOT)));
+        return Optional.ofNullable(BY_NAME.get(InputText.toLowerCase(name)));
     }
 
     public static TimeUnit parse(String name) {
-        return find(name).orElseThrow(() -> fail(INVALID_PARAMETER_VALUE, "unit \"%s\" not recognized", name));
+        return find(name)
+                .orElseThrow(() ->
+                        new CarpoolException(INVALID_PARAMETER_VALUE, "unit \"%s\" not recognized".formatted(name)));
     }
 
     public CarpoolException createUnsupportedError(String typeName) {
-        return fail(FEATURE_NOT_SUPPORTED, "unit \"%s\" not supported for type %s", getName(), typeName);
+        return new CarpoolException(
+                FEATURE_NOT_SUPPORTED, "unit \"%s\" not supported for type %s".formatted(getName(), typeName));
     }
 }
