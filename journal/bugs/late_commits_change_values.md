@@ -7,7 +7,7 @@ default when it reconnected.
 
 **Cause:** `LateCommits` moved only values that were not NULL.
 
-**Fix:** It moves a NULL if the dropped column had a default, since that NULL was explicit.
+**First attempt:** It moves a NULL if the dropped column had a default, since that NULL was explicit.
 
 **What failed on the way:** A stored row does not tell which columns its write omitted. So an omitted column keeps the dropped
 column's default, and if that had none, an explicit NULL still gets the new default. That stays open: a fix would
@@ -17,7 +17,8 @@ Moving every NULL was implemented and undone. The test of the open case passed, 
 failed. `TransactionParser` turns an omitted column and an explicit NULL into the same change, so any rule over the stored rows
 is wrong for one of them.
 
-**Cost:** None.
+**Fix:** All of that is deleted. [A name returns only after every site has applied its drop](../name-reuse.md), and a site that still spans both changes exports the table and fences itself.
 
-**Test:** `LateCommitsTest.keepsAnExplicitNull` and `exportsAnExplicitNullThatTheNewColumnRefuses` fail without the fix.
-`keepsAnExplicitNullOfAColumnThatHadNoDefault` is expected to fail.
+**Cost:** Each site must connect between the drop and the addition.
+
+**Test:** `EmbeddedSchemaIT`, `NameReuseCheckTest` and `ReusedNamesTest`.

@@ -6,7 +6,7 @@
 
 **Cause:** It compared its versions with the time of the drop on the coordinator's clock.
 
-**Fix:** A hub bounds the instant of each catalog version on its monotonic clock: after a heartbeat of the leader that came without it, and before its arrival. The handshake has those ages, and the site finds them among the monotonic times of its commits. Within the bounds, or without them, it keeps what is later by its own wall clock or by the hub's.
+**First attempt:** A hub bounds the instant of each catalog version on its monotonic clock: after a heartbeat of the leader that came without it, and before its arrival. The handshake has those ages, and the site finds them among the monotonic times of its commits. Within the bounds, or without them, it keeps what is later by its own wall clock or by the hub's.
 
 A restored cluster can adopt a catalog long after its change, so the lower bound counts only as far as the hub's wall clock agrees. A hub that is ahead of the coordinator therefore still keeps some earlier writes.
 
@@ -14,6 +14,8 @@ The bug also stays open where no monotonic clock spans the time from the drop to
 
 **What failed on the way:** Trusting the lower bound alone deleted acknowledged writes after a restore, as the restore tester found. Shifting the time by the clocks' difference is wrong, since a slow site's versions follow the closed versions and not its clock. Believing the hub's wall clock where the drop has no age was implemented and undone. The test of the open case passed, but a hub that was 5 minutes behind made the site delete an acknowledged write, in `keepsTheLateRowsIfTheHubIsBehindWithoutTheAgeOfTheDrop`.
 
-**Cost:** Each handshake has the hub's time, and two numbers for each of up to 64 schema changes.
+**Fix:** All of that is deleted. [A name returns only after every site has applied its drop](../name-reuse.md), and a site that still spans both changes exports the table and fences itself.
 
-**Test:** `StoreSchemaChangeTest.keepsTheLateRowsOfASiteWhoseClockIsBehind` and `placesAMissedDropByItsAge` and `keepsTheLateRowsOfADropThatARestoredClusterAdoptsLater`, `CatalogChangeAgesTest` and `CommitTimelineTest`. `dropsTheEarlyRowsOfASiteWhoseClockIsAheadWithoutTheAgeOfTheDrop` is expected to fail.
+**Cost:** Each site must connect between the drop and the addition.
+
+**Test:** `EmbeddedSchemaIT`, `NameReuseCheckTest` and `ReusedNamesTest`.

@@ -6,10 +6,12 @@
 
 **Cause:** The hub's monotonic and wall clocks both understated the drop's age. Since they agreed, they overruled the site's clock.
 
-**Fix:** The hub's time in every earlier handshake must agree too. The site carries those forward on its own monotonic clock.
+**First attempt:** The hub's time in every earlier handshake must agree too. The site carries those forward on its own monotonic clock.
 
 **What failed on the way:** Never letting the hub's age overrule the site's clock was implemented and undone. The test of the open case passed, but `placesAMissedDropByItsAge` failed: a site that was 5 minutes ahead of the cluster kept a row of the dropped table. That needs one wrong clock, whereas the open case needs a suspension, a clock that is not set afterwards, and a restart. Both tests give the site the same evidence, a commit that its own clock puts after the drop and both clocks of its only hub before it, and they need opposite results.
 
-**Cost:** A site whose clock runs fast, rather than jumps, keeps the writes from before the drop by as much as it has gained since its start. The bug remains if the site restarted during its outage, and its first hub has not set its wall clock since the suspension. That site gets the same messages as one whose clock is ahead; see [late_commits_follow_site_clock](late_commits_follow_site_clock.md).
+**Fix:** All of that is deleted. [A name returns only after every site has applied its drop](../name-reuse.md), and a site that still spans both changes exports the table and fences itself.
 
-**Test:** `StoreSchemaChangeTest.keepsTheLateRowsOfADropThatASuspendedHubDates`. `keepsTheLateRowsIfTheFirstHandshakeIsWithASuspendedHub` is expected to fail.
+**Cost:** Each site must connect between the drop and the addition.
+
+**Test:** `EmbeddedSchemaIT`, `NameReuseCheckTest` and `ReusedNamesTest`.

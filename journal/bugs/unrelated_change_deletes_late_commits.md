@@ -7,11 +7,12 @@ again. The site deleted the row when it reconnected.
 
 **Cause:** `LateCommits` took the catalog version before the addition for that of the drop.
 
-**Fix:** The catalog records the version that last dropped each table and column.
+**First attempt:** The catalog records the version that last dropped each table and column.
 
 **What failed on the way:** Nothing. Drops by an earlier release have no record, and keep the old estimate.
 
-**Cost:** One more entry in the catalog for each dropped name.
+**Fix:** All of that is deleted. [A name returns only after every site has applied its drop](../name-reuse.md), and a site that still spans both changes exports the table and fences itself.
 
-**Test:** `LateCommitsTest.keepsARowFromBetweenTheDropAndAnUnrelatedChange` and
-`keepsAValueFromBetweenTheDropAndAnUnrelatedChange` fail without the fix. Two tests are expected to fail. `LateCommitsTest.keepsARowFromAfterADropByAnEarlierRelease` shows the old estimate. `StoreSchemaChangeTest.keepsARowFromAfterAnEarlierReleaseAddedItsTableAgain` shows that even commits from after the addition are deleted if commit 9749675, which recorded no times, made both changes.
+**Cost:** Each site must connect between the drop and the addition.
+
+**Test:** `EmbeddedSchemaIT`, `NameReuseCheckTest` and `ReusedNamesTest`.

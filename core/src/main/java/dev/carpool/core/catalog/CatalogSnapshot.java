@@ -38,8 +38,11 @@ public record CatalogSnapshot(
     public record Id(long version, UUID digest) {}
 
     public CatalogSnapshot {
-        tables = List.copyOf(tables);
-        droppedTables = List.copyOf(droppedTables);
+        List<TableSchema> givenTables = tables;
+        tables = SchemaNames.truncateNames(
+                tables, droppedTables, TableSchema::declaredName, TableSchema::withDeclaredName);
+        droppedTables = SchemaNames.truncateNames(
+                droppedTables, givenTables, TableSchema::declaredName, TableSchema::withDeclaredName);
         tableNames = Stream.concat(
                         tableNames.stream(),
                         tables.stream().map(TableSchema::name).sorted())

@@ -52,6 +52,11 @@ public record ColumnSchema(
                 defaultError);
     }
 
+    ColumnSchema withDeclaredName(String newName) {
+        return new ColumnSchema(
+                name, type, isNullable, newName, defaultValue, addedVersion, initialValue, timePrecision, defaultError);
+    }
+
     public ColumnSchema withTimePrecision(@Nullable Integer digitCount) {
         return new ColumnSchema(
                 name,
@@ -82,6 +87,7 @@ public record ColumnSchema(
 
     /** Returns whether two versions of a table's column hold the same values: it was at most widened between them. */
     public boolean isSameColumn(ColumnSchema other) {
-        return declaredName.equals(other.declaredName) && addedVersion == other.addedVersion;
+        return addedVersion == other.addedVersion
+                && (declaredName.equals(other.declaredName) || SchemaNames.isSameLongName(name, other.name));
     }
 }

@@ -43,6 +43,7 @@ public final class SchemaChange {
         List<TableSchema> tables = new ArrayList<>();
         for (TableSchema declared : declaredTables) {
             tables.add(current.findDeclaredTable(declared.name())
+                    .or(() -> current.findDeclaredTable(declared.declaredName()))
                     .map(old -> alterTable(old, declared))
                     .orElseGet(() -> addTable(declared)));
         }
@@ -81,7 +82,7 @@ public final class SchemaChange {
                 declared.columns(),
                 declared.primaryKey(),
                 declared.siteColumn(),
-                declared.name(),
+                declared.declaredName(),
                 List.of(),
                 declared.namespace(),
                 version,
@@ -89,16 +90,12 @@ public final class SchemaChange {
     }
 
     private TableSchema alterTable(TableSchema old, TableSchema declared) {
-        List<String> oldKey = old.primaryKey().stream()
-                .map(name -> old.getColumn(name).declaredName())
-                .toList();
-        String oldSiteColumn = old.siteColumn() == null
-                ? null
-                : old.getColumn(old.siteColumn()).declaredName();
-        if (!Objects.equals(oldSiteColumn, declared.siteColumn())) {
+        List<String> oldKey = getDeclaredKey(old);
+        String oldSiteColumn = getDeclaredSiteColumn(old);
+        if (!Objects.equals(oldSiteColumn, getDeclaredSiteColumn(declared))) {
             problems.add("table %s is %s, and cannot become %s"
                     .formatted(declared.name(), describeKind(oldSiteColumn), describeKind(declared.siteColumn())));
-        } else if (!oldKey.equals(declared.primaryKey())) {
+        } else if (!oldKey.equals(getDeclaredKey(declared))) {
             problems.add("the primary key of table %s cannot change from %s to %s"
                     .formatted(declared.name(), oldKey, declared.primaryKey()));
         }
@@ -126,7 +123,7 @@ public final class SchemaChange {
                 columns,
                 declared.primaryKey().stream().map(getName).toList(),
                 declared.siteColumn() == null ? null : getName.apply(declared.siteColumn()),
-                declared.name(),
+                old.declaredName(),
                 addDropped(old.droppedColumns(), old.columns(), columns, ColumnSchema::name),
                 declared.namespace(),
                 old.addedVersion(),
@@ -138,6 +135,18 @@ public final class SchemaChange {
                         .map(ColumnSchema::name)
                         .equals(old.findDateColumn().map(ColumnSchema::name));
         return keepsName ? table : createTable.apply(createName(declared.name(), current.tableNames()));
+    }
+
+    private static List<String> getDeclaredKey(TableSchema table) {
+        return table.primaryKey().stream()
+                .map(name -> table.getColumn(name).declaredName())
+                .toList();
+    }
+
+    private static @Nullable String getDeclaredSiteColumn(TableSchema table) {
+        return table.siteColumn() == null
+                ? null
+                : table.getColumn(table.siteColumn()).declaredName();
     }
 
     /** A table keeps its date column while that exists, also if it becomes nullable. */
@@ -166,14 +175,15 @@ public final class SchemaChange {
                 Stream.concat(table.columns().stream(), table.droppedColumns().stream())
                         .map(ColumnSchema::name)
                         .toList());
-        Optional<ColumnSchema> existing = table.findDeclaredColumn(declared.name());
+        Optional<ColumnSchema> existing =
+                table.findDeclaredColumn(declared.name()).or(() -> table.findDeclaredColumn(declared.declaredName()));
         if (existing.isEmpty()) {
             steps.add("add column %s %s".formatted(label, describeColumn(declared)));
             return new ColumnSchema(
                     newName,
                     declared.type(),
                     declared.isNullable(),
-                    declared.name(),
+                    declared.declaredName(),
                     declared.defaultValue(),
                     version,
                     declared.defaultValue(),
@@ -199,7 +209,7 @@ public final class SchemaChange {
                 keepsName ? old.name() : newName,
                 declared.type(),
                 declared.isNullable(),
-                declared.name(),
+                old.declaredName(),
                 declared.defaultValue(),
                 old.addedVersion(),
                 old.initialValue(),

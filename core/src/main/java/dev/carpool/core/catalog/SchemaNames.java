@@ -7,9 +7,12 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Refuses the names that PostgreSQL and queries truncate, which match neither a store's name nor a query's. */
+/** Handles the names that PostgreSQL and queries truncate: it refuses new ones, and truncates the stored ones. */
 public final class SchemaNames {
     private SchemaNames() {}
 
@@ -25,13 +28,56 @@ public final class SchemaNames {
         }
     }
 
+    /**
+     * Truncates the declared names of {@code items}, except one that would then equal another name of {@code items} or
+     * {@code otherItems}.
+     */
+    static <T> List<T> truncateNames(
+            List<T> items, List<T> otherItems, Function<T, String> getDeclaredName, BiFunction<T, String, T> rename) {
+        return items.stream()
+                .map(item -> {
+                    String name = getDeclaredName.apply(item);
+                    String truncatedName = Token.truncateIdentifier(name);
+                    boolean keepsName = name.equals(truncatedName)
+                            || Stream.concat(items.stream(), otherItems.stream())
+                                    .map(getDeclaredName)
+                                    .anyMatch(other -> !other.equals(name)
+                                            && Token.truncateIdentifier(other).equals(truncatedName));
+                    return keepsName ? item : rename.apply(item, truncatedName);
+                })
+                .toList();
+    }
+
+    /** Returns whether two stored names derive from one long name, which only one of their catalogs may have truncated. */
+    static boolean isSameLongName(String left, String right) {
+        String prefix = Token.truncateIdentifier(left);
+        return prefix.length() < left.length()
+                && removeSuffix(left).length() > prefix.length()
+                && removeSuffix(left).equals(removeSuffix(right));
+    }
+
+    /** Removes what {@link SchemaChange} appends to make a stored name unique. */
+    private static String removeSuffix(String storedName) {
+        return storedName.replaceFirst("(#\\d+)+$", "");
+    }
+
+    /** Only a collision leaves a declared name untruncated. */
+    private static void checkCollision(String prefix, String declaredName, List<String> problems) {
+        if (!declaredName.equals(Token.truncateIdentifier(declaredName))) {
+            problems.add(prefix + declaredName + " then collides with another name");
+        }
+    }
+
     private static List<String> describeLongNames(List<TableSchema> tables) {
         List<String> problems = new ArrayList<>();
         for (TableSchema table : tables) {
             checkName("schema ", table.namespace(), problems);
-            checkName("table ", table.declaredName(), problems);
+            checkName("table ", removeSuffix(table.name()), problems);
+            checkCollision("table ", table.declaredName(), problems);
             for (ColumnSchema column : table.columns()) {
-                checkName("column " + table.declaredName() + ".", column.declaredName(), problems);
+                String prefix = "column " + Token.truncateIdentifier(table.declaredName()) + ".";
+                checkName(prefix, removeSuffix(column.name()), problems);
+                checkCollision(prefix, column.declaredName(), problems);
             }
         }
         return problems;

@@ -34,11 +34,14 @@ public record TableSchema(
         long addedVersion,
         @Nullable String dateKey) {
     public TableSchema {
-        columns = List.copyOf(columns);
+        List<ColumnSchema> givenColumns = columns;
+        columns = SchemaNames.truncateNames(
+                columns, droppedColumns, ColumnSchema::declaredName, ColumnSchema::withDeclaredName);
         primaryKey = List.copyOf(primaryKey);
         // Version 1 of node.json has no declared_name.
         declaredName = Objects.requireNonNullElse(declaredName, name);
-        droppedColumns = List.copyOf(droppedColumns);
+        droppedColumns = SchemaNames.truncateNames(
+                droppedColumns, givenColumns, ColumnSchema::declaredName, ColumnSchema::withDeclaredName);
     }
 
     public TableSchema(String name, List<ColumnSchema> columns, List<String> primaryKey, @Nullable String siteColumn) {
@@ -58,6 +61,11 @@ public record TableSchema(
                 dateKey);
     }
 
+    TableSchema withDeclaredName(String newName) {
+        return new TableSchema(
+                name, columns, primaryKey, siteColumn, newName, droppedColumns, namespace, addedVersion, dateKey);
+    }
+
     public TableSchema withDateKey(@Nullable String newDateKey) {
         return new TableSchema(
                 name,
@@ -73,7 +81,8 @@ public record TableSchema(
 
     /** Returns whether two versions of a table hold the same rows: it was not dropped between them. */
     public boolean isSameTable(TableSchema other) {
-        return declaredName.equals(other.declaredName) && addedVersion == other.addedVersion;
+        return addedVersion == other.addedVersion
+                && (declaredName.equals(other.declaredName) || SchemaNames.isSameLongName(name, other.name));
     }
 
     /** Returns the forms that a current column has had, from its addition through each widening. */

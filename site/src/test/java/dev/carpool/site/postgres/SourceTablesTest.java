@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which relations a site reads, and which it refuses. */
 class SourceTablesTest extends TestingSourceBase {
@@ -39,7 +38,6 @@ class SourceTablesTest extends TestingSourceBase {
     }
 
     @Test
-    @ExpectedToFail(value = "long_schema_names_are_not_truncated", withExceptions = AssertionError.class)
     void readsAColumnWithAStoredNameOfOver63Bytes() throws SQLException {
         startSiteWithLongColumnName();
 
@@ -48,12 +46,13 @@ class SourceTablesTest extends TestingSourceBase {
     }
 
     @Test
-    void readsAColumnOnceTheSchemaHasItsTruncatedName() throws SQLException {
+    void keepsAColumnOnceTheSchemaHasItsTruncatedName() throws SQLException {
         startSiteWithLongColumnName();
 
         site.changeSchema(SCHEMA_FORMAT.formatted(TRUNCATED_NAME));
 
-        site.assertEqualToSource("SELECT " + TRUNCATED_NAME + " FROM %s", "t");
+        assertThat(site.querySite("SELECT " + TRUNCATED_NAME + "b FROM %s", "t", site.awaitVersion()))
+                .containsExactly(List.of("5"));
     }
 
     private void startSiteWithLongColumnName() throws SQLException {
