@@ -14,13 +14,18 @@ import java.sql.SQLException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What an operator and an analyst see of a store's own database, whose schema file is its dump. */
 class PostgresSourceIT {
+    private static final int STORE_COUNT = 3;
     private static final String SCHEMA = """
             CREATE SCHEMA pos; CREATE TYPE pos.kind AS ENUM ('sale', 'refund'); CREATE DOMAIN pos.price AS numeric(8,2);
             CREATE TABLE pos.sales (kind pos.kind, id bigint GENERATED ALWAYS AS IDENTITY, day date, amount pos.price DEFAULT 0,
@@ -118,6 +123,58 @@ class PostgresSourceIT {
                         .settings()
                         .values())
                 .containsEntry("absent_tables.1", "coupons");
+    }
+
+    /** The stores write each number in turn, so the numbers of an exact snapshot have no gap. */
+    @Test
+    void snapshotsStayOrderedWhileAllStoresCreatePartitions(@TempDir Path directory) throws Exception {
+        String schemaSql = "CREATE TABLE events (id int PRIMARY KEY) PARTITION BY RANGE (id)";
+        String gapSql = "SELECT coalesce(max(id) + 1, 0) - count(*) FROM events";
+        try (TestingPostgres server = TestingPostgres.start("wal_level=logical", "max_slot_wal_keep_size=10GB");
+                Connection admin = server.connect();
+                TestingCluster testing = new TestingCluster(directory);
+                ExecutorService executor = Executors.newSingleThreadExecutor()) {
+            Map<String, String> settings = new HashMap<>();
+            for (int siteId = 1; siteId <= STORE_COUNT; siteId++) {
+                Database.execute(admin, "CREATE DATABASE store_" + siteId);
+                executeAtStore(server, siteId, schemaSql);
+                settings.put(
+                        "source." + siteId,
+                        "postgresql://%s@127.0.0.1:%d/store_%d"
+                                .formatted(TestingPostgres.USER, server.getPort(), siteId));
+            }
+            LocalCluster cluster = new LocalCluster(testing.clusterDirectory.resolve(""), _ -> {});
+            cluster.configure(new LocalClusterOptions(
+                    Files.writeString(directory.resolve("schema.sql"), schemaSql), null, 1, 1, null, settings));
+            cluster.start();
+
+            try (Connection carpool = testing.connect()) {
+                assertThat(TestingCluster.queryLong(carpool, gapSql)).isZero();
+                Future<?> writer = executor.submit(() -> {
+                    for (int id = 0; id < 600; id++) {
+                        int firstId = id - id % 60;
+                        executeAtStore(server, id % STORE_COUNT + 1, """
+                                CREATE TABLE IF NOT EXISTS events_%1$d PARTITION OF events FOR VALUES FROM (%1$d) TO (%2$d);
+                                INSERT INTO events VALUES (%3$d); SELECT pg_sleep(0.01)""".formatted(firstId, firstId + 60, id));
+                    }
+                    return null;
+                });
+                while (!writer.isDone()) {
+                    requireCurrentVersion(carpool);
+                    assertThat(TestingCluster.queryLong(carpool, gapSql)).isZero();
+                }
+                writer.get();
+                requireCurrentVersion(carpool);
+                assertThat(TestingCluster.queryLong(carpool, "SELECT count(*) FROM events"))
+                        .isEqualTo(600);
+            }
+        }
+    }
+
+    private static void executeAtStore(TestingPostgres server, int siteId, String sql) throws SQLException {
+        try (Connection store = server.connect("store_" + siteId)) {
+            Database.execute(store, sql);
+        }
     }
 
     private static void requireCurrentVersion(Connection carpool) throws SQLException {

@@ -8,6 +8,7 @@ import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -15,7 +16,8 @@ import java.util.stream.Stream;
 /**
  * Passes a transaction of the stream to the store only after one read of the catalog has shown that transaction and
  * no relevant DDL. The stream has a commit as soon as it is in the WAL, but PostgreSQL shows it only once its synchronous
- * standbys have it, and the stream has no DDL at all.
+ * standbys have it, and the stream has no DDL at all. DDL that may have been undone before that read causes a
+ * {@link PartitionMerge}.
  */
 final class CommitGate {
     static final String STANDBY_WAIT_REASON = "a commit waits for a synchronous standby";
@@ -28,13 +30,30 @@ final class CommitGate {
     private final Source source;
     private final SourcePosition.Encoder positions;
     private final Deque<Entry> queue = new ArrayDeque<>();
+    private final PartitionMerge merge;
     private SourceCatalog catalog;
+
+    /** The last commit that the store or the open merge has received. */
+    private PgOutput.Commit lastCommit;
+
+    /** The time of the last commit that the store has received. */
+    private long appliedMicros;
+
+    /** See {@link SourcePosition#durableXid}. */
+    private long durableXid;
+
+    /** The last verified heartbeat. It takes effect once no merge is open. */
+    private OptionalLong heartbeatNanos = OptionalLong.empty();
+
     private long queuedBytes;
     private long appliedLsn;
 
     /** The gate's access to the database. */
     interface Source {
         SourceCatalog readCatalog() throws SQLException, IOException;
+
+        /** See {@link PartitionProbe#pollInvalidation}. */
+        Optional<PartitionProbe.Invalidation> pollInvalidation() throws SQLException;
 
         /** Called repeatedly while the stream cannot advance. */
         void handleStall(String reason) throws SQLException, IOException;
@@ -62,12 +81,18 @@ final class CommitGate {
             Heartbeats heartbeats,
             Source source,
             SourceCatalog catalog,
-            SourcePosition.Encoder positions) {
+            SourcePosition start,
+            SourcePosition.Encoder positions,
+            PartitionMerge merge) {
         this.store = store;
         this.heartbeats = heartbeats;
         this.source = source;
         this.catalog = catalog;
         this.positions = positions;
+        this.merge = merge;
+        this.lastCommit = new PgOutput.Commit(start.lsn(), start.commitMicros());
+        this.appliedMicros = start.commitMicros();
+        this.durableXid = start.durableXid();
     }
 
     /** Returns the end of the last commit that the store has received in this session, or 0. */
@@ -79,35 +104,67 @@ final class CommitGate {
         return catalog.snapshot().isVisible(xid);
     }
 
+    /** Notes that the stream has the commit of a transaction. */
+    void observeCommit(int xid) {
+        durableXid = Math.max(durableXid, catalog.snapshot().getFullXid(xid));
+    }
+
+    /** Opens a merge if a partition may have come and gone. It must follow each read of the catalog. */
+    void pollPartitions() throws SQLException, IOException {
+        Optional<PartitionProbe.Invalidation> invalidation = source.pollInvalidation();
+        if (invalidation.isPresent()) {
+            // The merge ends in the state that this read shows. Later DDL cannot prolong it, and belongs to the next
+            // poll.
+            catalog = source.readCatalog().requireSameAs(catalog);
+            merge.extendTo(invalidation.get().micros(), catalog.readLsn());
+            heartbeats.requestHeartbeat();
+        }
+    }
+
     /** Queues a transaction. The catalog is read at a heartbeat, and when the queue is full. */
     void addTransaction(Boundary boundary, List<Change> changes)
             throws SQLException, IOException, InterruptedException {
         queue.add(new Entry(boundary, changes, COMMIT_OVERHEAD_BYTES + Change.estimateBytes(changes)));
         queuedBytes += queue.getLast().byteCount;
         releaseVisiblePrefix();
+        endCompleteMerge(boundary);
         if (boundary.heartbeatNanos.isPresent()) {
             // The store equals what PostgreSQL shows if all changes that remain queued are invisible there too.
             verifyUntil(() -> isVisible(boundary) && queue.stream().allMatch(this::hasNoVisibleChanges));
-            heartbeats.receive(boundary.heartbeatNanos.getAsLong());
+            endCompleteMerge(boundary);
+            confirmHeartbeat(boundary.heartbeatNanos);
         }
         verifyUntil(() -> queuedBytes < TransactionBuffer.MAX_BATCH_BYTES);
     }
 
     /** Applies a large transaction, or several as one, as soon as that is allowed. */
-    void applyBatches(Boundary boundary, Stream<List<Change>> batches)
+    void applyBatches(Boundary boundary, boolean isMerge, Stream<List<Change>> batches)
             throws SQLException, IOException, InterruptedException {
         awaitVisibility(boundary);
-        store.applyReplicated(toReplicatedCommit(boundary), batches);
-        appliedLsn = boundary.commit.endLsn();
-        boundary.heartbeatNanos.ifPresent(heartbeats::receive);
+        lastCommit = boundary.commit;
+        if (merge.isOpen()) {
+            merge.addBoundary(boundary);
+            if (merge.canEndAt(boundary.commit)) {
+                applyMerge(batches);
+            } else {
+                batches.forEach(merge::addChanges);
+            }
+        } else {
+            store.applyReplicated(
+                    toReplicatedCommit(boundary),
+                    isMerge ? OptionalLong.of(appliedMicros) : OptionalLong.empty(),
+                    batches);
+            markApplied();
+        }
+        confirmHeartbeat(boundary.heartbeatNanos);
     }
 
-    /** Returns once the store has all earlier transactions, and the unchanged catalog has been read after these. */
+    /** Returns once no earlier transaction is queued, and the unchanged catalog has been read after these. */
     void awaitVisibility(Boundary boundary) throws SQLException, IOException, InterruptedException {
         verifyUntil(() -> queue.isEmpty() && isVisible(boundary));
     }
 
-    /** Reports why the transactions cannot be applied yet. The store receives all earlier ones. */
+    /** Reports why the transactions cannot be applied yet. It first releases the earlier ones. */
     void reportStall(Boundary boundary, String reason) throws SQLException, IOException, InterruptedException {
         awaitVisibility(boundary);
         source.handleStall(reason);
@@ -120,6 +177,7 @@ final class CommitGate {
             }
             Thread.sleep(delayMs);
             catalog = source.readCatalog().requireSameAs(catalog);
+            pollPartitions();
             releaseVisiblePrefix();
         }
     }
@@ -128,8 +186,44 @@ final class CommitGate {
         while (!queue.isEmpty() && isVisible(queue.getFirst().boundary)) {
             Entry entry = queue.removeFirst();
             queuedBytes -= entry.byteCount;
-            store.addReplicated(toReplicatedCommit(entry.boundary), entry.changes);
-            appliedLsn = entry.boundary.commit.endLsn();
+            lastCommit = entry.boundary.commit;
+            if (merge.isOpen()) {
+                merge.addBoundary(entry.boundary);
+                merge.addChanges(entry.changes);
+            } else {
+                store.addReplicated(toReplicatedCommit(entry.boundary), entry.changes);
+                markApplied();
+            }
+        }
+    }
+
+    /** Applies the open merge if the stream, which is at {@code boundary}, has passed its end. */
+    private void endCompleteMerge(Boundary boundary) throws IOException {
+        if (merge.canEndAt(boundary.commit) && queue.stream().allMatch(this::hasNoVisibleChanges)) {
+            applyMerge(Stream.empty());
+        }
+    }
+
+    private void applyMerge(Stream<List<Change>> lastBatches) throws IOException {
+        try (Stream<List<Change>> batches = merge.drainBatches()) {
+            store.applyReplicated(
+                    merge.takeCommit(encodePosition()),
+                    OptionalLong.of(appliedMicros),
+                    Stream.concat(batches, lastBatches));
+        }
+        markApplied();
+        heartbeatNanos.ifPresent(heartbeats::receive);
+    }
+
+    private void markApplied() {
+        appliedLsn = lastCommit.endLsn();
+        appliedMicros = lastCommit.commitMicros();
+    }
+
+    private void confirmHeartbeat(OptionalLong nanos) {
+        heartbeatNanos = nanos.isPresent() ? nanos : heartbeatNanos;
+        if (!merge.isOpen()) {
+            heartbeatNanos.ifPresent(heartbeats::receive);
         }
     }
 
@@ -142,10 +236,10 @@ final class CommitGate {
     }
 
     private ReplicatedCommit toReplicatedCommit(Boundary boundary) {
-        PgOutput.Commit commit = boundary.commit;
-        return new ReplicatedCommit(
-                boundary.lastWriteMicros,
-                boundary.minVersion,
-                positions.encode(commit.endLsn(), commit.commitMicros(), catalog));
+        return new ReplicatedCommit(boundary.lastWriteMicros, boundary.minVersion, encodePosition());
+    }
+
+    private String encodePosition() {
+        return positions.encode(lastCommit.endLsn(), lastCommit.commitMicros(), durableXid, catalog);
     }
 }

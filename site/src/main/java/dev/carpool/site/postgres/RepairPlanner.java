@@ -151,12 +151,13 @@ final class RepairPlanner {
      * TABLESPACE keep each row's xmin. After TRUNCATE, SET LOGGED or ALTER COLUMN TYPE, every row has a later one.
      */
     private boolean hasOldRow(SourceTable table, String leafSql) throws SQLException {
-        if (position.xmin() > snapshot.xmax()) {
-            // A crash has lost asynchronous commits, and PostgreSQL assigns their ids again.
+        // After a crash, PostgreSQL assigns the ids of lost commits again, so those may belong to later transactions.
+        long firstNewXid = Math.min(position.xmin(), position.durableXid() + 1);
+        if (position.durableXid() == 0 || firstNewXid > snapshot.xmax()) {
             return false;
         }
         String sql = "SELECT FROM %s WHERE %s AND ((xmin::text::bigint - %d) & 4294967295) >= %d LIMIT 1"
-                .formatted(table.getSqlName(), leafSql, position.xmin(), snapshot.xmax() - position.xmin());
+                .formatted(table.getSqlName(), leafSql, firstNewXid, snapshot.xmax() - firstNewXid);
         return !Database.query(source, sql, _ -> true).isEmpty();
     }
 

@@ -48,7 +48,7 @@ final class ReplicationSession {
     private final CountDownLatch aborted = new CountDownLatch(1);
     private volatile @Nullable Exception heartbeatError;
     private boolean isCopying;
-    private boolean hasPartitionDdl;
+
     private volatile @Nullable Connection backfillConnection;
 
     ReplicationSession(
@@ -108,8 +108,14 @@ final class ReplicationSession {
             }
             updateTableStatuses(catalog);
             try (TransactionBuffer buffer = new TransactionBuffer(dataDirectory.resolve("transaction.spill"));
-                    TransactionBuffer repairBuffer = new TransactionBuffer(dataDirectory.resolve("repair.spill"))) {
-                followStream(new Connections(control, heartbeat, replication, timeline), catalog, buffer, repairBuffer);
+                    TransactionBuffer repairBuffer = new TransactionBuffer(dataDirectory.resolve("repair.spill"));
+                    TransactionBuffer mergeBuffer = new TransactionBuffer(dataDirectory.resolve("merge.spill"))) {
+                followStream(
+                        new Connections(control, heartbeat, replication, timeline),
+                        catalog,
+                        buffer,
+                        repairBuffer,
+                        mergeBuffer);
             }
         } catch (CarpoolException e) {
             abortStalledSession(e.getMessage());
@@ -275,7 +281,11 @@ final class ReplicationSession {
             Connection control, Connection heartbeat, Connection replication, SourceTimeline timeline) {}
 
     private void followStream(
-            Connections source, SourceCatalog catalog, TransactionBuffer buffer, TransactionBuffer repairBuffer)
+            Connections source,
+            SourceCatalog catalog,
+            TransactionBuffer buffer,
+            TransactionBuffer repairBuffer,
+            TransactionBuffer mergeBuffer)
             throws Exception {
         // The commits of an earlier session that are still in memory count towards the position.
         store.flush();
@@ -287,21 +297,29 @@ final class ReplicationSession {
         Repair repair = Repair.begin(source.control, position, catalog, state.tablesToRepair, backfill, slot.name());
         repair.readRows(new TableReader(source.control, options.siteId(), this::reportProgress), buffer);
         PartitionProbe partitions = new PartitionProbe(source.heartbeat, catalog);
+        Optional<PartitionProbe.Invalidation> probeStart = partitions.pollInvalidation();
         // The repair's locks are held until its end is verified, so frequent truncations cannot starve it.
         long heartbeatNanos = heartbeats.writeHeartbeat(source.heartbeat);
         SourceCatalog verified = Repair.end(source.control, source.heartbeat, catalog, slot.name());
-        if (repair.tables().isEmpty()) {
-            checkPartitions(partitions, verified);
-        }
+
         isCopying = false;
         state.copyError = null;
         state.copyConnectionLossCount = 0;
         EnumLabelLsns labels = new EnumLabelLsns(position, catalog);
-        // The rows of a partition that came and went cannot be read, so no version may lie within that time.
-        boolean needsMerge = !repair.tables().isEmpty() || state.hasPartitionDdl || position.mayMissPartition(verified);
-        RecentCommits commits = !needsMerge && labels.getNewXids().isEmpty()
+        boolean isRepairing = !repair.tables().isEmpty();
+        RecentCommits commits = !isRepairing
+                        && probeStart.isEmpty()
+                        && labels.getNewXids().isEmpty()
                 ? new RecentCommits(0, Map.of())
-                : RecentCommits.read(source.control, slot, repair.snapshotMicros(), labels.getNewXids());
+                : RecentCommits.read(
+                        source.control,
+                        slot,
+                        probeStart.map(PartitionProbe.Invalidation::micros).orElse(repair.snapshotMicros()),
+                        labels.getNewXids());
+        long lastCommitMicros = Math.max(position.commitMicros(), commits.lastCommitMicros());
+        // Any commit between two sessions may have attached a partition that a later one has removed.
+        PartitionMerge partitionMerge = new PartitionMerge(mergeBuffer);
+        probeStart.ifPresent(start -> partitionMerge.extendTo(lastCommitMicros, start.lsn()));
         Map<String, Long> labelLsns = labels.getLsns(commits, catalog.readLsn());
 
         ReplicationStream stream = new ReplicationStream(source.replication, slot, confirmedLsn, verified);
@@ -317,9 +335,11 @@ final class ReplicationSession {
         CommitGate gate = new CommitGate(
                 store,
                 heartbeats,
-                createGateSource(control, verified, partitions, needsMerge, stalls),
+                createGateSource(control, verified, partitions, stalls),
                 verified,
-                new SourcePosition.Encoder(source.timeline, verified, labelLsns, position.getLostColumns(verified)));
+                position,
+                new SourcePosition.Encoder(source.timeline, verified, labelLsns, position.getLostColumns(verified)),
+                partitionMerge);
         TransactionAssembler assembler = new TransactionAssembler(
                 new ChangeDecoder(
                         verified,
@@ -337,10 +357,10 @@ final class ReplicationSession {
                 gate,
                 heartbeats,
                 buffer,
-                needsMerge
+                isRepairing
                         ? new TransactionAssembler.OpenRepair(repair.snapshot(), repairBuffer, heartbeatNanos)
                         : null,
-                needsMerge ? Math.max(position.commitMicros(), commits.lastCommitMicros()) : position.commitMicros(),
+                lastCommitMicros,
                 this::isPlausibleVersion);
         StreamReader reader = new StreamReader(store, stream, assembler, gate);
         Thread writer =
@@ -348,6 +368,7 @@ final class ReplicationSession {
         Thread additions =
                 Thread.ofPlatform().name("postgres-backfill").daemon().start(() -> completeAdditions(backfill));
         try {
+            gate.pollPartitions();
             if (confirmedLsn < position.lsn()) {
                 reader.skipThrough(position);
             }
@@ -359,7 +380,7 @@ final class ReplicationSession {
         } finally {
             if (gate.getAppliedLsn() > 0) {
                 state.tablesToRepair.clear();
-                state.hasPartitionDdl = hasPartitionDdl;
+
                 schemas.forEach(table -> state.unpublishedWriters.remove(table.name()));
             }
             abort();
@@ -371,14 +392,6 @@ final class ReplicationSession {
         }
     }
 
-    private void checkPartitions(PartitionProbe partitions, SourceCatalog catalog) throws SQLException {
-        if (partitions.pollChange(catalog)) {
-            hasPartitionDdl = true;
-            state.hasPartitionDdl = true;
-            throw new SessionRestartException("A partitioned table may have changed");
-        }
-    }
-
     private boolean isPlausibleVersion(long version) {
         return version <= store.getLatestCommitVersion()
                 || version
@@ -387,21 +400,17 @@ final class ReplicationSession {
     }
 
     private CommitGate.Source createGateSource(
-            ControlConnection control,
-            SourceCatalog verified,
-            PartitionProbe partitions,
-            boolean needsMerge,
-            StallHandler stalls) {
-        long startVersion = store.getLatestCommitVersion();
+            ControlConnection control, SourceCatalog verified, PartitionProbe partitions, StallHandler stalls) {
+
         return new CommitGate.Source() {
             @Override
             public SourceCatalog readCatalog() throws SQLException, IOException {
-                SourceCatalog catalog = control.readCatalog(verified, slot.name());
-                // Frequent DDL must not discard one merge after another. The next read reports it.
-                if (!needsMerge || store.getLatestCommitVersion() > startVersion) {
-                    checkPartitions(partitions, catalog);
-                }
-                return catalog;
+                return control.readCatalog(verified, slot.name());
+            }
+
+            @Override
+            public Optional<PartitionProbe.Invalidation> pollInvalidation() throws SQLException {
+                return partitions.pollInvalidation();
             }
 
             @Override

@@ -33,8 +33,6 @@ import org.jspecify.annotations.Nullable;
  * @param sessionDefaults the settings that are checked only when a session starts: read-only mode and time zones
  * @param readMicros a time after every commit that {@code snapshot} shows, on the source's clock
  * @param readLsn a position in the WAL after those commits
- * @param partitionChangeCount the rows that were added to and removed from pg_inherits, by PostgreSQL's statistics, which
- *     can be some seconds behind; -1 if it keeps none
  */
 record SourceCatalog(
         List<TableSchema> schemas,
@@ -45,8 +43,7 @@ record SourceCatalog(
         boolean hasWalLimit,
         String sessionDefaults,
         long readMicros,
-        long readLsn,
-        long partitionChangeCount) {
+        long readLsn) {
     private static final String SQL = readSql();
 
     record Declaration(
@@ -62,7 +59,6 @@ record SourceCatalog(
             String sessionDefaults,
             long readMicros,
             long readLsn,
-            long partitionChangeCount,
             Map<String, SourceTable.Relation> tables) {}
 
     static SourceCatalog read(Connection connection, List<TableSchema> schemas, String publication)
@@ -128,8 +124,7 @@ record SourceCatalog(
                     reply.hasWalLimit,
                     reply.sessionDefaults,
                     reply.readMicros,
-                    reply.readLsn,
-                    reply.partitionChangeCount);
+                    reply.readLsn);
         } catch (JsonProcessingException e) {
             throw new UncheckedIOException(e);
         }

@@ -1,5 +1,6 @@
 package dev.carpool.site.postgres;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -23,18 +24,19 @@ import org.jspecify.annotations.Nullable;
  * @param lsn the end of the last applied commit record, or the slot's start after a copy
  * @param commitMicros the time of that commit, which tells it from a commit of another history at the same LSN
  * @param xmin every transaction with a lower id had ended when PostgreSQL last showed these fingerprints
- * @param partitionChangeCount that of the {@link SourceCatalog} at the same time; null if an older release wrote the position
+ * @param durableXid the highest id that the stream has carried, up to which no crash reuses ids; 0 if unknown
  * @param tables by {@link #getKey}
  * @param labelLsns for each enum label that may have an earlier label's name, the LSN from which the name means it
  * @param lostColumns the last fingerprints of the declared columns that the source no longer has, by table key and name
  */
+@JsonIgnoreProperties("partition_change_count")
 record SourcePosition(
         int formatVersion,
         @Nullable SourceTimeline timeline,
         long lsn,
         long commitMicros,
         long xmin,
-        @Nullable Long partitionChangeCount,
+        long durableXid,
         Map<String, TableFingerprint> tables,
         @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Long> labelLsns,
         @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, TableFingerprint.Column> lostColumns) {
@@ -59,14 +61,14 @@ record SourcePosition(
                     Json.MAPPER.valueToTree(catalog.getFingerprints()).toString());
         }
 
-        String encode(long lsn, long commitMicros, SourceCatalog latestCatalog) {
+        String encode(long lsn, long commitMicros, long durableXid, SourceCatalog latestCatalog) {
             return Json.MAPPER
                     .createObjectNode()
                     .put("format_version", FORMAT_VERSION)
                     .put("lsn", lsn)
                     .put("commit_micros", commitMicros)
                     .put("xmin", latestCatalog.snapshot().xmin())
-                    .put("partition_change_count", latestCatalog.partitionChangeCount())
+                    .put("durable_xid", durableXid)
                     .putRawValue("timeline", timeline)
                     .putRawValue("tables", tables)
                     .putRawValue("label_lsns", labelLsns)
@@ -90,13 +92,6 @@ record SourcePosition(
                         "The source position has format %d, but this release reads up to format %d"
                                 .formatted(version, FORMAT_VERSION));
         };
-    }
-
-    /** Returns whether a partition may have come and gone between this position and {@code catalog}. */
-    boolean mayMissPartition(SourceCatalog catalog) {
-        return catalog.hasPartitionedTable()
-                && partitionChangeCount != null
-                && (partitionChangeCount < 0 || partitionChangeCount != catalog.partitionChangeCount());
     }
 
     /** Returns whether the release that wrote this position read local times as UTC, whatever the database's zone. */

@@ -22,9 +22,6 @@ final class SourceState {
     /** The tables whose stream has contradicted the catalog. Only the source's thread uses it. */
     final Map<String, RepairScope> tablesToRepair = new HashMap<>();
 
-    /** Whether a {@link PartitionProbe} has seen DDL after the store's position. Only the source's thread uses it. */
-    boolean hasPartitionDdl;
-
     /** How many copies have lost their connection since one last succeeded. Only the source's thread uses it. */
     int copyConnectionLossCount;
 

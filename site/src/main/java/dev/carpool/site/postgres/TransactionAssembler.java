@@ -1,11 +1,9 @@
 package dev.carpool.site.postgres;
 
-import dev.carpool.storage.value.ValueParser;
 import dev.carpool.storage.version.Change;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Metrics;
 import java.io.IOException;
-import java.math.BigDecimal;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,30 +12,28 @@ import java.util.OptionalLong;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Collects the stream's messages into the store's transactions. Every version of the store must be a state that the
- * source had, so consecutive transactions are merged during a {@link Repair}, while the source has an invalid row,
- * and while there are {@link UnverifiedRows}.
+ * source had, so consecutive transactions are merged during a {@link Repair}, while the source has an invalid row
+ * or {@link MinVersionMessages message}, and while there are {@link UnverifiedRows}.
  */
 final class TransactionAssembler {
-    private static final Logger LOGGER = LoggerFactory.getLogger(TransactionAssembler.class);
-    private static final String MIN_VERSION_PREFIX = "carpool.min_version";
-
     private final ChangeDecoder decoder;
     private final ControlConnection control;
     private final CommitGate gate;
     private final Heartbeats heartbeats;
     private final TransactionBuffer buffer;
-    private final LongPredicate isPlausibleVersion;
+    private final MinVersionMessages minVersions;
     private final Counter rowCounter = Metrics.counter("carpool.site.replicated_rows");
     private final List<Integer> xids = new ArrayList<>();
     private @Nullable OpenRepair repair;
     private int xid;
     private long lastWriteMicros;
-    private long minVersion;
+
+    /** The transactions that the gate has not received, without the heartbeats. */
+    private long writeCount;
+
     private boolean isMerged;
     private OptionalLong heartbeatNanos = OptionalLong.empty();
 
@@ -66,7 +62,7 @@ final class TransactionAssembler {
             @Nullable OpenRepair repair,
             long startMicros,
             LongPredicate isPlausibleVersion) {
-        this.isPlausibleVersion = isPlausibleVersion;
+        this.minVersions = new MinVersionMessages(isPlausibleVersion);
         this.lastWriteMicros = startMicros;
         this.decoder = decoder;
         this.control = control;
@@ -118,18 +114,11 @@ final class TransactionAssembler {
     }
 
     private void addLogicalMessage(PgOutput.Message message) {
-        try {
-            if (message.prefix().equals(Heartbeats.PREFIX)) {
-                heartbeatNanos = heartbeats.parseNanos(message.content());
-                heartbeatNanos.ifPresent(nanos -> pendingHeartbeatNanos = OptionalLong.of(nanos));
-            } else if (message.prefix().equals(MIN_VERSION_PREFIX)) {
-                minVersion = Math.max(minVersion, parseVersion(message.content().strip()));
-            }
-        } catch (NumberFormatException e) {
-            LOGGER.error(
-                    "Ignoring message {}={}, which is not a number",
-                    message.prefix(),
-                    ValueParser.quote(message.content()));
+        if (message.prefix().equals(Heartbeats.PREFIX)) {
+            heartbeatNanos = heartbeats.parseNanos(message.content());
+            heartbeatNanos.ifPresent(nanos -> pendingHeartbeatNanos = OptionalLong.of(nanos));
+        } else {
+            minVersions.addMessage(message);
         }
     }
 
@@ -147,24 +136,15 @@ final class TransactionAssembler {
         endVersion(unverifiedCommit);
     }
 
-    /** Applications also pass a version through double precision or numeric. A double holds it exactly until the year 2255. */
-    private static long parseVersion(String text) {
-        return (long) Math.ceil(new BigDecimal(text).doubleValue());
-    }
-
     /** Returns why the transactions so far cannot become a version yet. */
     private Optional<String> findStallReason() {
-        return decoder.findInvalidRowMessage()
-                .or(() -> isPlausibleVersion.test(minVersion)
-                        ? Optional.empty()
-                        : Optional.of(
-                                ("a transaction has %s=%d, more than site.max_clock_skew_s ahead of the site's clock;"
-                                                + " the site waits for that time, unless its data directory is deleted for a new copy")
-                                        .formatted(MIN_VERSION_PREFIX, minVersion)));
+        return decoder.findInvalidRowMessage().or(minVersions::findStallReason);
     }
 
     private void endTransaction(PgOutput.Commit commit) throws SQLException, IOException, InterruptedException {
+        gate.observeCommit(xid);
         if (heartbeatNanos.isEmpty()) {
+            writeCount++;
             lastWriteMicros = repair == null ? commit.commitMicros() : Math.max(lastWriteMicros, commit.commitMicros());
         }
         endVersion(commit);
@@ -187,8 +167,8 @@ final class TransactionAssembler {
             return;
         }
         xids.removeIf(gate::isVisible);
-        CommitGate.Boundary boundary =
-                new CommitGate.Boundary(List.copyOf(xids), commit, lastWriteMicros, minVersion, pendingHeartbeatNanos);
+        CommitGate.Boundary boundary = new CommitGate.Boundary(
+                List.copyOf(xids), commit, lastWriteMicros, minVersions.getMinVersion(), pendingHeartbeatNanos);
         pendingHeartbeatNanos = OptionalLong.empty();
         if (contradiction != null) {
             gate.awaitVisibility(boundary);
@@ -201,10 +181,11 @@ final class TransactionAssembler {
             gate.reportStall(boundary, stallReason.get());
             return;
         }
+        isMerged |= writeCount > 1;
         if (isMerged || buffer.isSpilled()) {
             try (Stream<List<Change>> batches = Stream.concat(
                     repair == null ? Stream.empty() : repair.earlierChanges.drainBatches(), buffer.drainBatches())) {
-                gate.applyBatches(boundary, batches);
+                gate.applyBatches(boundary, isMerged, batches);
             }
             decoder.endRepair();
         } else {
@@ -213,6 +194,7 @@ final class TransactionAssembler {
         xids.clear();
         repair = null;
         isMerged = false;
-        minVersion = 0;
+        writeCount = 0;
+        minVersions.clear();
     }
 }

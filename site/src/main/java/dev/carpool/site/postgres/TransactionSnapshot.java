@@ -23,10 +23,15 @@ record TransactionSnapshot(long xmin, long xmax, Set<Long> runningXids) {
                 .getFirst();
     }
 
-    /** Returns whether a committed transaction is visible. The stream has only the low 32 bits of its id. */
+    /** Returns whether a committed transaction is visible. */
     boolean isVisible(int xid) {
-        int distance = xid - (int) xmax;
-        return distance < 0 && !runningXids.contains(xmax + distance);
+        long fullXid = getFullXid(xid);
+        return fullXid < xmax && !runningXids.contains(fullXid);
+    }
+
+    /** Returns the 64-bit id of a recent transaction, of which the stream has only the low 32 bits. */
+    long getFullXid(int xid) {
+        return xmax + (xid - (int) xmax);
     }
 
     /** Returns whether the 32-bit id {@code xid} lies from {@code firstXid} to this snapshot's last id. */

@@ -3,7 +3,6 @@ package dev.carpool.site.transfer;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
-import dev.carpool.core.MergeIntervals;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.ColumnStates;
 import dev.carpool.core.config.ClusterSettings;
@@ -57,6 +56,7 @@ final class PayloadProducer {
     private static final long MAX_CHANGE_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
     private final Catalog catalog;
+    private final int siteId;
     private final boolean isReferenceSite;
     private final Database database;
     private final VersionedStore store;
@@ -98,6 +98,7 @@ final class PayloadProducer {
             ScanPools pools,
             Spool spool) {
         this.catalog = config.catalog();
+        this.siteId = config.siteId();
         this.isReferenceSite = config.siteId() == SiteLink.REFERENCE_SITE_ID;
         this.database = database;
         this.store = store;
@@ -149,8 +150,13 @@ final class PayloadProducer {
                 ? List.of()
                 : callOn(pools.getChangeExecutor(), () -> readChanges(advance, requester));
         SiteScanner.checkIncarnation(closed.incarnation(), requester.getIncarnation());
-        ChangeReport report =
-                new ChangeReport(closed.latestCommitVersion(), omittedAgeMs, 0, layout, tables, MergeIntervals.EMPTY);
+        ChangeReport report = new ChangeReport(
+                closed.latestCommitVersion(),
+                omittedAgeMs,
+                0,
+                layout,
+                tables,
+                closed.merges().selectFrom(advance.fromVersion()));
         return spoolBytes(
                 advance.transfersRows()
                         ? callOn(pools.getChangeExecutor(), () -> stream.encode(report, advance, catalog))
@@ -174,7 +180,7 @@ final class PayloadProducer {
                                     baseVersion,
                                     layout,
                                     List.of(),
-                                    MergeIntervals.EMPTY)
+                                    closed.merges().selectFrom(baseVersion))
                             .encode(catalog, copy.toVersion()));
                     encoder.writeTables(stored, reader, baseVersion, copy, output);
                 }));
@@ -206,7 +212,9 @@ final class PayloadProducer {
         if (spooled.isPresent()) {
             return new Result(key.toPayloadKey(), spooled.get());
         }
-        closer.closeVersion(fetch.key().getLaterVersion());
+        closer.closeVersion(fetch.key().getLaterVersion())
+                .merges()
+                .checkReadable(siteId, fetch.key().toVersion());
         ReferenceView references = replica.openView(fetch.key(), requester::readProjection);
         ScanQueue queue = fetch.key().isDiff() ? diffQueue : scanQueue;
         return new Result(

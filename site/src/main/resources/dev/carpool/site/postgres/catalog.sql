@@ -157,8 +157,6 @@ SELECT json_build_object(
     'is_standby_candidate', strpos(names, '*') > 0 OR (names <> '' AND strpos(names, lower(current_setting('application_name'))) > 0),
     'read_micros', (extract(epoch FROM clock_timestamp()) * 1000000)::bigint,
     'read_lsn', CASE WHEN pg_is_in_recovery() THEN 0 ELSE (pg_current_wal_insert_lsn() - '0/0')::bigint END,
-    'partition_change_count', CASE WHEN current_setting('track_counts')::boolean
-        THEN pg_stat_get_tuples_inserted('pg_inherits'::regclass) + pg_stat_get_tuples_deleted('pg_inherits'::regclass) ELSE -1 END,
     'has_wal_limit', current_setting('max_slot_wal_keep_size') <> '-1',
     'session_defaults', concat(current_setting('default_transaction_read_only'), ARRAY(
         SELECT setrole || entry FROM pg_db_role_setting, unnest(setconfig) entry WHERE entry ILIKE 'timezone=%'

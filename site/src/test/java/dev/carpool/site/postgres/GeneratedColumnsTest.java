@@ -132,8 +132,7 @@ class GeneratedColumnsTest extends TestingSourceBase {
         site.waitUntil(() -> !isFirstLookup.get());
         site.awaitVersion();
 
-        assertThat(site.querySite("SELECT label FROM %s WHERE label <> '0.3'", "t", versionBetween.join()))
-                .isEmpty();
+        site.assertInsideMerge(versionBetween.join());
         site.assertEqualToSource("SELECT label FROM %s", "t");
     }
 
@@ -150,8 +149,7 @@ class GeneratedColumnsTest extends TestingSourceBase {
         site.execute(functionSql.formatted(21) + "DELETE FROM t");
         site.startAndAwait();
 
-        assertThat(site.querySite("SELECT gross FROM %s WHERE gross <> 119", "t", versionBetween))
-                .isEmpty();
+        site.assertInsideMerge(versionBetween);
     }
 
     @Test
@@ -179,8 +177,7 @@ class GeneratedColumnsTest extends TestingSourceBase {
         site.execute("SET TimeZone = 'UTC';" + deleteSql + KEYLESS_INSERT.formatted("NULL"));
         site.startAndAwait();
 
-        assertThat(site.querySite("SELECT day FROM %s WHERE day <> '2026-03-01'", "t", versionBetween))
-                .isEmpty();
+        site.assertInsideMerge(versionBetween);
         site.assertEqualToSource("SELECT day FROM %s ORDER BY day", "t");
     }
 

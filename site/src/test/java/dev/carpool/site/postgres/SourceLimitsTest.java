@@ -2,8 +2,6 @@ package dev.carpool.site.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.carpool.storage.Database;
-import java.sql.Connection;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -11,22 +9,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Open bugs, each of which lacks information that PostgreSQL does not keep. The journal has a file under each name. */
 class SourceLimitsTest extends TestingSourceBase {
     private static final String SCHEMA = "CREATE TABLE t (id int PRIMARY KEY)";
-
-    @Test
-    @ExpectedToFail(value = "transient_partition_is_missed", withExceptions = AssertionError.class)
-    void noVersionLacksAPartitionThatTheStatisticsOmit() throws SQLException {
-        createSite("", SourcePartitionsTest.TRANSIENT_SOURCE, SourcePartitionsTest.TRANSIENT_SCHEMA);
-        site.waitUntilSourceHasRow("SELECT 1 WHERE pg_stat_get_tuples_inserted('pg_inherits'::regclass) > 0");
-        site.startAndAwait();
-        site.close();
-        try (Connection migration = server.connect(site.name)) {
-            // A backend reports its statistics only when it is idle outside a transaction.
-            Database.execute(migration, SourcePartitionsTest.TRANSIENT_DDL + "BEGIN");
-            site.startAndAwait();
-        }
-
-        SourcePartitionsTest.assertNoVersionLacksThePartition(site);
-    }
 
     @Test
     @ExpectedToFail(value = "stopped_site_fills_store_disk", withExceptions = AssertionError.class)

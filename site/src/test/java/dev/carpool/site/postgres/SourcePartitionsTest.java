@@ -20,8 +20,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** DDL that overlaps with the site's reads, or that is undone before the site reads the catalog. */
 class SourcePartitionsTest extends TestingSourceBase {
@@ -34,26 +32,25 @@ class SourcePartitionsTest extends TestingSourceBase {
     private static final String ATTACH = "ALTER TABLE t ATTACH PARTITION t_1 FOR VALUES FROM (100) TO (200);";
     private static final String ROWS = "SELECT id, amount FROM %s ORDER BY id";
 
-    static final String TRANSIENT_SCHEMA = SCHEMA + "CREATE TABLE audit (micros bigint PRIMARY KEY);";
-    static final String TRANSIENT_SOURCE = TRANSIENT_SCHEMA + NEW_PARTITION;
+    private static final String TRANSIENT_SCHEMA = SCHEMA + "CREATE TABLE audit (micros bigint PRIMARY KEY);";
+    private static final String TRANSIENT_SOURCE = TRANSIENT_SCHEMA + NEW_PARTITION;
     /** The row of audit has a time at which the partition was attached. */
-    static final String TRANSIENT_DDL = "BEGIN; " + ATTACH + """
+    private static final String TRANSIENT_DDL = "BEGIN; " + ATTACH + """
             INSERT INTO audit VALUES (0); COMMIT; BEGIN; DROP TABLE t_1;
             INSERT INTO audit SELECT extract(epoch FROM clock_timestamp()) * 1000000; COMMIT;""";
 
     /** The first write to audit and the partition's rows belong to one transaction. */
-    static void assertNoVersionLacksThePartition(TestingReplica site) throws SQLException {
+    private void assertNoVersionLacksThePartition() throws SQLException {
         long versionBetween = Long.parseLong(
                 site.querySource("SELECT max(micros) FROM audit").getFirst().getFirst());
-        assertThat(site.querySite(ROWS, "t", versionBetween))
-                .hasSize(2
-                        * site.querySite("SELECT micros FROM %s", "audit", versionBetween)
-                                .size());
+        site.assertInsideMerge(versionBetween);
         site.assertEqualToSource("SELECT micros FROM %s ORDER BY micros", "audit");
     }
 
-    @Test
-    void noVersionLacksAPartitionThatCameAndWentBetweenCatalogReads() throws Exception {
+    /** A new schema invalidates all prepared statements, as many temporary tables do. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", "CREATE SCHEMA other; COMMIT;"})
+    void noVersionLacksAPartitionThatCameAndWentBetweenCatalogReads(String unrelatedSql) throws Exception {
         createSite("", TRANSIENT_SOURCE, TRANSIENT_SCHEMA);
         try (TestingSourceProxy proxy = new TestingSourceProxy(server.getPort());
                 Connection migration = server.connect(site.name)) {
@@ -63,12 +60,12 @@ class SourcePartitionsTest extends TestingSourceBase {
             proxy.interceptor = request -> {
                 if (request.contains(Heartbeats.PREFIX) && isFirstHeartbeat.getAndSet(false)) {
                     // The open transaction keeps the DDL out of PostgreSQL's statistics.
-                    Database.execute(migration, TRANSIENT_DDL + "BEGIN");
+                    Database.execute(migration, TRANSIENT_DDL + unrelatedSql + "BEGIN");
                 }
             };
             site.awaitVersion();
 
-            assertNoVersionLacksThePartition(site);
+            assertNoVersionLacksThePartition();
         }
     }
 
@@ -77,17 +74,20 @@ class SourcePartitionsTest extends TestingSourceBase {
         createSite("", TRANSIENT_SOURCE, TRANSIENT_SCHEMA);
         site.startAndAwait();
         site.close();
-        site.execute(TRANSIENT_DDL);
-        site.waitUntilSourceHasRow("SELECT 1 WHERE pg_stat_get_tuples_deleted('pg_inherits'::regclass) > 0");
+        try (Connection migration = server.connect(site.name)) {
+            Database.execute(migration, TRANSIENT_DDL + "BEGIN");
+            site.startAndAwait();
+        }
+        site.close();
         site.startAndAwait();
 
-        assertNoVersionLacksThePartition(site);
+        assertNoVersionLacksThePartition();
     }
 
     @Test
-    void keepsEachVersionOfAnOutageWithoutPartitionDdl() throws SQLException {
-        createSite(SCHEMA);
-        site.waitUntilSourceHasRow("SELECT 1 WHERE pg_stat_get_tuples_inserted('pg_inherits'::regclass) > 0");
+    void keepsEachVersionOfAnOutageWithoutAPartitionedTable() throws SQLException {
+        createSite("CREATE TABLE t (id int PRIMARY KEY, amount int)");
+
         site.startAndAwait();
         site.close();
         site.execute("INSERT INTO t VALUES (1, 1)");
@@ -99,24 +99,58 @@ class SourcePartitionsTest extends TestingSourceBase {
     }
 
     @Test
-    void keepsEachVersionWhenUnrelatedDdlInvalidatesAllStatements() throws Exception {
+    void keepsEachVersionOfAPartitionedTableWithoutDdl() throws SQLException {
         createSite(SCHEMA);
-        site.waitUntilSourceHasRow("SELECT 1 WHERE pg_stat_get_tuples_inserted('pg_inherits'::regclass) > 0");
+        site.startAndAwait();
+        site.execute("INSERT INTO t VALUES (1, 1)");
+        long versionBetween = getCurrentVersion();
+        site.execute("DELETE FROM t");
+
+        assertThat(site.querySite(ROWS, "t", versionBetween)).hasSize(1);
+    }
+
+    @Test
+    void advancesWithoutReconnectingWhileEveryCatalogReadInvalidatesAllStatements() throws Exception {
+        createSite(SCHEMA + "CREATE TABLE notes (id int PRIMARY KEY, body text)");
         try (TestingSourceProxy proxy = new TestingSourceProxy(server.getPort())) {
             site.port = proxy.getPort();
             site.startAndAwait();
-            AtomicLong versionBetween = new AtomicLong();
+            String walsenderSql = "SELECT active_pid FROM pg_replication_slots WHERE database = current_database()";
+            List<List<String>> walsender = site.querySource(walsenderSql);
+            AtomicLong invalidationCount = new AtomicLong();
             proxy.interceptor = request -> {
-                if (request.contains(Heartbeats.PREFIX) && versionBetween.get() == 0) {
-                    site.execute("INSERT INTO t VALUES (1, 1)");
-                    versionBetween.set(getCurrentVersion());
-                    site.execute("CREATE SCHEMA other; DELETE FROM t");
+                if (request.contains("known_columns")) {
+                    site.execute("CREATE SCHEMA other_" + invalidationCount.incrementAndGet());
                 }
             };
-            site.awaitVersion();
 
-            assertThat(site.querySite(ROWS, "t", versionBetween.get())).hasSize(1);
+            for (String sql : List.of(
+                    "INSERT INTO t VALUES (1, 1)",
+                    "INSERT INTO notes SELECT n, repeat('x', 1000000) FROM generate_series(1, 10) n",
+                    "UPDATE t SET amount = 2")) {
+                site.execute(sql);
+                site.assertEqualToSource(ROWS, "t");
+                site.assertEqualToSource("SELECT count(*) FROM %s", "notes");
+            }
+
+            assertThat(invalidationCount).hasValueGreaterThan(3);
+            assertThat(site.querySource(walsenderSql)).isEqualTo(walsender);
         }
+    }
+
+    @Test
+    void mergeOfAnOutageKeepsMinVersion() throws SQLException {
+        createSite(SCHEMA);
+        site.startAndAwait();
+        site.close();
+        long minVersion = getCurrentVersion() + 300_000_000;
+        site.execute("INSERT INTO t VALUES (1, 1); SELECT pg_logical_emit_message(true, 'carpool.min_version', '%d')"
+                .formatted(minVersion));
+        site.execute("INSERT INTO t VALUES (2, 2)");
+        site.start();
+
+        assertThat(site.awaitVersion()).isGreaterThan(minVersion);
+        site.assertEqualToSource(ROWS, "t");
     }
 
     @Test
@@ -201,7 +235,7 @@ class SourcePartitionsTest extends TestingSourceBase {
         site.execute(ATTACH);
         site.startAndAwait();
 
-        assertThat(site.querySite(ROWS, "t", outageVersion)).isEmpty();
+        site.assertInsideMerge(outageVersion);
         site.assertEqualToSource(ROWS, "t");
     }
 
@@ -290,12 +324,10 @@ class SourcePartitionsTest extends TestingSourceBase {
     }
 
     @Test
-    @ExpectedToFail(value = "truncation_missed_after_lost_commits", withExceptions = AssertionFailedError.class)
     void noticesTruncationWithAReusedTransactionId() throws Exception {
         createSite(SCHEMA);
         site.execute("INSERT INTO t VALUES (1, 1)");
-        // Statistics that arrive during the outage would cause a repair.
-        site.waitUntilSourceHasRow("SELECT 1 WHERE pg_stat_get_tuples_inserted('pg_inherits'::regclass) > 0");
+
         site.startAndAwait();
         site.close();
         site.execute("TRUNCATE t_0; INSERT INTO t VALUES (2, 2)");

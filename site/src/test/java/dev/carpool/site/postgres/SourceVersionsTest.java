@@ -31,6 +31,61 @@ class SourceVersionsTest extends TestingSourceBase {
     }
 
     @Test
+    void onlyTheVersionsInsideARepairAreUnreadableAlsoAfterARestart() throws SQLException {
+        createSite("CREATE TABLE t (id int PRIMARY KEY, amount int)");
+        site.execute("INSERT INTO t VALUES (1, 1)");
+        site.startAndAwait();
+        long idleVersion = getCurrentVersion();
+        site.awaitVersion();
+        site.close();
+        site.execute("UPDATE t SET amount = 2");
+        long versionBetween = getCurrentVersion();
+        site.execute("ALTER TABLE t ALTER amount TYPE int USING amount + 1");
+        site.startAndAwait();
+        site.close();
+        site.startAndAwait();
+
+        site.assertInsideMerge(versionBetween);
+        assertThat(site.querySite("SELECT amount FROM %s", "t", idleVersion)).containsExactly(List.of("1"));
+        site.assertEqualToSource("SELECT amount FROM %s", "t");
+    }
+
+    @Test
+    void largeTransactionIsNoMerge() throws SQLException {
+        createSite("CREATE TABLE t (id int PRIMARY KEY, body text)");
+        site.startAndAwait();
+        site.execute("INSERT INTO t SELECT n, repeat('x', 1000000) FROM generate_series(1, 10) n");
+
+        assertThat(site.querySite("SELECT id FROM %s", "t", site.awaitVersion() - 1))
+                .isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"true, 'None'", "false, ''", "true, '-1'", "true, '1798761600000000000'"})
+    void invalidMinVersionStallsTheSiteUntilItIsCorrected(String arguments) throws SQLException {
+        createSite("CREATE TABLE t (id int PRIMARY KEY)");
+        site.startAndAwait();
+        String messageSql = "SELECT pg_logical_emit_message(true, 'carpool.%s', '%s')";
+        long intendedVersion = getCurrentVersion() + 300_000_000;
+        site.execute("INSERT INTO t VALUES (1); SELECT pg_logical_emit_message(%s)"
+                .formatted(arguments.replace(",", ", 'carpool.min_version',")));
+        long stalledVersion = getCurrentVersion();
+        site.execute("INSERT INTO t VALUES (2); " + messageSql.formatted("min_version", 1));
+        site.awaitUnavailableReason("carpool.min_version_correction");
+        site.execute(messageSql.formatted("min_version_correction", "VERSION"));
+        site.close();
+        site.start();
+        site.awaitUnavailableReason("carpool.min_version_correction");
+        assertThat(site.source.getStore().hasCommits("t")).isFalse();
+
+        site.execute(messageSql.formatted("min_version_correction", intendedVersion));
+
+        assertThat(site.awaitVersion()).isGreaterThan(intendedVersion);
+        site.assertInsideMerge(stalledVersion);
+        site.assertEqualToSource("SELECT id FROM %s ORDER BY id", "t");
+    }
+
+    @Test
     void repairVersionFollowsItsDdlWithoutAFreeSlot() throws SQLException {
         createSite("CREATE TABLE t (id int PRIMARY KEY, amount int)");
         site.startAndAwait();
@@ -60,8 +115,7 @@ class SourceVersionsTest extends TestingSourceBase {
         site.execute(overwriteSql);
         site.startAndAwait();
 
-        assertThat(site.querySite("SELECT label FROM %s WHERE label <> '0.3'", "t", versionBetween))
-                .isEmpty();
+        site.assertInsideMerge(versionBetween);
         site.assertEqualToSource("SELECT id, label FROM %s", "t");
     }
 

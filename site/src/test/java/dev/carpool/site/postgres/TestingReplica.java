@@ -1,12 +1,14 @@
 package dev.carpool.site.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
+import dev.carpool.core.MergedVersionException;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.SchemaChange;
 import dev.carpool.core.config.Settings;
@@ -152,11 +154,20 @@ final class TestingReplica implements AutoCloseable {
 
     /** Runs a query at a version. Its {@code %s} is replaced by the table. */
     List<List<String>> querySite(String sqlFormat, String table, long version) {
-        source.getStore().closeVersion(version);
+        checkReadable(version);
         try (StoreReader reader = source.getStore().openReader(version)) {
             return database.query(
                     sqlFormat.formatted(reader.getSnapshotSql(table, version)), row -> Database.getTexts(row, 1));
         }
+    }
+
+    /** Closes a version, and throws if it lies inside a merge. */
+    void checkReadable(long version) {
+        source.getStore().closeVersion(version).merges().checkReadable(options.siteId(), version);
+    }
+
+    void assertInsideMerge(long version) {
+        assertThatThrownBy(() -> checkReadable(version)).isInstanceOf(MergedVersionException.class);
     }
 
     /** Runs a query on the signed rows from {@code fromVersion} to the latest version. */

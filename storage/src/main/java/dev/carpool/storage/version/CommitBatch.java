@@ -1,5 +1,6 @@
 package dev.carpool.storage.version;
 
+import dev.carpool.core.MergeIntervals;
 import dev.carpool.storage.version.TableWriter.VersionedChange;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -19,6 +20,7 @@ final class CommitBatch {
     private final Map<String, Long> lastChangeVersions;
     private final Map<String, List<VersionedChange>> changesByTable = new TreeMap<>();
     private final List<Commit> commits = new ArrayList<>();
+    private MergeIntervals merges = MergeIntervals.EMPTY;
     private long commitVersion;
     private long byteCount;
 
@@ -57,6 +59,14 @@ final class CommitBatch {
         if (byteCount >= MAX_BYTES && !isReplica) {
             flush();
         }
+    }
+
+    void addMerges(MergeIntervals added) {
+        merges = merges.union(added);
+    }
+
+    MergeIntervals getMerges() {
+        return merges;
     }
 
     /** Writes what was added so far, and releases its memory. */

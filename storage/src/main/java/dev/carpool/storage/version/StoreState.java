@@ -1,8 +1,10 @@
 package dev.carpool.storage.version;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import dev.carpool.core.MergeIntervals;
 import dev.carpool.core.catalog.ColumnStates;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,13 +22,18 @@ record StoreState(
         long closedBound,
         long oldestVersion,
         @Nullable String fenceReason,
-        ColumnStates columnStates) {
+        ColumnStates columnStates,
+        MergeIntervals merges) {
     /**
      * Format 2 added the stored catalog, the column states and the digests of transactions. Format 3 added the digests of
      * requests, the columns of {@link ZeroSigns}, and the components of {@link Incarnation} after its second. Format 4
-     * records that {@link EmptyRowGroupRepair} is not needed.
+     * records that {@link EmptyRowGroupRepair} is not needed. Format 5 added the merges.
      */
-    static final int FORMAT_VERSION = 4;
+    static final int FORMAT_VERSION = 5;
+
+    StoreState {
+        merges = Objects.requireNonNullElse(merges, MergeIntervals.EMPTY);
+    }
 
     /** The configuration that must not change while the store exists. */
     record Identity(int siteId, boolean isReplica) {}
@@ -86,7 +93,8 @@ record StoreState(
                 0,
                 VersionedStore.IMPORT_VERSION,
                 null,
-                ColumnStates.EMPTY);
+                ColumnStates.EMPTY,
+                MergeIntervals.EMPTY);
     }
 
     boolean isLoaded() {
@@ -105,7 +113,15 @@ record StoreState(
     StoreState withIncarnation(Incarnation newIncarnation, long version, @Nullable String sourcePosition) {
         Progress newProgress = new Progress(version, Map.of(), sourcePosition);
         return new StoreState(
-                formatVersion, identity, newIncarnation, newProgress, closedBound, version, null, columnStates);
+                formatVersion,
+                identity,
+                newIncarnation,
+                newProgress,
+                closedBound,
+                version,
+                null,
+                columnStates,
+                MergeIntervals.EMPTY);
     }
 
     /** Keeps the history, but makes the hubs discard what they hold of it. */
@@ -117,12 +133,28 @@ record StoreState(
     /** Unlike {@link #withIncarnation}, keeps the history. */
     StoreState withChangedIncarnation(Incarnation changed) {
         return new StoreState(
-                formatVersion, identity, changed, progress, closedBound, oldestVersion, fenceReason, columnStates);
+                formatVersion,
+                identity,
+                changed,
+                progress,
+                closedBound,
+                oldestVersion,
+                fenceReason,
+                columnStates,
+                merges);
     }
 
     StoreState withColumnStates(ColumnStates newStates) {
         return new StoreState(
-                formatVersion, identity, incarnation, progress, closedBound, oldestVersion, fenceReason, newStates);
+                formatVersion,
+                identity,
+                incarnation,
+                progress,
+                closedBound,
+                oldestVersion,
+                fenceReason,
+                newStates,
+                merges);
     }
 
     StoreState withProgress(Progress newProgress, long newClosedBound) {
@@ -134,16 +166,46 @@ record StoreState(
                 newClosedBound,
                 oldestVersion,
                 fenceReason,
-                columnStates);
+                columnStates,
+                merges);
+    }
+
+    StoreState addMerges(MergeIntervals added) {
+        return new StoreState(
+                formatVersion,
+                identity,
+                incarnation,
+                progress,
+                closedBound,
+                oldestVersion,
+                fenceReason,
+                columnStates,
+                merges.union(added));
     }
 
     StoreState withOldestVersion(long version) {
         return new StoreState(
-                formatVersion, identity, incarnation, progress, closedBound, version, fenceReason, columnStates);
+                formatVersion,
+                identity,
+                incarnation,
+                progress,
+                closedBound,
+                version,
+                fenceReason,
+                columnStates,
+                merges);
     }
 
     StoreState withFenceReason(String reason) {
         return new StoreState(
-                formatVersion, identity, incarnation, progress, closedBound, oldestVersion, reason, columnStates);
+                formatVersion,
+                identity,
+                incarnation,
+                progress,
+                closedBound,
+                oldestVersion,
+                reason,
+                columnStates,
+                merges);
     }
 }

@@ -296,7 +296,7 @@ final class StoreTables {
             changeCounts.computeIfAbsent(table, _ -> new AtomicLong()).addAndGet(changes.size());
         });
         producer.fillBatch(batch);
-        return state.withProgress(batch.finish(sourcePosition), closedBound);
+        return state.withProgress(batch.finish(sourcePosition), closedBound).addMerges(batch.getMerges());
     }
 
     /** Runs a transaction that also saves the state that {@code body} returns. */

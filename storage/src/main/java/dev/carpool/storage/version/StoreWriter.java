@@ -4,6 +4,7 @@ import static dev.carpool.storage.version.VersionedStore.IMPORT_VERSION;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.DurableFiles;
+import dev.carpool.core.MergeIntervals;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.storage.version.StoreState.Incarnation;
 import io.micrometer.core.instrument.Metrics;
@@ -95,11 +96,12 @@ final class StoreWriter implements AutoCloseable {
         durableVersion.accumulateAndGet(version, Math::max);
     }
 
-    void applyReplicated(ReplicatedCommit commit, Stream<List<Change>> batches) {
+    void applyReplicated(ReplicatedCommit commit, OptionalLong mergeStartMicros, Stream<List<Change>> batches) {
         runLocked(() -> {
             flush();
             long version = queue.issueReplicatedVersion(commit);
             tables.applyStream(commit.sourcePosition(), tables.getState().closedBound(), batch -> {
+                mergeStartMicros.ifPresent(micros -> batch.addMerges(getMergeInterval(micros, version)));
                 for (Iterator<List<Change>> parts = batches.iterator(); parts.hasNext(); ) {
                     batch.addCommit(new Commit(version, 0, parts.next()));
                     batch.flush();
@@ -108,6 +110,13 @@ final class StoreWriter implements AutoCloseable {
             queue.addReplicated(commit, List.of());
             publishProgress();
         });
+    }
+
+    /** Returns the versions that a merged commit makes unreadable. A time above its version is that of a wrong clock. */
+    private MergeIntervals getMergeInterval(long startMicros, long version) {
+        StoreState state = tables.getState();
+        long knownVersion = Math.max(state.progress().commitVersion(), state.closedBound());
+        return MergeIntervals.of(startMicros <= version ? Math.max(knownVersion, startMicros) : knownVersion, version);
     }
 
     void closeVersion(long version) {

@@ -60,7 +60,6 @@ public final class VersionedStore implements AutoCloseable {
     private final RestoreGuard restoreGuard;
     private final HistoryVerifier verifier;
     private final DiskFaults diskFaults;
-    private volatile long lastMergeVersion;
 
     private VersionedStore(
             Database database, StoreOptions options, @Nullable SourceBarrier source, TableLoader loader) {
@@ -172,11 +171,14 @@ public final class VersionedStore implements AutoCloseable {
         writer.flushIfFull();
     }
 
-    /** Applies a transaction of the external source that is too large for memory, or several as one. */
-    public void applyReplicated(ReplicatedCommit commit, Stream<List<Change>> batches) {
+    /**
+     * Applies a transaction of the external source that is too large for memory, or a merge of several.
+     *
+     * @param mergeStartMicros for a merge, a time on the source's clock up to which the store has every state of the source
+     */
+    public void applyReplicated(ReplicatedCommit commit, OptionalLong mergeStartMicros, Stream<List<Change>> batches) {
         checkAvailable();
-        writer.applyReplicated(commit, batches);
-        lastMergeVersion = writer.getDurableVersion();
+        writer.applyReplicated(commit, mergeStartMicros, batches);
     }
 
     /** Returns the position after the last durable transaction of the external source; empty before the first copy. */
@@ -207,7 +209,7 @@ public final class VersionedStore implements AutoCloseable {
                     reader.getIncarnation(),
                     writer.getDurableVersion(),
                     queue.getCompleteAtNanos(version),
-                    version < lastMergeVersion);
+                    tables.getState().merges());
         }
     }
 
