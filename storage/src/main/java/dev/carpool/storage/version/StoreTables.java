@@ -7,7 +7,6 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
 import dev.carpool.core.SqlText;
 import dev.carpool.core.catalog.CatalogSnapshot;
-import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.ColumnStates;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.storage.Database;
@@ -229,20 +228,11 @@ final class StoreTables {
                     table.drop(connection);
                 }
             }
-            ColumnStates states = ColumnStates.EMPTY;
             for (VersionedTable table : nextLayout.tables.values()) {
                 table.createEmpty(connection);
                 loader.load(connection, table);
-                for (ColumnSchema column : loader.getMissingColumns(table.getSchema())) {
-                    boolean hasDefault = column.defaultValue() != null;
-                    states = states.withState(new ColumnStates.State(
-                            table.getSchema().name(),
-                            column.name(),
-                            hasDefault ? ColumnStates.Status.DEFAULTED : ColumnStates.Status.MISSING,
-                            hasDefault ? VersionedStore.IMPORT_VERSION : ColumnStates.NO_VERSION));
-                }
             }
-            return newState.withColumnStates(states);
+            return newState.withColumnStates(ColumnStates.EMPTY);
         });
         layout = nextLayout;
         compactFiles();

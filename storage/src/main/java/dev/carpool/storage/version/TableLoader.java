@@ -1,6 +1,5 @@
 package dev.carpool.storage.version;
 
-import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.TableSchema;
 import java.sql.SQLException;
 import java.util.List;
@@ -16,11 +15,6 @@ public interface TableLoader {
 
     /** Runs before {@code tables} are loaded, and throws if the loader must not leave one of them empty. */
     default void checkTables(List<TableSchema> tables) {}
-
-    /** Returns the columns that {@link #load} left without values, or gave their default, until the source has them. */
-    default List<ColumnSchema> getMissingColumns(TableSchema table) {
-        return List.of();
-    }
 
     /** Like {@link #load}, for a table that a schema change adds. */
     default void loadAddedTable(DuckDBConnection connection, VersionedTable table) throws SQLException {}
