@@ -6,10 +6,10 @@
 
 **Cause:** The parsers are regular expressions for the common forms, and are more lenient than PostgreSQL's division of the text into fields.
 
-**Fix:** An ISO offset with over 59 minutes or seconds in a date or timestamp fails with 22008; PostgreSQL has 22009. The bug is open for the other forms.
+**Fix:** The parsers divide text into the same fields as PostgreSQL; see [the design](../literals-and-zones.md).
 
-**What failed on the way:** No fix was tried for those, since it would replace the parsers of dates and intervals.
+**What failed on the way:** The first fix refused only offsets with over 59 minutes or seconds.
 
-**Cost:** None.
+**Cost:** New queries with such literals fail, as in PostgreSQL.
 
-**Test:** `BoundaryAgreementTest.refusesAnOffsetWithOver59MinutesOrSeconds`. `refusesMalformedLiterals` is expected to fail.
+**Test:** `BoundaryAgreementTest.refusesMalformedLiterals` and `LiteralAgreementTest`.

@@ -10,6 +10,6 @@
 
 **What failed on the way:** Nothing.
 
-**Cost:** The earlier bug is open again.
+**Cost:** The earlier bug was open again, until stored defaults got [their own reader](../literals-and-zones.md#stored-text).
 
 **Test:** `StoreSchemaChangeTest.addsAColumnWhoseStoredDefaultHasAnOffsetAfterItsMeridiem` fails with the undone fix.

@@ -12,10 +12,10 @@
 
 **Cause:** The patterns of `TemporalValues` divide the text into other fields than PostgreSQL does.
 
-**Fix:** None; it stays open. `PM -08`, `PM+08` and `+00:15:00` have PostgreSQL's values. Some inputs that PostgreSQL refuses are also accepted, such as `2026/03-08`, the offset `+18:00` and `3 days 3 days`.
+**Fix:** Sites use the parser of queries, and refuse these forms. A stored default keeps its value; see [the design](../literals-and-zones.md).
 
-**What failed on the way:** Commit 1315bcd8 refused the three forms, after which no input of the comparison differed from PostgreSQL 15 or 18. It was undone, since [a stored default then stopped a site](stored_time_default_stops_upgraded_site.md). Storing PostgreSQL's value would silently change the meaning of the same text at the upgrade. A fix that is left to try is to refuse them everywhere but in a stored catalog.
+**What failed on the way:** Commit 1315bcd8 refused the three forms, after which no input of the comparison differed from PostgreSQL 15 or 18. It was undone, since [a stored default then stopped a site](stored_time_default_stops_upgraded_site.md). Storing PostgreSQL's value would silently change the meaning of the same text at the upgrade.
 
-**Cost:** None.
+**Cost:** A writer that uses one of the forms gets 22007.
 
-**Test:** `ValueParserTest.refusesTextThatPostgresDividesIntoOtherFields` is expected to fail.
+**Test:** `ValueParserTest.refusesTextThatPostgresDividesIntoOtherFields` and `storedDefaultKeepsAValueThatNewInputCannotHave`; `LiteralAgreementTest`.

@@ -6,10 +6,10 @@
 
 **Cause:** One parser reads ISO and POSIX offsets, but only the former has minutes without a colon.
 
-**Fix:** Such a zone fails with 0A000 in `timestamptz` input, and as a constant argument of `AT TIME ZONE` or `date_trunc`. The bug is open for the `TimeZone` setting, and for a zone that is computed from a column.
+**Fix:** Such a zone fails with 0A000 wherever its offset matters. The zone of a stored view or user keeps its earlier offset.
 
-**What failed on the way:** A refusal in the parser itself was not made. Stored views, users' defaults and retained aggregates can hold such a zone, and would fail after an upgrade.
+**What failed on the way:** The first fix refused only constant zones. Stored views, users' defaults and retained aggregates can hold such a zone, and would fail after an upgrade.
 
-**Cost:** Queries and views with the refused forms fail until the zone has a colon.
+**Cost:** Sessions and queries with the refused forms fail until the zone has a colon.
 
-**Test:** `BoundaryAgreementTest.refusesPosixOffsetsWithoutAColon` and `readsOffsetsWithOneMeaning`. `readsTheDigitsOfASessionOffsetAsHours` is expected to fail.
+**Test:** `BoundaryAgreementTest.refusesPosixOffsetsWithoutAColon`, `refusesASessionOffsetWithoutAColon` and `refusesAComputedOffsetWithoutAColon`; `StoredViewLiteralsTest`.

@@ -6,10 +6,10 @@
 
 **Cause:** Carpool uses the JDK's time zone database, here 2026a, which merges zones that have agreed since 1970: `EST5EDT` is `America/New_York`. Debian's keeps their separate histories.
 
-**Fix:** None, so the bug is open.
+**Fix:** Every node uses a bundled copy of Debian's database; see [the design](../literals-and-zones.md).
 
-**What failed on the way:** No fix was tried. PostgreSQL's values depend on its installation's database, so no bundled one matches every server, and a refusal would also affect answers that agree today.
+**What failed on the way:** At first no fix was tried. PostgreSQL's values depend on its installation's database, so no bundled one matches every server, and a refusal would also affect answers that agree today.
 
-**Cost:** None.
+**Cost:** New zone rules need a release. Retained aggregates that used the JDK's rules are fetched again.
 
-**Test:** `BoundaryAgreementTest.mergedZoneKeepsItsHistory` is expected to fail.
+**Test:** `BoundaryAgreementTest.mergedZoneKeepsItsHistory`, `ZoneDatabaseTest` and `ZoneDependenciesTest`.
