@@ -116,7 +116,7 @@ final class SiteFiles {
         site.getState()
                 .aggregates()
                 .removeRevisions(revision -> StoredAggregates.hasOtherZoneRules(revision.description.definition()));
-        if (manifest.formatVersion() < SiteManifest.FORMAT_VERSION) {
+        if (manifest.formatVersion() < SiteManifest.JAVA_FUNCTIONS_FORMAT_VERSION) {
             site.getState()
                     .aggregates()
                     .removeRevisions(revision -> StoredAggregates.callsJavaFunction(revision.description.definition()));

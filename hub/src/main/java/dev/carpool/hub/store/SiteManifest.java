@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -42,8 +43,11 @@ record SiteManifest(
         ChangedDates changedDates,
         List<List<Long>> aggregates,
         MaterializationPolicy.History policy) {
-    /** The earlier versions have the same fields, but Java functions gave other results for their aggregates. */
-    static final int FORMAT_VERSION = 3;
+    /** The earlier versions have no merges. */
+    static final int FORMAT_VERSION = 4;
+
+    /** Java functions gave other results for the aggregates of earlier versions. */
+    static final int JAVA_FUNCTIONS_FORMAT_VERSION = 3;
 
     /** It has the same fields, but its aggregates of renamed tables and its distinct counts may be wrong. */
     static final int FIRST_FORMAT_VERSION = 1;
@@ -60,6 +64,10 @@ record SiteManifest(
             long lastVersion) {}
 
     record SegmentEntry(long id, IntRanges dates, long version, Set<String> columns, long byteCount) {}
+
+    SiteManifest {
+        merges = Objects.requireNonNullElse(merges, MergeIntervals.EMPTY);
+    }
 
     static SiteManifest describeState(
             SiteStore site, SiteState state, List<AggregateRevision> revisions, StoreServices services) {
