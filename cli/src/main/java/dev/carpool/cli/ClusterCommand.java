@@ -2,6 +2,7 @@ package dev.carpool.cli;
 
 import dev.carpool.cli.cluster.CertificateRotation;
 import dev.carpool.cli.cluster.ClusterDirectory;
+import dev.carpool.cli.cluster.ClusterRestore;
 import dev.carpool.cli.cluster.ClusterSchema;
 import dev.carpool.cli.cluster.ClusterSpec;
 import dev.carpool.cli.cluster.ClusterUpdate;
@@ -203,6 +204,24 @@ final class ClusterCommand {
                 pending.isEmpty()
                         ? "The cluster matches the topology file."
                         : "Run this command again to see the progress.");
+    }
+
+    @Command(
+            name = "confirm-restore",
+            description = "Lets a restored cluster serve again, with the nodes and users of a topology file.")
+    void confirmRestore(
+            @Option(names = "--directory", required = true, paramLabel = "DIR") Path directory,
+            @Option(
+                            names = "--topology",
+                            paramLabel = "FILE",
+                            description =
+                                    "The current nodes and users. Default for a cluster from cluster up: DIR/topology.json.")
+                    @Nullable
+                    Path topologyFile,
+            @Option(names = "--dry-run", description = "Lists the differences, and changes nothing.") boolean isDryRun)
+            throws IOException, InterruptedException {
+        new ClusterRestore(new ClusterDirectory(directory), System.out::println).confirmRestore(topologyFile, isDryRun);
+        System.out.println(isDryRun ? "Nothing was changed." : "The restore is confirmed.");
     }
 
     @Command(

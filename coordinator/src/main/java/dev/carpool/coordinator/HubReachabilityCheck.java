@@ -110,8 +110,8 @@ public final class HubReachabilityCheck implements AutoCloseable {
                         }
                         if (reply != null) {
                             // The topology comes first, because it names the peers for which the log waits.
-                            membership.addHubReply(reply);
-                            log.addCommitMark(name, replies.size(), reply.marks());
+                            membership.addHubReply(name, reply);
+                            log.addCommitMark(name, replies.size(), reply.marks(), reply.isRestored());
                         }
                     },
                     EventLoops.VIRTUAL_THREADS);

@@ -6,6 +6,7 @@ import dev.carpool.gateway.http.ConsoleRoutes;
 import dev.carpool.gateway.http.HistoryRoutes;
 import dev.carpool.gateway.http.MembershipRoutes;
 import dev.carpool.gateway.http.QueryRoutes;
+import dev.carpool.gateway.http.RestoreRoutes;
 import dev.carpool.gateway.http.SessionRoutes;
 import dev.carpool.gateway.http.StatusRoutes;
 import dev.carpool.gateway.http.TableRoutes;
@@ -21,11 +22,14 @@ public final class Gateway {
     public static AutoCloseable start(CoordinatorNode.Services services, Routes routes) {
         MembershipRoutes.addTo(routes, services.membership(), services.log());
         CatalogDatabase catalog = new CatalogDatabase();
-        new QueryRoutes(services, catalog).addTo(routes);
-        new TableRoutes(services.queries(), services.audit()).addTo(routes);
-        new HistoryRoutes(services).addTo(routes);
+        new RestoreRoutes(services).addTo(routes);
         new StatusRoutes(services).addTo(routes);
-        new UserRoutes(services.users(), services.audit()).addTo(routes);
+        routes.addWithPrecondition(services.log()::checkNotRestored, () -> {
+            new QueryRoutes(services, catalog).addTo(routes);
+            new TableRoutes(services.queries(), services.audit()).addTo(routes);
+            new HistoryRoutes(services).addTo(routes);
+            new UserRoutes(services.users(), services.audit()).addTo(routes);
+        });
         new SessionRoutes(services.users().getSessions(), services.audit()).addTo(routes);
         ConsoleRoutes.addTo(routes);
         return PostgresServer.start(services, catalog);

@@ -7,6 +7,7 @@ import static dev.carpool.gateway.CoordinatorFailureTest.fillSegment;
 import static dev.carpool.gateway.CoordinatorFailureTest.runQueries;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.carpool.core.config.RestoreDetector;
 import dev.carpool.protocol.HubWitness;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -105,6 +106,8 @@ class CoordinatorRejoinTest {
             for (int index = 0; index < 3; index++) {
                 FileUtils.deleteFully(directory.resolve("coordinator-" + index));
                 Files.move(directory.resolve("backup-" + index), directory.resolve("coordinator-" + index));
+                // An undeclared disk image has a valid stamp. Known copies would wait for the third coordinator.
+                new RestoreDetector(cluster.getConfig(index).bootstrapMarker()).confirmState();
             }
             cluster.replaceHubs(backedUpMark);
             IntStream.range(0, 2).forEach(cluster::startNode);

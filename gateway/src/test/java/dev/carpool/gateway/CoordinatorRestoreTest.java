@@ -1,54 +1,147 @@
 package dev.carpool.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.carpool.coordinator.log.QueryLog;
+import dev.carpool.coordinator.membership.MembershipStatus;
+import dev.carpool.core.IntRanges;
 import dev.carpool.core.Json;
-import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.core.config.RestoreDetector;
+import dev.carpool.core.config.SiteLink;
+import dev.carpool.core.config.Topology;
 import dev.carpool.gateway.http.MembershipRoutes;
+import dev.carpool.gateway.http.RestoreRoutes;
 import dev.carpool.protocol.HubWitness;
+import dev.carpool.transport.security.AuthoritySignature;
+import dev.carpool.transport.security.CertificateAuthority;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restores coordinator 0 with its marker, while the hubs hold the commit marks from the time of its backup. */
 final class CoordinatorRestoreTest {
     @TempDir
     Path directory;
 
-    /** No site reports a catalog to these coordinators, as if every site were offline. */
     @Test
-    @ExpectedToFail(value = "restored_catalog_locks_out_sites", withExceptions = AssertionError.class)
-    void currentSchemaContinuesTheCatalogOfOfflineSites() throws IOException {
+    void restoredLogServesNothingUntilConfirmedAlsoAfterARestart() throws IOException {
         try (TestingCoordinators cluster = new TestingCoordinators(directory, 1, Map.of())) {
-            HubWitness.Marks marks = createBackup(cluster, List.of(0));
+            String queryId = CoordinatorFailureTest.runQueries(cluster, 0, 1).getFirst();
+            restoreBackup(cluster, List.of(), createBackup(cluster, List.of(0)));
+            cluster.startNode(0);
+            awaitSuspension(cluster);
+            cluster.stopNode(0);
+            cluster.startNode(0);
+            awaitSuspension(cluster);
+
+            for (String request : List.of(
+                    "POST /v1/queries",
+                    "GET /v1/queries/" + queryId,
+                    "GET /v1/history",
+                    "PUT /v1/users",
+                    "PUT /v1/catalog",
+                    "PUT /v1/membership")) {
+                int separatorIndex = request.indexOf(' ');
+                assertThat(cluster.send(
+                                        0,
+                                        "operator",
+                                        request.substring(0, separatorIndex),
+                                        request.substring(separatorIndex + 1),
+                                        "{}")
+                                .getErrorCode())
+                        .as(request)
+                        .isEqualTo("57P03");
+            }
+            for (String sql : List.of(
+                    "SELECT count(*) FROM items", "SELECT relname FROM pg_class", "CREATE VIEW v AS SELECT 1")) {
+                assertThatThrownBy(() -> {
+                            try (Connection connection = cluster.connect(0, "")) {
+                                TestingCoordinators.queryRows(connection, sql);
+                            }
+                        })
+                        .as(sql)
+                        .hasMessageContaining(QueryLog.RESTORE_ADVICE);
+            }
+
+            assertThat(sendConfirmation(cluster, signConfirmation(cluster, "authority", 0))
+                            .status())
+                    .isEqualTo(200);
+            CoordinatorFailureTest.assertAnswers(cluster, 0, List.of(queryId));
+            cluster.stopNode(0);
             startNodes(cluster, List.of(0));
-            addTables(cluster, 0, "notes");
-            CatalogSnapshot siteCatalog = addTables(cluster, 1, "notes", "discounts");
-            restoreBackup(cluster, List.of(0), marks);
+        }
+    }
+
+    @Test
+    void confirmationNeedsTheAuthoritysKeyAndIsValidOnce() throws IOException {
+        try (TestingCoordinators cluster = new TestingCoordinators(directory, 1, Map.of())) {
+            CoordinatorFailureTest.runQueries(cluster, 0, 1);
+            CertificateAuthority.loadOrCreate(directory.resolve("other-authority"));
+            Path nodeKey = Files.createDirectory(directory.resolve("node-key"));
+            Files.copy(cluster.getConfig(0).tls().certificateFile(), nodeKey.resolve("ca.pem"));
+            Files.copy(cluster.getConfig(0).tls().keyFile(), nodeKey.resolve("ca.key"));
+            String valid = signConfirmation(cluster, "authority", 0);
+
+            assertThat(Stream.of(
+                                    "{}",
+                                    signConfirmation(cluster, "other-authority", 0),
+                                    signConfirmation(cluster, "node-key", 0),
+                                    valid.replace("main", "west"),
+                                    valid,
+                                    valid)
+                            .map(body -> sendConfirmation(cluster, body).status()))
+                    .containsExactly(403, 403, 403, 403, 200, 403);
+        }
+    }
+
+    /** No site reports to these coordinators, as if every site were offline. */
+    @Test
+    void confirmedSitesSurviveARestartAndMustReportBeforeASchemaChange() throws IOException {
+        try (TestingCoordinators cluster = new TestingCoordinators(directory, 1, Map.of())) {
+            CoordinatorFailureTest.runQueries(cluster, 0, 1);
+            assertThat(sendConfirmation(cluster, signConfirmation(cluster, "authority", 0, 1, 3))
+                            .status())
+                    .isEqualTo(200);
+            restoreBackup(cluster, List.of(), createBackup(cluster, List.of(0)));
+            cluster.startNode(0);
+            awaitSuspension(cluster);
+
+            assertThat(sendConfirmation(cluster, signConfirmation(cluster, "authority", 0, 1, 2))
+                            .status())
+                    .isEqualTo(200);
+            cluster.stopNode(0);
             startNodes(cluster, List.of(0));
 
-            CatalogSnapshot catalog = addTables(cluster, 0, "notes", "discounts");
-
-            assertThat(catalog.descendsFrom(siteCatalog.computeId()))
-                    .withFailMessage(
-                            "%s does not descend from the sites' %s", catalog.computeId(), siteCatalog.computeId())
-                    .isTrue();
+            assertThat(Json.MAPPER
+                            .treeToValue(
+                                    cluster.send(0, "operator", "GET", "/v1/membership", "")
+                                            .body(),
+                                    MembershipStatus.class)
+                            .membership()
+                            .getSites())
+                    .isEqualTo(IntRanges.of(0, 1, 2));
+            TestingCoordinators.Response response = addTable(cluster);
+            assertThat(response.status()).isEqualTo(409);
+            assertThat(response.body().toString()).contains("site_ids=[0, 1, 2]");
         }
     }
 
     /** Only coordinators 0 and 1 have the query. Coordinator 1 keeps its disk, but is down. */
     @Test
-    @ExpectedToFail(value = "coordinator_rollback_loses_queries", withExceptions = AssertionError.class)
     void rollbackKeepsAQueryThatIsNewerThanTheCommitMark() throws IOException {
         try (TestingCoordinators cluster = new TestingCoordinators(directory, 3, Map.of())) {
             HubWitness.Marks marks = createBackup(cluster, List.of(0, 1, 2));
@@ -56,10 +149,77 @@ final class CoordinatorRestoreTest {
             String queryId = cluster.submitQuery(0, Map.of("sql", "SELECT 1"));
             restoreBackup(cluster, List.of(0, 1), marks);
 
-            startNodes(cluster, List.of(0, 2));
+            List.of(0, 2).forEach(cluster::startNode);
+            assertThat(cluster.awaitQuery(2, queryId).status()).isEqualTo(503);
+            cluster.startNode(1);
+            cluster.awaitHealthy(0);
 
             assertThat(cluster.awaitQuery(0, queryId).status()).isEqualTo(200);
         }
+    }
+
+    /** The bound of an undeclared image: a query that the hubs' mark covers survives, and a retry repairs a later one. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void undeclaredImageLosesOnlyQueriesAboveTheCommitMark(boolean isMarked) throws IOException {
+        try (TestingCoordinators cluster = new TestingCoordinators(directory, 3, Map.of())) {
+            HubWitness.Marks marks = createBackup(cluster, List.of(0, 1, 2));
+            startNodes(cluster, List.of(0, 1));
+            Map<String, String> request = Map.of("sql", "SELECT 0", "idempotency_key", "key");
+            String queryId = cluster.submitQuery(0, request);
+            CoordinatorFailureTest.assertAnswers(cluster, 0, List.of(queryId));
+            CoordinatorFailureTest.awaitCurrentMark(cluster);
+            restoreBackup(cluster, List.of(0, 1), isMarked ? cluster.getHubMarks() : marks);
+            new RestoreDetector(cluster.getConfig(0).bootstrapMarker()).confirmState();
+
+            List.of(0, 2).forEach(cluster::startNode);
+            if (isMarked) {
+                assertThat(cluster.awaitQuery(2, queryId).status()).isEqualTo(503);
+                cluster.startNode(1);
+            }
+            cluster.awaitHealthy(0);
+
+            String retryId = cluster.submitQuery(0, request);
+            assertThat(retryId.equals(queryId)).isEqualTo(isMarked);
+            CoordinatorFailureTest.assertAnswers(cluster, 0, List.of(retryId));
+        }
+    }
+
+    private static void awaitSuspension(TestingCoordinators cluster) {
+        TestingCoordinators.waitUntil(
+                "/health names the command",
+                () -> cluster.send(0, "", "GET", "/health", "")
+                        .body()
+                        .toString()
+                        .contains(QueryLog.RESTORE_ADVICE));
+        assertThat(cluster.send(0, "ann", "GET", "/v1/status", "")
+                        .body()
+                        .get("unavailable_reason")
+                        .asText())
+                .contains(QueryLog.RESTORE_ADVICE);
+    }
+
+    /** Returns the body of a confirmation with the given sites, signed with the key in keyDirectoryName. */
+    private String signConfirmation(TestingCoordinators cluster, String keyDirectoryName, int... siteIds)
+            throws IOException {
+        Topology topology = cluster.getConfig(0)
+                .topology()
+                .withSites(IntStream.of(siteIds)
+                        .mapToObj(siteId -> new SiteLink(siteId, "main", 100, 0, List.of()))
+                        .toList());
+        String json = Json.toText(
+                new RestoreRoutes.Confirmation(topology, cluster.getConfig(0).users()));
+        RestoreRoutes.Challenge challenge = Json.MAPPER.treeToValue(
+                cluster.send(0, "", "GET", RestoreRoutes.CHALLENGE_PATH, "").body(), RestoreRoutes.Challenge.class);
+        return Json.toText(new RestoreRoutes.SignedRequest(
+                json,
+                AuthoritySignature.signText(
+                        directory.resolve(keyDirectoryName),
+                        challenge.formatRequest(RestoreRoutes.CONFIRMATION_PATH, json))));
+    }
+
+    private static TestingCoordinators.Response sendConfirmation(TestingCoordinators cluster, String body) {
+        return cluster.send(0, "", "POST", RestoreRoutes.CONFIRMATION_PATH, body);
     }
 
     private HubWitness.Marks createBackup(TestingCoordinators cluster, List<Integer> runningIndexes)
@@ -82,21 +242,12 @@ final class CoordinatorRestoreTest {
         indexes.forEach(cluster::awaitHealthy);
     }
 
-    /** Commits a schema of the initial tables and those of tableNames, and returns its catalog. */
-    private static CatalogSnapshot addTables(TestingCoordinators cluster, long expectedVersion, String... tableNames)
-            throws IOException {
-        List<ColumnSchema> columns = List.of(new ColumnSchema("id", SqlType.INTEGER, false));
-        List<TableSchema> tables = Stream.concat(
-                        TestingScheduler.CATALOG.tables().stream(),
-                        Stream.of(tableNames).map(name -> new TableSchema(name, columns, List.of("id"), null)))
+    private static TestingCoordinators.Response addTable(TestingCoordinators cluster) {
+        TableSchema notes =
+                new TableSchema("notes", List.of(new ColumnSchema("id", SqlType.INTEGER, false)), List.of("id"), null);
+        List<TableSchema> tables = Stream.concat(TestingScheduler.CATALOG.tables().stream(), Stream.of(notes))
                 .toList();
-        String body =
-                Json.MAPPER.writeValueAsString(new MembershipRoutes.CatalogChange(expectedVersion, tables, false));
-        TestingCoordinators.waitUntil(
-                "the first catalog is logged",
-                () -> cluster.send(0, "operator", "GET", "/v1/catalog", "").status() == 200);
-        TestingCoordinators.Response response = cluster.send(0, "operator", "PUT", "/v1/catalog", body);
-        assertThat(response.status()).as("%s", response).isEqualTo(200);
-        return Json.MAPPER.treeToValue(response.body(), CatalogSnapshot.class);
+        return cluster.send(
+                0, "operator", "PUT", "/v1/catalog", Json.toText(new MembershipRoutes.CatalogChange(0, tables, false)));
     }
 }

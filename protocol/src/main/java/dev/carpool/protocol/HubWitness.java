@@ -1,13 +1,15 @@
 package dev.carpool.protocol;
 
+import dev.carpool.core.CarpoolException;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.CatalogSnapshot;
+import dev.carpool.core.config.ChangeId;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.NodeStateFile;
+import dev.carpool.core.config.RestoreDetector;
 import dev.carpool.core.config.SiteLink;
-import dev.carpool.core.config.TlsFiles;
 import dev.carpool.transport.rpc.ConnectionListener;
 import dev.carpool.transport.rpc.FindSiteCatalog;
 import dev.carpool.transport.rpc.MethodId;
@@ -15,14 +17,12 @@ import dev.carpool.transport.rpc.Priority;
 import dev.carpool.transport.rpc.RpcConnection;
 import dev.carpool.transport.rpc.RpcHandlers;
 import dev.carpool.transport.rpc.RpcMethod;
-import dev.carpool.transport.security.SignedState;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -47,16 +47,23 @@ public final class HubWitness implements ConnectionListener, AutoCloseable {
     private final NodeStateFile<Marks> file;
     private final LiveTopology topology;
     private final Catalog catalog;
-    private final TlsFiles tls;
-    private final SiteListRelay siteLists;
+    private final ChangeRelay changeRelay;
+    private final NodeStateFile<ChangeId> changeFile;
+    private final RestoreDetector restoreDetector;
     private final CompletableFuture<Boolean> sitesConnected = new CompletableFuture<>();
     private final AtomicReference<Marks> highestMark;
-    private final Map<Integer, UnlistedSite> unlistedSites = new ConcurrentHashMap<>();
-    private final Map<RpcConnection, CatalogSnapshot> newerSiteCatalogs = new ConcurrentHashMap<>();
+
     /** A hub without a received topology usually belongs to a new cluster, so it waits for the first site only. */
     private final boolean isNew;
 
     private volatile boolean hasConnected;
+
+    /** Set from a restored start until a leader that serves has published its change. */
+    private volatile boolean isRestored;
+
+    private volatile ChangeId latestChange;
+    private ChangeId storedChange;
+    private boolean isStampRestored;
     private Marks storedMark;
     private boolean hasWriteFailed;
 
@@ -75,38 +82,60 @@ public final class HubWitness implements ConnectionListener, AutoCloseable {
     /**
      * The leader's marks, or {@link Marks#NONE} from another coordinator, and the versions that the caller has.
      *
-     * @param countedSites the sites that snapshots cover at topologyVersion; empty if the caller's log has another version
+     * @param publication null unless the caller leads a cluster that serves
      */
-    public record Request(Marks marks, long topologyVersion, long catalogVersion, IntRanges countedSites) {
+    public record Request(
+            Marks marks,
+            long topologyVersion,
+            long catalogVersion,
+            @Nullable Publication publication) {
         public Request(Marks marks, long topologyVersion, long catalogVersion) {
-            this(marks, topologyVersion, catalogVersion, IntRanges.EMPTY);
+            this(marks, topologyVersion, catalogVersion, null);
         }
     }
 
     /**
-     * The hub's marks, and its topology and catalog if they are newer than the caller's.
+     * The log's latest change, which replaces each of coveredChanges at the hub and at its sites.
      *
-     * @param uncountedSites set if a site has a list of the snapshots' sites that is newer than the caller's topology. It has
-     *     that list's version, and those of its sites that the caller does not count.
+     * @param coveredChanges the reported changes that the log has, or has superseded
+     * @param unreportedSites the sites that have not reported since a restore was confirmed
+     * @param confirmsSites whether that confirmation covers their restored data
+     */
+    public record Publication(
+            ChangeId latestChange, Set<ChangeId> coveredChanges, IntRanges unreportedSites, boolean confirmsSites) {}
+
+    /**
+     * The hub's marks and latest change, and its topology and catalog if they are newer than the caller's.
+     *
+     * @param uncheckedChangesBySite by site name, the signed changes that no publication has covered
+     * @param currentSites while a site is unreported, the sites that have the hub's change and no later catalog
      * @param isAwaitingSites whether the hub has restarted so recently that a running site may not have connected yet
+     * @param isRestored whether the hub's own state comes from a backup
      */
     public record Reply(
             Marks marks,
+            ChangeId change,
             LiveTopology.@Nullable Versioned newerTopology,
             @Nullable CatalogSnapshot newerCatalog,
-            List<UnlistedSite> unlistedSites,
-            LiveTopology.@Nullable Versioned uncountedSites,
-            boolean isAwaitingSites) {}
-
-    /** A running site that the hub does not list, although the site belongs to a later topology than the hub's. */
-    public record UnlistedSite(long topologyVersion, SiteLink link, Map<String, Long> minNotBeforeByName) {}
+            Map<String, ChangeId> uncheckedChangesBySite,
+            IntRanges currentSites,
+            boolean isAwaitingSites,
+            boolean isRestored) {}
 
     /** Create it before the listener that closes the connections of unlisted sites. */
     public HubWitness(NodeConfig config, LiveTopology topology, RpcHandlers handlers) {
         this.topology = topology;
         catalog = config.catalog();
-        tls = config.tls();
-        siteLists = new SiteListRelay(topology, tls);
+        changeRelay = new ChangeRelay(config);
+        restoreDetector = new RestoreDetector(config.bootstrapMarker());
+        restoreDetector.renewStamp();
+        isStampRestored = restoreDetector.isRestored();
+        isRestored = isStampRestored;
+        changeFile = new NodeStateFile<>(config, "change", ChangeId.class);
+        storedChange = changeFile
+                .readIfIntact()
+                .orElse(new ChangeId(topology.getVersioned().version(), 0));
+        latestChange = storedChange;
         isNew = topology.getVersioned().version() == 0;
         file = new NodeStateFile<>(config, "commit-mark", Marks.class);
         storedMark = file.readIfIntact().orElse(Marks.NONE);
@@ -115,8 +144,8 @@ public final class HubWitness implements ConnectionListener, AutoCloseable {
                 .restrictTo(topology::isCoordinator)
                 .register(EXCHANGE, (request, _) -> exchangeMark(request));
         FindSiteCatalog.register(
-                handlers.restrictTo(topology::isCoordinator), () -> newerSiteCatalogs.values().stream());
-        var _ = writer.scheduleWithFixedDelay(this::storeMark, 0, WRITE_INTERVAL_MS, TimeUnit.MILLISECONDS);
+                handlers.restrictTo(topology::isCoordinator), () -> changeRelay.getSiteCatalogs().stream());
+        var _ = writer.scheduleWithFixedDelay(this::storeState, 0, WRITE_INTERVAL_MS, TimeUnit.MILLISECONDS);
     }
 
     /** Never lowers the mark: the caller may be a deposed leader. The reply does not wait for the disk. */
@@ -125,73 +154,86 @@ public final class HubWitness implements ConnectionListener, AutoCloseable {
         CatalogSnapshot ownCatalog = catalog.getSnapshot();
         // Read first, so that a reply which ends the wait has everything that the sites reported during it.
         boolean isAwaitingSites = !sitesConnected.isDone() && (hasConnected || !isNew);
-        siteLists.publishList(request.topologyVersion(), request.countedSites());
+        Marks marks = highestMark.accumulateAndGet(request.marks(), Marks::max);
+        Publication publication = request.publication();
+        if (publication != null) {
+            applyPublication(publication);
+        }
+        ChangeId change = getLatestChange();
         return new Reply(
-                highestMark.accumulateAndGet(request.marks(), Marks::max),
+                marks,
+                change,
                 ownTopology.version() > request.topologyVersion() ? ownTopology : null,
                 ownCatalog.version() > request.catalogVersion() ? ownCatalog : null,
-                unlistedSites.values().stream()
-                        .filter(site -> site.topologyVersion() > request.topologyVersion())
-                        .toList(),
-                siteLists
-                        .findNewerList(request.topologyVersion(), request.countedSites())
-                        .orElse(null),
-                isAwaitingSites);
+                changeRelay.getUncheckedChanges(),
+                publication == null || publication.unreportedSites().isEmpty()
+                        ? IntRanges.EMPTY
+                        : changeRelay.getCurrentSites(change.version()),
+                isAwaitingSites,
+                isRestored);
     }
 
-    /** A removed site has an older topology than the hub. One with a later topology was added after the hub's backup. */
+    /** Reads a site's signed state. It waits for that of an unlisted site, whose connection the next listener closes. */
     @Override
     public void onConnected(RpcConnection connection) {
         hasConnected = true;
         var _ = sitesConnected.completeOnTimeout(true, SITE_CONNECTION_PERIOD.toMillis(), TimeUnit.MILLISECONDS);
-        if (SiteLink.findSiteId(connection.getPeerName()).stream()
-                .anyMatch(topology.get().getSiteIds()::contains)) {
-            CompletableFuture<?> listRead = siteLists.addSite(connection);
-            if (isNew) {
-                var _ = listRead.thenRun(() -> sitesConnected.complete(true));
+        SiteLink.findSiteId(connection.getPeerName()).ifPresent(siteId -> {
+            CompletableFuture<?> stateRead = changeRelay.addSite(siteId, connection);
+            if (!topology.get().getSiteIds().contains(siteId)) {
+                stateRead.exceptionally(_ -> null).join();
+            } else if (isNew) {
+                var _ = stateRead.thenRun(() -> sitesConnected.complete(true));
             }
-            var _ = SignedState.CATALOG
-                    .findNewerValue(connection, tls, catalog.getSnapshot().version())
-                    .thenAccept(newer -> newerSiteCatalogs.compute(
-                            connection, (_, _) -> connection.isOpen() ? newer.orElse(null) : null));
-        }
-        SiteLink.findSiteId(connection.getPeerName()).stream()
-                .filter(siteId -> !topology.get().getSiteIds().contains(siteId))
-                .forEach(siteId -> SignedState.TOPOLOGY
-                        .findNewerValue(connection, tls, topology.getVersioned().version())
-                        .thenAccept(newer -> newer.ifPresent(view -> view.topology()
-                                .sites()
-                                .forEach(link -> unlistedSites.put(
-                                        siteId,
-                                        new UnlistedSite(
-                                                view.version(),
-                                                link,
-                                                view.topology().minNotBeforeByName())))))
-                        .exceptionally(_ -> null)
-                        .join());
+        });
     }
 
     @Override
     public void onDisconnected(RpcConnection connection) {
-        newerSiteCatalogs.remove(connection);
-        siteLists.removeSite(connection);
+        changeRelay.removeSite(connection);
     }
 
     @Override
     public void close() {
-        writer.execute(this::storeMark);
+        writer.execute(this::storeState);
         writer.close();
+        restoreDetector.renewStamp();
     }
 
-    private void storeMark() {
+    /** Returns the published change, or only the topology's version if that has arrived first. */
+    private ChangeId getLatestChange() {
+        ChangeId change = latestChange;
+        long topologyVersion = topology.getVersioned().version();
+        return topologyVersion > change.version() ? new ChangeId(topologyVersion, 0) : change;
+    }
+
+    private synchronized void applyPublication(Publication publication) {
+        if (publication.coveredChanges().contains(getLatestChange())) {
+            latestChange = publication.latestChange();
+            isRestored = false;
+            changeRelay.publishChange(publication);
+        }
+    }
+
+    private void storeState() {
+        boolean isConfirmed = !isRestored;
         Marks mark = Objects.requireNonNull(highestMark.get());
+        ChangeId change = latestChange;
         try {
             if (!mark.equals(storedMark)) {
                 file.write(mark);
                 storedMark = mark;
-                hasWriteFailed = false;
             }
-        } catch (IOException e) {
+            if (!change.equals(storedChange)) {
+                changeFile.write(change);
+                storedChange = change;
+            }
+            if (isStampRestored && isConfirmed) {
+                restoreDetector.confirmState();
+                isStampRestored = false;
+            }
+            hasWriteFailed = false;
+        } catch (IOException | CarpoolException e) {
             if (!hasWriteFailed) {
                 LOG.warn("Cannot write {}; retrying: {}", file, e.toString());
             }

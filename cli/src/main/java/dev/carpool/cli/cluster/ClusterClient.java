@@ -13,7 +13,9 @@ import dev.carpool.core.config.SiteLink;
 import dev.carpool.core.config.Topology;
 import dev.carpool.core.config.User;
 import dev.carpool.gateway.http.MembershipRoutes;
+import dev.carpool.gateway.http.RestoreRoutes;
 import dev.carpool.gateway.http.UserRoutes;
+import dev.carpool.transport.security.AuthoritySignature;
 import dev.carpool.transport.security.TlsContexts;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -22,6 +24,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,6 +44,12 @@ final class ClusterClient implements AutoCloseable {
 
     private final ClusterFile cluster;
     private final HttpClient client;
+
+    /** Sends a request to one coordinator. */
+    @FunctionalInterface
+    private interface Sender {
+        HttpResponse<byte[]> sendRequest(ClusterFile.Node node) throws IOException, InterruptedException;
+    }
 
     ClusterClient(ClusterFile cluster) {
         this.cluster = cluster;
@@ -187,15 +196,42 @@ final class ClusterClient implements AutoCloseable {
         }
     }
 
+    /** Posts body to a coordinator without a token, signed with the key in authorityDirectory. */
+    <T> T postSigned(Path authorityDirectory, String path, Object body, Class<T> replyType)
+            throws IOException, InterruptedException {
+        String json = Json.toText(body);
+        return retryAtCoordinators(path, replyType, node -> {
+            HttpResponse<byte[]> challenge = send(
+                    node, RestoreRoutes.CHALLENGE_PATH, HttpRequest.newBuilder().timeout(REQUEST_TIMEOUT));
+            if (challenge.statusCode() != 200) {
+                return challenge;
+            }
+            String text = Json.MAPPER
+                    .readValue(challenge.body(), RestoreRoutes.Challenge.class)
+                    .formatRequest(path, json);
+            String signed = Json.toText(
+                    new RestoreRoutes.SignedRequest(json, AuthoritySignature.signText(authorityDirectory, text)));
+            return send(
+                    node,
+                    path,
+                    HttpRequest.newBuilder().timeout(RETRY_PERIOD).POST(HttpRequest.BodyPublishers.ofString(signed)));
+        });
+    }
+
     @Override
     public void close() {
         client.close();
     }
 
-    /** Repeats an idempotent request at the coordinators in turn, through an election. */
     private <T> T callCoordinator(String path, HttpRequest.Builder request, Class<T> replyType)
             throws IOException, InterruptedException {
         request.timeout(REQUEST_TIMEOUT).header("Authorization", "Bearer " + cluster.token());
+        return retryAtCoordinators(path, replyType, node -> send(node, path, request));
+    }
+
+    /** Repeats an idempotent request at the coordinators in turn, through an election. */
+    private <T> T retryAtCoordinators(String path, Class<T> replyType, Sender sender)
+            throws IOException, InterruptedException {
         long deadlineNanos = System.nanoTime() + RETRY_PERIOD.toNanos();
         Map<String, String> failures = new TreeMap<>();
         boolean isAnyListening;
@@ -204,7 +240,7 @@ final class ClusterClient implements AutoCloseable {
             for (ClusterFile.Node node : cluster.getNodes(Role.COORDINATOR)) {
                 HttpResponse<byte[]> response;
                 try {
-                    response = send(node, path, request);
+                    response = sender.sendRequest(node);
                 } catch (IOException e) {
                     isAnyListening |= !(e instanceof ConnectException);
                     failures.put(node.name(), e instanceof ConnectException ? "not running" : e.toString());

@@ -106,7 +106,7 @@ public final class ClusterUpdate {
         return Files.exists(directory.getSpecFile());
     }
 
-    private static Difference computeDifference(Topology current, Topology planned) {
+    static Difference computeDifference(Topology current, Topology planned) {
         return new Difference(subtract(planned, current), subtract(current, planned));
     }
 

@@ -3,6 +3,7 @@ package dev.carpool.cli.cluster;
 import dev.carpool.cli.cluster.ClusterFile.Node;
 import dev.carpool.cli.cluster.ProgressWait.Pending;
 import dev.carpool.cli.wan.LinkProfile;
+import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.DurableFiles;
 import dev.carpool.core.ErrorCode;
@@ -129,17 +130,43 @@ public final class LocalCluster {
             throw e;
         }
         DurableFiles.replaceFile(directory.resolve("started.marker"), new byte[0]);
+        waitForLeader();
         try (ClusterClient client = new ClusterClient(cluster)) {
-            ProgressWait.waitUntilReady(
-                    () -> client.findUnreadyReason().map(reason -> new Pending("the cluster", reason, false)).stream()
-                            .toList(),
-                    progress,
-                    STALL_ADVICE);
             ProgressWait.waitUntilReady(
                     () -> ClusterUpdate.findNonmembers(cluster, client.getMembership()), progress, STALL_ADVICE);
             client.getSourceWarnings().forEach(progress);
         }
         new ClusterUsers(directory).publishUsers();
+    }
+
+    /** Returns when the leader reaches every hub and site. */
+    void waitForLeader() throws IOException, InterruptedException {
+        try (ClusterClient client = new ClusterClient(readClusterFile())) {
+            ProgressWait.waitUntilReady(
+                    () -> {
+                        checkNotRestored(client);
+                        return client
+                                .findUnreadyReason()
+                                .map(reason -> new Pending("the cluster", reason, false))
+                                .stream()
+                                .toList();
+                    },
+                    progress,
+                    STALL_ADVICE);
+        }
+    }
+
+    /** Throws CONFIG_FILE_ERROR if a coordinator asks for the confirmation of a restore, since waiting cannot help then. */
+    private void checkNotRestored(ClusterClient client) throws IOException, InterruptedException {
+        for (Node node : readClusterFile().getNodes(Role.COORDINATOR)) {
+            String reason = client.findUnhealthyReason(node).orElse("");
+            ClusterSpec.require(
+                    !reason.contains(QueryLog.RESTORE_ADVICE),
+                    reason.replace(
+                            QueryLog.RESTORE_ADVICE,
+                            "The nodes keep running. Run carpool cluster confirm-restore --directory "
+                                    + directory.resolve("")));
+        }
     }
 
     /** A removed node never becomes healthy, and does not know the cause. */
@@ -185,6 +212,9 @@ public final class LocalCluster {
                             siteCount += node.siteId() == null ? 0 : 1;
                         }
                         queued.forEach(node -> pending.addFirst(new Pending(node.name(), "queued", true)));
+                        if (!pending.isEmpty() && pending.stream().noneMatch(Pending::isWorking)) {
+                            checkNotRestored(client);
+                        }
                         return pending;
                     },
                     progress,

@@ -1,6 +1,7 @@
 package dev.carpool.cli.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.carpool.cli.cluster.ClusterSpec.Account;
 import dev.carpool.core.IntRanges;
@@ -39,7 +40,7 @@ class RestoreIT extends RestoreTestBase {
     }
 
     @Test
-    void backupUnderWritesStartsByItselfAndReusesNoQueryId() throws Exception {
+    void backupUnderWritesNeedsOneConfirmationAndReusesNoQueryId() throws Exception {
         AtomicBoolean isStopped = new AtomicBoolean();
         AtomicInteger commitCount = new AtomicInteger();
         Thread writer = Thread.ofVirtual().start(() -> commitSales(isStopped, commitCount));
@@ -57,6 +58,8 @@ class RestoreIT extends RestoreTestBase {
         for (String name : names) {
             restoreNode(name);
         }
+        assertThatThrownBy(testing.cluster::start).hasMessageContaining("carpool cluster confirm-restore");
+        confirmRestore(null, false);
         testing.cluster.start();
 
         assertThat(backedUpCount).isPositive();

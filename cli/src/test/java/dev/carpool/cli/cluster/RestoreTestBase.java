@@ -1,12 +1,17 @@
 package dev.carpool.cli.cluster;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.carpool.core.config.RestoreDetector;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
@@ -44,6 +49,33 @@ abstract class RestoreTestBase {
         }
         testing.send(getNode(COORDINATOR), "/v1/recovery", Map.of("mode", "accept"));
         starter.join();
+    }
+
+    /** Starts nodes, and expects the start to ask for the confirmation of a restore. */
+    void startUnconfirmed(List<String> names) throws IOException {
+        List<ClusterFile.Node> nodes = testing.cluster.readClusterFile().nodes().stream()
+                .filter(node -> names.contains(node.name()))
+                .toList();
+        assertThatThrownBy(() -> {
+                    testing.cluster.startNodes(nodes);
+                    // A site may reveal the restore after the coordinator has become healthy.
+                    testing.cluster.waitForLeader();
+                })
+                .hasMessageContaining("carpool cluster confirm-restore");
+    }
+
+    /** Returns the command's output. */
+    List<String> confirmRestore(@Nullable Path topologyFile, boolean isDryRun) throws Exception {
+        List<String> lines = new ArrayList<>();
+        new ClusterRestore(testing.clusterDirectory, lines::add).confirmRestore(topologyFile, isDryRun);
+        return lines;
+    }
+
+    /** Restores a node as an undeclared disk image does, which leaves no evidence on the node itself. */
+    void restoreImage(String name) throws IOException {
+        restoreNode(name);
+        new RestoreDetector(testing.clusterDirectory.getNodeDirectory(name).resolve(ClusterDirectory.BOOTSTRAP_MARKER))
+                .confirmState();
     }
 
     String submitQuery() throws Exception {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.CatalogSnapshot;
+import dev.carpool.core.config.ChangeId;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.Revocations;
 import dev.carpool.core.config.Topology;
@@ -27,6 +28,10 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Command.Expire.class),
     @JsonSubTypes.Type(Command.ChangeMembership.class),
     @JsonSubTypes.Type(Command.ChangeCatalog.class),
+    @JsonSubTypes.Type(Command.ReportRestore.class),
+    @JsonSubTypes.Type(Command.ReportChange.class),
+    @JsonSubTypes.Type(Command.ConfirmRestore.class),
+    @JsonSubTypes.Type(Command.ReportSites.class),
     @JsonSubTypes.Type(Command.Barrier.class)
 })
 public sealed interface Command {
@@ -47,20 +52,48 @@ public sealed interface Command {
     /**
      * Replaces the membership if it is at expectedVersion, which is 0 before the first. The new version is at least
      * minVersion, and its sites apply above every snapshot that has been answered.
+     *
+     * @param nonce the {@link ChangeId#nonce}; 0 in entries that predate it
      */
     record ChangeMembership(
             long expectedVersion,
             long minVersion,
             Topology topology,
             List<NodeAddress> leavingCoordinators,
-            IntRanges sites)
-            implements Command {}
+            IntRanges sites,
+            long nonce)
+            implements Command {
+        public ChangeMembership(
+                long expectedVersion,
+                long minVersion,
+                Topology topology,
+                List<NodeAddress> leavingCoordinators,
+                IntRanges sites) {
+            this(expectedVersion, minVersion, topology, leavingCoordinators, sites, ChangeId.createNonce());
+        }
+    }
 
     /**
      * Sets the first catalog, or a descendant of the current one. A descendant also advances the membership's
      * version, which fences the attempts that were compiled with the old catalog.
      */
-    record ChangeCatalog(CatalogSnapshot catalog) implements Command {}
+    record ChangeCatalog(CatalogSnapshot catalog, long nonce) implements Command {
+        public ChangeCatalog(CatalogSnapshot catalog) {
+            this(catalog, ChangeId.createNonce());
+        }
+    }
+
+    /** Suspends the cluster, whose logs were restored to storedTerm or lost, unless an operator has confirmed that in a later term. */
+    record ReportRestore(long storedTerm) implements Command {}
+
+    /** Suspends the cluster unless the log covers a change that nodeName has stored. */
+    record ReportChange(String nodeName, ChangeId change) implements Command {}
+
+    /** Ends a suspension and starts an epoch, if the change of the membership applies. See {@link RestoreState}. */
+    record ConfirmRestore(ChangeMembership change, boolean confirmsSites) implements Command {}
+
+    /** Records that sites have connected in the epoch of epochVersion, and have no later catalog than the log. */
+    record ReportSites(long epochVersion, IntRanges sites) implements Command {}
 
     /** Cancels a query that has no outcome yet. */
     record Cancel(long queryId, long cancelledAtMs) implements Command {}

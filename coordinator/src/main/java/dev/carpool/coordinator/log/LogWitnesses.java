@@ -1,13 +1,12 @@
 package dev.carpool.coordinator.log;
 
 import dev.carpool.coordinator.log.RecoveryGate.PeerPosition;
-import dev.carpool.core.CarpoolException;
-import dev.carpool.core.ErrorCode;
 import dev.carpool.protocol.CommitMark;
 import dev.carpool.protocol.HubWitness;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -36,6 +35,7 @@ final class LogWitnesses {
     private final RecoveryGate gate;
     private final PeerPosition own;
     private final boolean isNew;
+    private final boolean isRestored;
     private final long startNanos;
     private final Map<String, Report> reportsByPeer = new HashMap<>();
     private final Map<String, HubWitness.Marks> marksByHub = new HashMap<>();
@@ -43,6 +43,7 @@ final class LogWitnesses {
     private long firstMarkNanos;
     private long lastNewPeerNanos;
     private boolean isRefused;
+    private boolean hasIntactMark;
     private boolean isLossAccepted;
     private boolean isLossHarmless;
 
@@ -52,25 +53,31 @@ final class LogWitnesses {
      * @param isLossAccepted whether an operator has told it to go on without the entries that no log has
      * @param minQueryId the lower bound of the ids that it assigns
      * @param contradictsSnapshot whether it leads, and its log lacks the last entry of the caller's snapshot
+     * @param isRestored whether its files come from a backup, and it has not caught up since
+     * @param storedTerm the term of the last entry that it had when it started
      */
     record Report(
             PeerPosition position,
             boolean hasCaughtUp,
             boolean isLossAccepted,
             long minQueryId,
-            boolean contradictsSnapshot) {}
+            boolean contradictsSnapshot,
+            boolean isRestored,
+            long storedTerm) {}
 
-    /** {@code isNew} is set for a node with neither a log nor a marker. */
+    /** {@code isNew} is set for a node with neither a log nor a marker, and {@code isRestored} for one whose files come from a backup. */
     LogWitnesses(
             Supplier<Set<String>> peerNames,
             RecoveryGate gate,
             PeerPosition own,
             boolean isNew,
+            boolean isRestored,
             LongSupplier nanoClock) {
         this.peerNames = peerNames;
         this.gate = gate;
         this.own = own;
         this.isNew = isNew;
+        this.isRestored = isRestored;
         this.nanoClock = nanoClock;
         startNanos = nanoClock.getAsLong();
     }
@@ -83,10 +90,12 @@ final class LogWitnesses {
     }
 
     /** Records a hub's first mark. Later ones could only raise the bound needlessly. */
-    synchronized void addMark(String hubName, int currentHubCount, HubWitness.Marks mark) {
+    synchronized void addMark(String hubName, int currentHubCount, HubWitness.Marks mark, boolean isHubRestored) {
         firstMarkNanos = marksByHub.isEmpty() ? nanoClock.getAsLong() : firstMarkNanos;
         hubCount = currentHubCount;
-        marksByHub.putIfAbsent(hubName, mark);
+        if (marksByHub.putIfAbsent(hubName, mark) == null) {
+            hasIntactMark |= !isHubRestored && !mark.equals(HubWitness.Marks.NONE);
+        }
     }
 
     /** Records that a running node does not know this coordinator, which shows that a cluster exists without it. */
@@ -120,8 +129,8 @@ final class LogWitnesses {
             return isLossAccepted || isLossHarmless
                     ? Optional.empty()
                     : Optional.of(
-                            "No coordinator's query log reaches index %d of term %d, which the hubs have seen. Start the coordinators on their latest data, or give up the later queries and views: POST /v1/recovery with {\"mode\": \"accept\"} to a coordinator"
-                                    .formatted(getMark().getIndex(), getMark().getTerm()));
+                            "No coordinator's query log reaches index %d of term %d, which the hubs have seen. Start the coordinators on their latest data, or give up the later queries and views. %s"
+                                    .formatted(getMark().getIndex(), getMark().getTerm(), getAdvice()));
         }
         return reachesMark() && (gate.hasEnoughPositions() || isTrusted)
                 ? Optional.empty()
@@ -130,14 +139,41 @@ final class LogWitnesses {
                                 .formatted(getMissingPeers()));
     }
 
-    /** Goes on without the entries that no log has, or throws OBJECT_NOT_IN_PREREQUISITE_STATE if some log may have them. */
+    /** Goes on without the entries that no log has. It does nothing while some log may have them. */
     synchronized void acceptLoss() {
-        if (!isLost()) {
-            throw new CarpoolException(
-                    ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                    findWaitReason().orElse("The query log needs no recovery"));
-        }
-        isLossAccepted = true;
+        isLossAccepted |= isLost();
+    }
+
+    /** Returns whether the node waits only for {@link #acceptLoss}. */
+    synchronized boolean needsAcceptance() {
+        return isLost() && findWaitReason().isPresent();
+    }
+
+    /**
+     * Returns the command that suspends the cluster, unless intact witnesses confirm the log. Call it once the node may join the
+     * group. A minority of lost logs leaves an intact copy of each entry. A majority needs the mark of an intact hub and, after
+     * a restore, an intact log that is the newest.
+     */
+    synchronized Optional<Command.ReportRestore> findUnconfirmedRestore() {
+        List<PeerPosition> positions = streamPositions().toList();
+        long lostCount = positions.stream().filter(PeerPosition::hasLostState).count();
+        boolean isNewestIntact = positions.stream()
+                .anyMatch(position ->
+                        !position.hasLostState() && position.getLastEntry().equals(getNewestEntry()));
+        boolean isUnconfirmed = isRestored || reportsByPeer.values().stream().anyMatch(Report::isRestored)
+                ? 2 * lostCount > peerNames.get().size() + 1 && !(hasIntactMark && isNewestIntact)
+                : lostCount == positions.size() && !isNew && !hasIntactMark;
+        long storedTerm =
+                reportsByPeer.values().stream().mapToLong(Report::storedTerm).reduce(own.lastEntryTerm(), Math::max);
+        return isLossAccepted || isUnconfirmed ? Optional.of(new Command.ReportRestore(storedTerm)) : Optional.empty();
+    }
+
+    /** Returns what an operator can run to confirm a lost or restored log. */
+    synchronized String getAdvice() {
+        return QueryLog.RESTORE_ADVICE
+                + (hasIntactMark && (isLost() || findUnconfirmedRestore().isPresent())
+                        ? ". To keep the hubs' nodes and users instead, POST /v1/recovery with {\"mode\": \"accept\"} to a coordinator"
+                        : "");
     }
 
     synchronized boolean isLossAccepted() {
@@ -208,8 +244,12 @@ final class LogWitnesses {
         return TermIndex.valueOf(mark.term(), mark.index());
     }
 
+    private Stream<PeerPosition> streamPositions() {
+        return Stream.concat(Stream.of(own), reportsByPeer.values().stream().map(Report::position));
+    }
+
     private TermIndex getNewestEntry() {
-        return Stream.concat(Stream.of(own), reportsByPeer.values().stream().map(Report::position))
+        return streamPositions()
                 .map(PeerPosition::getLastEntry)
                 .max(Comparator.naturalOrder())
                 .orElseThrow();

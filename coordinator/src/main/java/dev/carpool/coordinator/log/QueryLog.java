@@ -6,6 +6,7 @@ import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
+import dev.carpool.core.config.RestoreDetector;
 import dev.carpool.core.config.Topology;
 import dev.carpool.protocol.CommitMark;
 import dev.carpool.protocol.HubWitness;
@@ -34,6 +35,13 @@ import org.slf4j.LoggerFactory;
 
 /** The replicated log of submissions and outcomes, as one coordinator sees it. */
 public final class QueryLog implements AutoCloseable {
+    /** Part of every message that asks for the confirmation of a restore. */
+    public static final String RESTORE_ADVICE =
+            "Run carpool cluster confirm-restore --directory DIR, for a deployment with --topology FILE";
+
+    public static final String RESTORED_REPLICA_REASON =
+            "This coordinator was restored, and is catching up with the query log";
+
     private static final Duration MIN_APPEND_TIMEOUT = Duration.ofSeconds(8);
     private static final int ELECTION_TIMEOUTS_PER_APPEND = 13;
     private static final Logger LOG = LoggerFactory.getLogger(QueryLog.class);
@@ -51,13 +59,18 @@ public final class QueryLog implements AutoCloseable {
     private final String nodeName;
     private final OutcomeListener outcomeListener;
     private final ProgressMarker marker;
+    private final RestoreDetector restoreDetector;
     private final RaftNode raft;
     private final CommandBatcher batcher;
     private final Thread recoveryThread =
             Thread.ofPlatform().daemon().name("query-log-monitor").unstarted(this::runMonitor);
     private volatile @Nullable String waitReason = "Reading the query log";
     private volatile @Nullable String startFailure;
-    private volatile boolean hasCaughtUp;
+    private final CompletableFuture<Boolean> catchUpCompletion = new CompletableFuture<>();
+
+    /** Set while this replica is known to be restored or lost, until it has caught up. */
+    private volatile boolean isRestored;
+
     private long appliedIndex = -1;
 
     /**
@@ -104,8 +117,15 @@ public final class QueryLog implements AutoCloseable {
         this.topology = topology;
         this.outcomeListener = outcomeListener;
         marker = new ProgressMarker(config.bootstrapMarker());
+        restoreDetector = new RestoreDetector(config.bootstrapMarker());
+        isRestored = restoreDetector.isRestored();
         raft = new RaftNode(
-                config, topology, new RatisStateMachine(table, new ApplyListener(), snapshotEntryCount), marker);
+                config,
+                topology,
+                new RatisStateMachine(table, new ApplyListener(), snapshotEntryCount),
+                marker,
+                isRestored);
+        restoreDetector.renewStamp();
         batcher = new CommandBatcher(raft);
     }
 
@@ -131,6 +151,12 @@ public final class QueryLog implements AutoCloseable {
      * command may still commit.
      */
     public CompletableFuture<?> append(Command command) {
+        Optional<String> refusal = command instanceof Command.Submit || command instanceof Command.ChangeViews
+                ? findRestoreReason()
+                : Optional.empty();
+        if (refusal.isPresent()) {
+            return CompletableFuture.failedFuture(new CarpoolException(ErrorCode.CANNOT_CONNECT_NOW, refusal.get()));
+        }
         return batcher.append(command, appendTimeout)
                 .thenCompose(this::awaitApplied)
                 .orTimeout(appendTimeout.toNanos(), TimeUnit.NANOSECONDS)
@@ -185,8 +211,8 @@ public final class QueryLog implements AutoCloseable {
     }
 
     /** Records an entry that a hub knows to be committed. Until it has caught up, this node elects no log without it. It may block. */
-    public void addCommitMark(String hubName, int hubCount, HubWitness.Marks marks) {
-        raft.getWitnesses().addMark(hubName, hubCount, marks);
+    public void addCommitMark(String hubName, int hubCount, HubWitness.Marks marks, boolean isHubRestored) {
+        raft.getWitnesses().addMark(hubName, hubCount, marks, isHubRestored);
         CommitMark mark = marks.lastEntry();
         if (findLeaderTerm().isPresent()
                 && mark.compareTo(getCommitMarks().lastEntry()) > 0
@@ -204,12 +230,51 @@ public final class QueryLog implements AutoCloseable {
         raft.getWitnesses().addRefusal();
     }
 
-    /** Starts the log without the entries that no coordinator has, or throws OBJECT_NOT_IN_PREREQUISITE_STATE. */
+    /** Returns whether this node has not joined the Raft group yet. */
+    public boolean isAwaitingWitnesses() {
+        return waitReason != null;
+    }
+
+    /** Returns whether the log does not start before {@link #acceptLoss}, since every replica lacks entries that a hub has seen. */
+    public boolean isLost() {
+        return isAwaitingWitnesses() && raft.getWitnesses().needsAcceptance();
+    }
+
+    /** Gives up any entries that no coordinator has, and then behaves like {@link #awaitCatchUp}. */
     public void acceptLoss() {
-        if (waitReason == null) {
-            throw new CarpoolException(ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE, "The query log needs no recovery");
+        if (isLost()) {
+            raft.getWitnesses().acceptLoss();
         }
-        raft.getWitnesses().acceptLoss();
+        awaitCatchUp();
+    }
+
+    /** Waits until this node has logged a restore that it has detected, and has every acknowledged entry. It throws CANNOT_CONNECT_NOW. */
+    public void awaitCatchUp() {
+        commit(new Command.Barrier());
+        if (!catchUpCompletion
+                .copy()
+                .completeOnTimeout(false, appendTimeout.toMillis(), TimeUnit.MILLISECONDS)
+                .join()) {
+            throw new CarpoolException(ErrorCode.CANNOT_CONNECT_NOW, "Catching up with the query log");
+        }
+    }
+
+    /** Returns why this node serves nothing, if that is a restore which neither peers nor an operator have confirmed. */
+    public Optional<String> findRestoreReason() {
+        if (isRestored || isLost()) {
+            return Optional.of(Objects.requireNonNullElse(waitReason, RESTORED_REPLICA_REASON));
+        }
+        // A replica that replays old entries passes through the suspensions that have ended.
+        return Optional.ofNullable(hasCaughtUp() ? table.getRestoreState().suspensionCause() : null)
+                .map(cause -> "The cluster serves nothing until its restore is confirmed: %s. %s"
+                        .formatted(cause, raft.getWitnesses().getAdvice()));
+    }
+
+    /** Throws CANNOT_CONNECT_NOW with {@link #findRestoreReason}, if there is one. */
+    public void checkNotRestored() {
+        findRestoreReason().ifPresent(reason -> {
+            throw new CarpoolException(ErrorCode.CANNOT_CONNECT_NOW, reason);
+        });
     }
 
     /** Returns the {@link Command.Submit#minQueryId} of this node's submissions. */
@@ -233,7 +298,7 @@ public final class QueryLog implements AutoCloseable {
 
     /** Returns whether this node has applied everything that was acknowledged before it started. */
     public boolean hasCaughtUp() {
-        return hasCaughtUp;
+        return catchUpCompletion.isDone();
     }
 
     /** Returns the error after which this replica takes no part in the group until it is started again. */
@@ -247,7 +312,8 @@ public final class QueryLog implements AutoCloseable {
         if (isRemoved()) {
             return Optional.of("This coordinator has been removed from the cluster");
         }
-        Optional<String> reason = findFailure().or(() -> Optional.ofNullable(waitReason));
+        Optional<String> reason =
+                findFailure().or(() -> Optional.ofNullable(waitReason)).or(this::findRestoreReason);
         if (reason.isPresent()) {
             return reason;
         }
@@ -255,7 +321,7 @@ public final class QueryLog implements AutoCloseable {
             return Optional.of("The disk has stalled: the query log has completed no write for %d s"
                     .formatted(StallDetector.TIMEOUT.toSeconds()));
         }
-        if (!hasCaughtUp) {
+        if (!hasCaughtUp()) {
             return Optional.of(
                     raft.isDiskOutdated()
                             ? "The query log on disk is empty or old; waiting for the other coordinators"
@@ -272,6 +338,7 @@ public final class QueryLog implements AutoCloseable {
         } catch (IOException e) {
             LOG.warn("Cannot close the query log", e);
         }
+        restoreDetector.renewStamp();
         // An earlier interrupt could close a file that Ratis is loading.
         recoveryThread.interrupt();
     }
@@ -313,9 +380,16 @@ public final class QueryLog implements AutoCloseable {
                 waitReason = reason.get();
                 Thread.sleep(POLL_INTERVAL);
             }
+            Optional<Command.ReportRestore> restore = raft.getWitnesses().findUnconfirmedRestore();
+            if (restore.isPresent()) {
+                LOG.warn("No intact node confirms the query log. {}", RESTORE_ADVICE);
+                // The stamp keeps this fact through a crash until the log has it.
+                restoreDetector.markRestored();
+                isRestored = true;
+            }
             raft.start();
             waitReason = null;
-            catchUp();
+            catchUp(restore.isPresent() ? restore.get() : new Command.Barrier());
             while (true) {
                 raft.observeProgress();
                 Thread.sleep(POLL_INTERVAL);
@@ -330,19 +404,23 @@ public final class QueryLog implements AutoCloseable {
         }
     }
 
-    private void catchUp() throws IOException, InterruptedException {
-        CompletableFuture<?> barrier = append(new Command.Barrier());
+    private void catchUp(Command firstCommand) throws IOException, InterruptedException {
+        CompletableFuture<?> barrier = append(firstCommand);
         while (!barrier.isDone() || barrier.isCompletedExceptionally()) {
             if (barrier.isCompletedExceptionally()) {
-                barrier = append(new Command.Barrier());
+                barrier = append(firstCommand);
             }
             var _ = raft.pollWitnesses();
             raft.observeProgress();
             Thread.sleep(POLL_INTERVAL);
         }
         marker.startRecording(0);
+        if (isRestored) {
+            restoreDetector.confirmState();
+        }
         raft.openGate();
-        hasCaughtUp = true;
+        catchUpCompletion.complete(true);
+        isRestored = false;
     }
 
     private CompletableFuture<Boolean> awaitApplied(long index) {
@@ -360,7 +438,7 @@ public final class QueryLog implements AutoCloseable {
     }
 
     private Duration getRecoveredAge(QueryRecord.Active query) {
-        return hasCaughtUp
+        return hasCaughtUp()
                 ? Duration.ZERO
                 : RecoveredQueries.getUsedTimeout(query.submission(), System.currentTimeMillis());
     }

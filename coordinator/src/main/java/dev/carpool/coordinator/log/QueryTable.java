@@ -4,6 +4,7 @@ import dev.carpool.coordinator.log.QueryRecord.Active;
 import dev.carpool.coordinator.log.QueryRecord.Finished;
 import dev.carpool.coordinator.schedule.ResultHandle;
 import dev.carpool.core.catalog.CatalogSnapshot;
+import dev.carpool.core.config.ChangeId;
 import dev.carpool.core.config.Membership;
 import dev.carpool.core.config.User;
 import java.util.HashMap;
@@ -34,6 +35,7 @@ public final class QueryTable {
     private UserState users = UserState.INITIAL;
     private volatile SessionState sessions = SessionState.INITIAL;
     private ViewState views = ViewState.INITIAL;
+    private volatile RestoreState restoreState = RestoreState.createInitial(0);
     private long expiredCount;
     private long latestAnsweredVersion;
     private @Nullable Membership membership;
@@ -51,6 +53,7 @@ public final class QueryTable {
             @Nullable UserState users,
             @Nullable SessionState sessions,
             @Nullable ViewState views,
+            @Nullable RestoreState restoreState,
             @Nullable Membership membership,
             @Nullable CatalogSnapshot catalog) {}
 
@@ -88,7 +91,23 @@ public final class QueryTable {
                 yield Optional.empty();
             }
             case Command.ChangeCatalog change -> {
-                changeCatalog(change.catalog());
+                changeCatalog(change.catalog(), change.nonce());
+                yield Optional.empty();
+            }
+            case Command.ReportRestore report -> {
+                restoreState = restoreState.applyReport(report);
+                yield Optional.empty();
+            }
+            case Command.ReportChange report -> {
+                restoreState = restoreState.applyReport(report);
+                yield Optional.empty();
+            }
+            case Command.ReportSites report -> {
+                restoreState = restoreState.applyReport(report);
+                yield Optional.empty();
+            }
+            case Command.ConfirmRestore confirmation -> {
+                confirmRestore(confirmation, term);
                 yield Optional.empty();
             }
             case Command.Barrier _ -> Optional.empty();
@@ -107,6 +126,10 @@ public final class QueryTable {
     /** Returns the membership, once the first leader has committed it. */
     public synchronized Optional<Membership> findMembership() {
         return Optional.ofNullable(membership);
+    }
+
+    public RestoreState getRestoreState() {
+        return restoreState;
     }
 
     /** Returns the catalog, once a leader has committed it. */
@@ -176,6 +199,7 @@ public final class QueryTable {
                 users,
                 sessions,
                 views,
+                restoreState,
                 membership,
                 catalog);
     }
@@ -193,6 +217,8 @@ public final class QueryTable {
         expiredCount = snapshot.expiredCount();
         latestAnsweredVersion = snapshot.latestAnsweredVersion();
         membership = snapshot.membership();
+        restoreState =
+                Objects.requireNonNullElse(snapshot.restoreState(), RestoreState.createInitial(getMembershipVersion()));
         catalog = snapshot.catalog();
         snapshot.active().forEach(this::addActive);
         for (Finished query : snapshot.finished()) {
@@ -269,10 +295,25 @@ public final class QueryTable {
                             change.leavingCoordinators(),
                             change.sites(),
                             latestAnsweredVersion);
+            restoreState = restoreState.addChange(new ChangeId(version, change.nonce()));
         }
     }
 
-    private void changeCatalog(CatalogSnapshot next) {
+    private void confirmRestore(Command.ConfirmRestore confirmation, long term) {
+        Command.ChangeMembership change = confirmation.change();
+        if (change.expectedVersion() == getMembershipVersion()) {
+            changeMembership(change);
+            restoreState = new RestoreState(
+                    getMembershipVersion(),
+                    List.of(change.nonce()),
+                    term,
+                    change.sites(),
+                    confirmation.confirmsSites(),
+                    null);
+        }
+    }
+
+    private void changeCatalog(CatalogSnapshot next, long nonce) {
         if (catalog == null) {
             catalog = next;
         } else if (membership != null && next.version() > catalog.version() && next.descendsFrom(catalog.computeId())) {
@@ -282,7 +323,8 @@ public final class QueryTable {
                     0,
                     membership.topology(),
                     membership.leavingCoordinators(),
-                    membership.getSites()));
+                    membership.getSites(),
+                    nonce));
         }
     }
 

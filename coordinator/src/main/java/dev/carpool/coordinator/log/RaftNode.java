@@ -102,7 +102,12 @@ final class RaftNode implements AutoCloseable {
     private record Running(RaftServer.Division division, ElectionTimer electionTimer, StallDetector stallDetector) {}
 
     /** Reads the stored log and reports it to the peers. The node takes no part in the group before {@link #start}. */
-    RaftNode(NodeConfig config, LiveTopology topology, RatisStateMachine stateMachine, ProgressMarker marker)
+    RaftNode(
+            NodeConfig config,
+            LiveTopology topology,
+            RatisStateMachine stateMachine,
+            ProgressMarker marker,
+            boolean isRestored)
             throws IOException {
         this.config = config;
         this.topology = topology;
@@ -118,8 +123,9 @@ final class RaftNode implements AutoCloseable {
                         "%s, and no other coordinator has a copy. Restore the node from a backup, or delete %s to give up its queries and views"
                                 .formatted(stored.damage(), getDirectory(config)));
             }
-            isNew = stored.lastEntry().getIndex() < 0 && stored.damage() == null && !marker.exists();
-            isDiskOutdated = stored.lastEntry().getIndex() < 0
+            isNew = stored.lastEntry().getIndex() < 0 && stored.damage() == null && !marker.exists() && !isRestored;
+            isDiskOutdated = isRestored
+                    || stored.lastEntry().getIndex() < 0
                     || marker.isAheadOf(stored.lastEntry().getIndex());
         } catch (IOException | RuntimeException e) {
             peers.close();
@@ -132,7 +138,7 @@ final class RaftNode implements AutoCloseable {
         }
         gate = new RecoveryGate(peers::getPeerNames);
         transport = new RaftTransport(peers, gate, new InetSocketAddress(config.listenHost(), 0));
-        witnesses = new LogWitnesses(peers::getPeerNames, gate, getPosition(), isNew, System::nanoTime);
+        witnesses = new LogWitnesses(peers::getPeerNames, gate, getPosition(), isNew, isRestored, System::nanoTime);
         peers.getHandlers()
                 .register(
                         GET_POSITION,
@@ -141,7 +147,9 @@ final class RaftNode implements AutoCloseable {
                                 hasCaughtUp,
                                 witnesses.isLossAccepted() && !hasCaughtUp,
                                 getOwnMinQueryId(),
-                                contradictsSnapshot(request)));
+                                contradictsSnapshot(request),
+                                isRestored && !hasCaughtUp,
+                                stored.lastEntry().getTerm()));
     }
 
     /** Loads the log and joins the group, with the recovery gate closed. */

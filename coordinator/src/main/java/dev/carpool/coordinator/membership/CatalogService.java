@@ -4,12 +4,14 @@ import dev.carpool.coordinator.log.Command;
 import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.catalog.LiveCatalog;
 import dev.carpool.core.catalog.SchemaChange;
 import dev.carpool.core.catalog.SchemaDrops;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.config.LiveTopology;
+import dev.carpool.core.config.Membership;
 import dev.carpool.protocol.HubCaller;
 import dev.carpool.transport.rpc.FindSiteCatalog;
 import java.time.Duration;
@@ -18,12 +20,18 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Records the catalog in the query log, and keeps this coordinator's catalog equal to the logged one. */
 public final class CatalogService {
     private static final Duration HUB_TIMEOUT = Duration.ofSeconds(2);
+
+    /** The time in which a connected site reports. */
+    private static final Duration SITE_REPORT_TIMEOUT = Duration.ofSeconds(3);
+
+    private static final Duration SITE_REPORT_POLL_INTERVAL = Duration.ofMillis(50);
 
     private final LiveCatalog catalog;
     private final QueryLog log;
@@ -55,6 +63,7 @@ public final class CatalogService {
     /** Waits until this node has applied everything that was acknowledged before the call, the catalog included. */
     public void synchronizeWithLeader() {
         log.commit(new Command.Barrier());
+        log.checkNotRestored();
         var _ = applyLoggedCatalog();
     }
 
@@ -66,7 +75,7 @@ public final class CatalogService {
         CatalogSnapshot current = getCatalog();
         CatalogSnapshot next = findSiteCatalog(current)
                 .map(siteCatalog -> checkSiteCatalog(siteCatalog, declaredTables))
-                .orElseGet(() -> SchemaChange.derive(current, declaredTables).catalog());
+                .orElseGet(() -> deriveCatalog(current, declaredTables));
         if (current.version() == expectedVersion) {
             List<String> drops = SchemaDrops.listDrops(current.tables(), next);
             if (!allowsDrop && !drops.isEmpty()) {
@@ -85,6 +94,33 @@ public final class CatalogService {
                             .formatted(expectedVersion, result.version()));
         }
         return result;
+    }
+
+    /** Derives a successor. After a restore, that needs a report from each site, since one with a later catalog would refuse it. */
+    private CatalogSnapshot deriveCatalog(CatalogSnapshot current, List<TableSchema> declaredTables) {
+        CatalogSnapshot next = SchemaChange.derive(current, declaredTables).catalog();
+        long deadlineNanos = System.nanoTime() + SITE_REPORT_TIMEOUT.toNanos();
+        while (!next.equals(current) && !getUnreportedSites().isEmpty()) {
+            if (System.nanoTime() - deadlineNanos > 0) {
+                throw new CarpoolException(
+                        ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "The schema change is refused, and nothing was altered. site_ids=%s have not reported since the restore, and may have a later schema. Let them connect, or remove them"
+                                .formatted(getUnreportedSites().stream().boxed().toList()));
+            }
+            LockSupport.parkNanos(SITE_REPORT_POLL_INTERVAL.toNanos());
+        }
+        NameReuseCheck.checkChange(current, next, topology.get(), hubs);
+        return next;
+    }
+
+    private IntRanges getUnreportedSites() {
+        return log.getTable()
+                .getRestoreState()
+                .unreportedSites()
+                .intersect(log.getTable()
+                        .findMembership()
+                        .map(Membership::getSites)
+                        .orElse(IntRanges.EMPTY));
     }
 
     /** Returns a connected site's later version of the catalog, which the coordinators and hubs have lost in a restore. */

@@ -3,6 +3,7 @@ package dev.carpool.coordinator.membership;
 import dev.carpool.coordinator.CoordinatorPeers;
 import dev.carpool.coordinator.log.Command;
 import dev.carpool.coordinator.log.QueryLog;
+import dev.carpool.coordinator.log.RestoreState;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
@@ -16,9 +17,7 @@ import dev.carpool.protocol.HubCaller;
 import dev.carpool.protocol.HubWitness;
 import dev.carpool.protocol.PublishTopology;
 import java.time.Duration;
-import java.time.Instant;
 import java.time.InstantSource;
-import java.time.temporal.ChronoUnit;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -43,12 +42,11 @@ public final class MembershipService implements AutoCloseable {
     private final TopologyPublisher publisher;
     private final ResultCopies resultCopies;
     private final CatalogService catalog;
-    private final InstantSource clock;
+
     private final Thread thread =
             Thread.ofPlatform().daemon().name("membership").unstarted(this::runSteps);
-    private final LostSites lostSites = new LostSites();
-    private volatile boolean hasHubReplied;
-    private volatile boolean hasHubAwaitedSites;
+    private final RestoreEvidence evidence;
+    private final RestoreService restores;
     private CompletableFuture<?> pendingChange = CompletableFuture.completedFuture(true);
     private CompletableFuture<?> pendingVoterChange = CompletableFuture.completedFuture(true);
 
@@ -62,7 +60,8 @@ public final class MembershipService implements AutoCloseable {
         this.config = config;
         this.topology = topology;
         this.log = log;
-        this.clock = clock;
+        evidence = new RestoreEvidence(config.name(), topology);
+        restores = new RestoreService(log, topology, evidence, clock);
         catalog = new CatalogService(LiveCatalog.from(config.catalog()), log, topology, hubs);
         resultCopies = new ResultCopies(hubs);
         publisher = new TopologyPublisher(hubs, peers);
@@ -74,37 +73,29 @@ public final class MembershipService implements AutoCloseable {
         return catalog;
     }
 
-    public HubWitness.Request createHubRequest(HubWitness.Marks marks) {
-        long version = topology.getVersioned().version();
-        IntRanges countedSites = log.getTable()
-                .findMembership()
-                .filter(logged -> logged.version() == version)
-                .map(Membership::getSites)
-                .orElse(IntRanges.EMPTY);
-        return new HubWitness.Request(marks, version, catalog.getNewestVersion(), countedSites);
+    public RestoreService getRestoreService() {
+        return restores;
     }
 
-    /** Records a hub's newer topology and catalog. If the log lacks them, it was lost or restored, and the leader adds them. */
-    public void addHubReply(HubWitness.Reply reply) {
+    public HubWitness.Request createHubRequest(HubWitness.Marks marks) {
+        boolean isPublishing = log.findLeaderTerm().isPresent() && isLogCurrent();
+        return new HubWitness.Request(
+                marks,
+                topology.getVersioned().version(),
+                catalog.getNewestVersion(),
+                isPublishing ? evidence.createPublication(log.getTable().getRestoreState()) : null);
+    }
+
+    /** Records a hub's newer topology and catalog, and the changes that it and its sites have stored. */
+    public void addHubReply(String hubName, HubWitness.Reply reply) {
         Optional.ofNullable(reply.newerTopology()).ifPresent(topology::update);
         Optional.ofNullable(reply.newerCatalog()).ifPresent(catalog::addHubCatalog);
-        lostSites.addHubReply(reply);
-        hasHubReplied = true;
-        if (!reply.isAwaitingSites()) {
-            hasHubAwaitedSites = true;
-        }
+        evidence.addHubReply(hubName, reply);
     }
 
-    /** Returns whether a hub has heard from the running sites, and the log has every topology and catalog that the hubs have reported. */
+    /** Returns whether a hub has heard from the running sites, and the log has every change that a node has reported. */
     public boolean isReconciled() {
-        return hasHubAwaitedSites
-                && catalog.findLostCatalog().isEmpty()
-                && log.getTable()
-                        .findMembership()
-                        .filter(logged ->
-                                logged.version() >= topology.getVersioned().version())
-                        .filter(logged -> lostSites.findChange(logged).isEmpty())
-                        .isPresent();
+        return evidence.hasHubAwaitedSites() && catalog.findLostCatalog().isEmpty() && isLogCurrent();
     }
 
     /** Returns a status that includes every change acknowledged before the call. */
@@ -119,16 +110,14 @@ public final class MembershipService implements AutoCloseable {
      */
     public MembershipStatus changeTopology(long expectedVersion, Topology requested) {
         Membership current = getStatus().membership();
+        log.checkNotRestored();
         if (current.version() == expectedVersion && !current.topology().equals(requested)) {
             TopologyChecks.checkChange(current.getConnectedTopology(), requested);
             resultCopies.checkRemoval(
                     log.getTable().getResults(),
                     Topology.getNames(current.topology().hubs()),
                     Topology.getNames(requested.hubs()));
-            Set<String> names = Topology.getNames(requested.coordinators());
-            List<NodeAddress> leaving = current.getConnectedTopology().coordinators().stream()
-                    .filter(node -> !names.contains(node.name()))
-                    .toList();
+            List<NodeAddress> leaving = current.getCoordinatorsOutside(requested);
             log.commit(
                     createChange(current, requested, leaving, current.getSites().intersect(requested.getSiteIds())));
         }
@@ -145,6 +134,13 @@ public final class MembershipService implements AutoCloseable {
     @Override
     public void close() {
         thread.interrupt();
+    }
+
+    private boolean isLogCurrent() {
+        return log.hasCaughtUp()
+                && log.findRestoreReason().isEmpty()
+                && log.getTable().findMembership().isPresent()
+                && evidence.findLostChange(log.getTable().getRestoreState()).isEmpty();
     }
 
     private Membership getMembership() {
@@ -164,14 +160,8 @@ public final class MembershipService implements AutoCloseable {
         return names;
     }
 
-    private Command createChange(Membership current, Topology next, List<NodeAddress> leaving, IntRanges sites) {
-        // The change must rank above the sites' signed versions even if the clock is behind them.
-        long minVersion = Math.max(getNowMicros(), lostSites.getNewestVersion() + 1);
-        return new Command.ChangeMembership(current.version(), minVersion, next, leaving, sites);
-    }
-
-    private long getNowMicros() {
-        return ChronoUnit.MICROS.between(Instant.EPOCH, clock.instant());
+    private static Command createChange(Membership current, Topology next, List<NodeAddress> leaving, IntRanges sites) {
+        return new Command.ChangeMembership(current.version(), 0, next, leaving, sites);
     }
 
     private void runSteps() {
@@ -190,66 +180,60 @@ public final class MembershipService implements AutoCloseable {
     }
 
     private void runStep() {
-        boolean isLeader = log.findLeaderTerm().isPresent();
-        Membership current = log.getTable().findMembership().orElse(null);
-        LiveTopology.Versioned newest = topology.getVersioned();
-        if (current == null || newest.version() > current.version()) {
-            // The first version could replace a topology that only the hubs have.
-            if (isLeader && pendingChange.isDone() && hasHubReplied) {
-                pendingChange = log.append(new Command.ChangeMembership(
-                        current == null ? 0 : current.version(),
-                        // The log and the hubs may be restored or new, so this must stay below the sites' signed
-                        // versions.
-                        newest.version() + 1,
-                        newest.topology(),
-                        List.of(),
-                        newest.topology().getSiteIds().subtract(newest.joiningSites())));
-            }
+        // A replica that replays old entries would otherwise disconnect from the current leader.
+        if (!log.hasCaughtUp() || log.findRestoreReason().isPresent()) {
             return;
         }
-        // A replica that replays old entries would otherwise disconnect from the current leader.
-        if (!log.hasCaughtUp()) {
+        boolean isLeader = log.findLeaderTerm().isPresent();
+        if (isLeader && pendingChange.isDone()) {
+            findNextCommand().ifPresent(command -> pendingChange = log.append(command));
+        }
+        Membership current = log.getTable().findMembership().orElse(null);
+        if (current == null) {
             return;
         }
         // Publishing sends the catalog too, so a hub that has this membership version also has its catalog.
         catalog.runStep(isLeader);
         LiveTopology.Versioned versioned = new LiveTopology.Versioned(
-                current.version(),
-                current.getConnectedTopology(),
-                current.getJoiningSites(),
-                current.getRemovedSites());
+                current.version(), current.getConnectedTopology(), current.getJoiningSites());
         topology.update(versioned);
         publisher.publish(versioned);
-        // A completed change outranks every signed version, so the sites must have reported theirs before it.
-        if (isLeader && pendingChange.isDone() && hasHubAwaitedSites) {
-            lostSites
-                    .findChange(current)
-                    .ifPresentOrElse(change -> addLostSites(current, change), () -> completeChange(current));
-        }
         if (isLeader && pendingVoterChange.isDone()) {
             findNextVoters(current.topology().coordinators(), log.getVoters(), getReachableNodes(current))
                     .ifPresent(voters -> changeVoters(current, voters));
         }
     }
 
-    private void addLostSites(Membership current, Command.ChangeMembership change) {
-        LOG.warn(
-                "The sites know a later membership than the restored query log: added_site_ids={}, removed_site_ids={}",
-                change.sites().subtract(current.getSites()).stream().boxed().toList(),
-                current.getSites().subtract(change.sites()).stream().boxed().toList());
-        pendingChange = log.append(change);
+    /** Returns what the leader must log next: evidence of a restore, the first membership, or the progress of the sites and voters. */
+    private Optional<? extends Command> findNextCommand() {
+        // Read first, so that the evidence includes this reply.
+        boolean hasHubReplied = evidence.hasHubReplied();
+        RestoreState state = log.getTable().getRestoreState();
+        Optional<Command.ReportChange> lostChange = evidence.findLostChange(state);
+        if (lostChange.isPresent() || !hasHubReplied) {
+            return lostChange;
+        }
+        Membership current = log.getTable().findMembership().orElse(null);
+        if (current == null) {
+            Topology configured = topology.get();
+            return Optional.of(new Command.ChangeMembership(0, 0, configured, List.of(), configured.getSiteIds()));
+        }
+        IntRanges reportedSites = evidence.getReportedSites(state);
+        return reportedSites.isEmpty()
+                ? findCompletion(current)
+                : Optional.of(new Command.ReportSites(state.epochVersion(), reportedSites));
     }
 
-    private void completeChange(Membership current) {
+    private Optional<Command> findCompletion(Membership current) {
         IntRanges readySites = current.getJoiningSites().intersect(publisher.getConnectedSites());
         Set<String> voters = log.getVoters();
         List<NodeAddress> leaving = current.leavingCoordinators().stream()
                 .filter(node -> voters.contains(node.name()) || !pendingVoterChange.isDone())
                 .toList();
-        if (!readySites.isEmpty() || !leaving.equals(current.leavingCoordinators())) {
-            pendingChange = log.append(createChange(
-                    current, current.topology(), leaving, current.getSites().union(readySites)));
-        }
+        return readySites.isEmpty() && leaving.equals(current.leavingCoordinators())
+                ? Optional.empty()
+                : Optional.of(createChange(
+                        current, current.topology(), leaving, current.getSites().union(readySites)));
     }
 
     private void changeVoters(Membership current, Set<String> voters) {

@@ -37,7 +37,7 @@ final class TopologyChecks {
         require(names.size() == requested.size(), "A %s name occurs twice".formatted(role));
         // The other nodes learn of a change only from a node that they know.
         require(
-                !Collections.disjoint(names, Topology.getNames(current)),
+                current.isEmpty() || !Collections.disjoint(names, Topology.getNames(current)),
                 "At least one current %s must stay; add the new ones first".formatted(role));
         for (NodeAddress node : requested) {
             require(node.name().startsWith(role + "-"), "name=%s does not start with %s-".formatted(node.name(), role));

@@ -1,21 +1,24 @@
 package dev.carpool.coordinator.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.carpool.coordinator.log.RecoveryGate.PeerPosition;
 import dev.carpool.protocol.CommitMark;
 import dev.carpool.protocol.HubWitness.Marks;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LogWitnessesTest {
     private static final PeerPosition EMPTY = new PeerPosition(0, 0, -1, true, List.of());
     private static final PeerPosition OLD = new PeerPosition(1, 1, 5, false, List.of());
     private static final PeerPosition CURRENT = new PeerPosition(1, 1, 9, false, List.of());
+    private static final PeerPosition RESTORED = new PeerPosition(1, 1, 9, true, List.of());
     private static final Marks MARK = new Marks(new CommitMark(1, 9), new CommitMark(1, 9));
 
     private long nowNanos;
@@ -28,7 +31,7 @@ class LogWitnessesTest {
         addPeer("a", CURRENT);
         assertThat(canStartAfterAnHour()).isFalse();
 
-        witnesses.addMark("hub-1", 2, MARK);
+        witnesses.addMark("hub-1", 2, MARK, false);
 
         assertThat(canStartAfterAnHour()).isTrue();
     }
@@ -37,10 +40,11 @@ class LogWitnessesTest {
     void restoredNodeWaitsForTheLogThatReachesTheMark() {
         createNode(OLD, "a", "b");
         addPeer("a", OLD);
-        witnesses.addMark("hub-1", 2, Marks.NONE);
-        witnesses.addMark("hub-2", 2, MARK);
+        witnesses.addMark("hub-1", 2, Marks.NONE, false);
+        witnesses.addMark("hub-2", 2, MARK, false);
         assertThat(canStartAfterAnHour()).isFalse();
-        assertThatThrownBy(witnesses::acceptLoss).hasMessageContaining("[b]");
+        witnesses.acceptLoss();
+        assertThat(witnesses.findWaitReason().orElseThrow()).contains("[b]");
 
         addPeer("b", CURRENT);
 
@@ -53,7 +57,7 @@ class LogWitnessesTest {
         createNode(OLD, "a", "b");
         addPeer("a", CURRENT);
         addPeer("b", new PeerPosition(1, 1, 10, false, List.of()));
-        witnesses.addMark("hub-1", 1, MARK);
+        witnesses.addMark("hub-1", 1, MARK, false);
         nowNanos += 2 * LogWitnesses.GRACE_PERIOD.toNanos();
         assertThat(witnesses.findWaitReason()).isEmpty();
 
@@ -77,7 +81,7 @@ class LogWitnessesTest {
     void addedNodesDoNotFoundALogWhileARunningNodeRefusesThem() {
         createNode(EMPTY, "added", "running");
         addPeer("added", EMPTY);
-        witnesses.addMark("added-hub", 1, Marks.NONE);
+        witnesses.addMark("added-hub", 1, Marks.NONE, false);
         witnesses.addRefusal();
 
         assertThat(canStartAfterAnHour()).isFalse();
@@ -87,7 +91,7 @@ class LogWitnessesTest {
     void majorityOfNewNodesFoundsALog() {
         createNode(EMPTY, "a", "b");
         addPeer("a", EMPTY);
-        witnesses.addMark("hub-1", 1, Marks.NONE);
+        witnesses.addMark("hub-1", 1, Marks.NONE, false);
 
         assertThat(canStartAfterAnHour()).isTrue();
     }
@@ -95,20 +99,48 @@ class LogWitnessesTest {
     @Test
     void lossOfBarriersAloneNeedsNoOperator() {
         createNode(OLD);
-        witnesses.addMark("hub-1", 1, new Marks(new CommitMark(2, 9), new CommitMark(1, 5)));
+        witnesses.addMark("hub-1", 1, new Marks(new CommitMark(2, 9), new CommitMark(1, 5)), false);
 
         assertThat(canStartAfterAnHour()).isTrue();
         assertThat(witnesses.getMinTerm()).isGreaterThan(2);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "CURRENT, OLD, true, false",
+        "CURRENT, RESTORED, false, false",
+        "CURRENT, RESTORED, true, true",
+        "OLD, RESTORED, false, true",
+        "RESTORED, RESTORED, false, true",
+        "EMPTY, EMPTY, false, true"
+    })
+    void restoredLogNeedsAnOperatorUnlessIntactWitnessesConfirmIt(
+            String firstPeer, String secondPeer, boolean isHubRestored, boolean needsOperator) {
+        Map<String, PeerPosition> positions =
+                Map.of("EMPTY", EMPTY, "OLD", OLD, "CURRENT", CURRENT, "RESTORED", RESTORED);
+        createNode(RESTORED, "a", "b");
+        witnesses.addMark("hub-1", 1, MARK, isHubRestored);
+        addPeer("a", positions.get(firstPeer));
+        assertThat(canStartAfterAnHour()).isFalse();
+
+        addPeer("b", positions.get(secondPeer));
+
+        assertThat(canStartAfterAnHour()).isTrue();
+        assertThat(witnesses.findUnconfirmedRestore().isPresent()).isEqualTo(needsOperator);
+    }
+
     private void createNode(PeerPosition own, String... peerNames) {
         gate = new RecoveryGate(() -> Set.of(peerNames));
-        witnesses = new LogWitnesses(() -> Set.of(peerNames), gate, own, own.equals(EMPTY), () -> nowNanos);
+        witnesses = new LogWitnesses(
+                () -> Set.of(peerNames), gate, own, own.equals(EMPTY), own.equals(RESTORED), () -> nowNanos);
     }
 
     private void addPeer(String name, PeerPosition position) {
         gate.addPosition(name, position);
-        witnesses.addReport(name, new LogWitnesses.Report(position, false, false, 1, false));
+        witnesses.addReport(
+                name,
+                new LogWitnesses.Report(
+                        position, false, false, 1, false, position.equals(RESTORED), position.lastEntryTerm()));
     }
 
     private boolean canStartAfterAnHour() {

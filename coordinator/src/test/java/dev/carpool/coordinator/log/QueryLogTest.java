@@ -50,7 +50,7 @@ class QueryLogTest {
         };
         NodeConfig config = createConfig();
         try (QueryLog log = QueryLog.start(config, new LiveTopology(config), listener)) {
-            log.addCommitMark("hub-1", 1, HubWitness.Marks.NONE);
+            log.addCommitMark("hub-1", 1, HubWitness.Marks.NONE, false);
             while (!snapshotFiles.isDone()) {
                 var _ = log.append(new Command.Barrier());
                 Thread.sleep(20);
@@ -68,7 +68,8 @@ class QueryLogTest {
                     config,
                     new LiveTopology(config),
                     new RatisStateMachine(new QueryTable(), new RaftTransportTest.IgnoringListener(), 5),
-                    marker);
+                    marker,
+                    false);
             node.start();
             node.close();
 

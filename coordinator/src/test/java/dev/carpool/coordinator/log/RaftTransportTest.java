@@ -72,7 +72,8 @@ class RaftTransportTest {
                 followerConfig,
                 new LiveTopology(followerConfig),
                 stateMachine,
-                new ProgressMarker(followerConfig.bootstrapMarker()));
+                new ProgressMarker(followerConfig.bootstrapMarker()),
+                false);
         follower.start();
         follower.openGate();
         NodeConfig leaderConfig = createConfig("leader", topology);

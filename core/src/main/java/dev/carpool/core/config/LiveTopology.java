@@ -1,5 +1,6 @@
 package dev.carpool.core.config;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.carpool.core.IntRanges;
@@ -33,16 +34,16 @@ public final class LiveTopology {
 
     /**
      * A topology and the {@link Membership#version} that it belongs to; 0 for a configured one. A lost or restored query log
-     * also needs that membership's joining and removed sites, which the files of earlier releases lack.
+     * also needs that membership's joining sites, which the files of earlier releases lack.
      */
-    public record Versioned(long version, Topology topology, IntRanges joiningSites, IntRanges removedSites) {
+    @JsonIgnoreProperties("removed_sites")
+    public record Versioned(long version, Topology topology, IntRanges joiningSites) {
         public Versioned {
             joiningSites = Objects.requireNonNullElse(joiningSites, IntRanges.EMPTY);
-            removedSites = Objects.requireNonNullElse(removedSites, IntRanges.EMPTY);
         }
 
         public Versioned(long version, Topology topology) {
-            this(version, topology, IntRanges.EMPTY, IntRanges.EMPTY);
+            this(version, topology, IntRanges.EMPTY);
         }
 
         /** Returns whether this is newer than a stored topology, or has the joining sites that an earlier release omitted. */
@@ -147,10 +148,6 @@ public final class LiveTopology {
         }
         // A replaced node.json may be older or newer than the file, so the nodes of both are accepted. The lower
         // version makes the cluster send its topology again.
-        return new Versioned(
-                received.version() - 1,
-                configured.union(received.topology()),
-                received.joiningSites(),
-                received.removedSites());
+        return new Versioned(received.version() - 1, configured.union(received.topology()), received.joiningSites());
     }
 }

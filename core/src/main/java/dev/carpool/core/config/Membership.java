@@ -4,12 +4,13 @@ import dev.carpool.core.IntRanges;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
  * The nodes of a running cluster, and the sites that each snapshot version covers. The query log holds it.
  *
- * @param version grows with every change. A requested change follows the clock, and so outranks those of a lost log.
+ * @param version grows by 1 with every change. The confirmation of a restore raises it above those of the lost log.
  * @param topology the requested nodes. A site that is not yet in the last of siteSets is joining.
  * @param leavingCoordinators removed from the topology, but possibly still voting
  * @param siteSets in order of version
@@ -81,12 +82,12 @@ public record Membership(
         return topology.getSiteIds().subtract(getSites());
     }
 
-    /** Returns the sites that earlier snapshots cover, but that the topology no longer has. */
-    public IntRanges getRemovedSites() {
-        return siteSets.stream()
-                .map(SiteSet::sites)
-                .reduce(IntRanges.EMPTY, IntRanges::union)
-                .subtract(topology.getSiteIds());
+    /** Returns the current and the leaving coordinators that next does not list. */
+    public List<NodeAddress> getCoordinatorsOutside(Topology next) {
+        Set<String> names = Topology.getNames(next.coordinators());
+        return getConnectedTopology().coordinators().stream()
+                .filter(node -> !names.contains(node.name()))
+                .toList();
     }
 
     /** Returns the topology without the joining sites. */

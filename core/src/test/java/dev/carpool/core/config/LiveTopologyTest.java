@@ -52,7 +52,7 @@ class LiveTopologyTest {
         LiveTopology.Versioned earlier = new LiveTopology.Versioned(1, createTopology(FIRST));
         openTopology().update(earlier);
 
-        openTopology().update(new LiveTopology.Versioned(1, earlier.topology(), IntRanges.of(3), IntRanges.EMPTY));
+        openTopology().update(new LiveTopology.Versioned(1, earlier.topology(), IntRanges.of(3)));
         openTopology().update(earlier);
 
         assertThat(openTopology().getVersioned().joiningSites()).isEqualTo(IntRanges.of(3));

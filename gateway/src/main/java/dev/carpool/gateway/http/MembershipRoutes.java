@@ -38,7 +38,7 @@ public final class MembershipRoutes {
                         throw new CarpoolException(
                                 ErrorCode.INVALID_PARAMETER_VALUE, "mode=%s is not accept".formatted(mode));
                     }
-                    log.acceptLoss();
+                    service.getRestoreService().acceptHubConfiguration();
                     return new Recovery(mode);
                 }));
         CatalogService catalog = service.getCatalogService();
@@ -46,6 +46,7 @@ public final class MembershipRoutes {
         routes.add(
                 "GET", "/v1/catalog/latest", Access.OPERATOR, _ -> HttpResponse.json(200, catalog.getLatestCatalog()));
         routes.add("PUT", "/v1/catalog", Access.OPERATOR, request -> {
+            log.checkNotRestored();
             CatalogChange change = request.readJson(CatalogChange.class);
             return applyChange(
                     change.tables(),
@@ -54,6 +55,7 @@ public final class MembershipRoutes {
         });
         routes.add("GET", "/v1/membership", Access.OPERATOR, _ -> HttpResponse.json(200, service.getStatus()));
         routes.add("PUT", "/v1/membership", Access.OPERATOR, request -> {
+            log.checkNotRestored();
             Change change = request.readJson(Change.class);
             return applyChange(
                     change.topology(),

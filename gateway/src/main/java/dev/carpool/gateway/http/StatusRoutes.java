@@ -70,6 +70,7 @@ public final class StatusRoutes {
                 .put("active_query_count", log.getTable().getActiveCount())
                 .put("finished_query_count", log.getTable().getFinishedCount());
         try {
+            log.checkNotRestored();
             status.setAll((ObjectNode) reports.getReport(Topic.STATUS, 0));
             status.withArrayProperty("sites")
                     .removeIf(

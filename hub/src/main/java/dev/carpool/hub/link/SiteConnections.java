@@ -261,9 +261,7 @@ final class SiteConnections implements ConnectionListener {
             // If this call is lost, so is the connection, and the next one repeats it.
             LiveTopology.Versioned view = new LiveTopology.Versioned(
                     current.version(), current.topology().getSiteView(siteId));
-            var _ = connection
-                    .call(LinkProtocol.SET_HUBS, view, HANDSHAKE_TIMEOUT)
-                    .thenCompose(_ -> SignedState.TOPOLOGY.exchangeValue(connection, tls, view));
+            var _ = connection.call(LinkProtocol.SET_HUBS, view, HANDSHAKE_TIMEOUT);
         }
         return Optional.ofNullable(siteId);
     }

@@ -108,7 +108,7 @@ public final class HubLinks implements AutoCloseable {
         catalog = LiveCatalog.from(config.catalog());
         PublishCatalog.register(handlers, catalog);
         SiteUsers.register(handlers, config, users);
-        SignedState.register(handlers, config);
+        SignedState.register(handlers, config, store::confirmRestore);
         RpcOptions options = RpcOptions.of(config).withByteListener(new LedgerListener());
         dialer = new HubDialer(
                 () -> getDialedHubs(config), hub -> RpcClient.start(hub, options, handlers), this::isHubIdle);

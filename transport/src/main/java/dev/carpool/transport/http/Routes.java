@@ -56,6 +56,7 @@ public final class Routes {
     }
 
     private final List<Route> routes = new CopyOnWriteArrayList<>();
+
     private volatile TokenResolver tokenResolver = token -> Optional.of(Credentials.digestToken(token));
     private volatile Observer observer = (_, _, _, _, _) -> {};
 
@@ -78,6 +79,17 @@ public final class Routes {
     public Routes add(String method, String pattern, Access access, Handler handler) {
         routes.add(new Route(method, List.of(pattern.split("/", -1)), access, handler));
         return this;
+    }
+
+    /** Makes the routes that addRoutes adds run precondition before their handler. It throws to refuse a request. */
+    public void addWithPrecondition(Runnable precondition, Runnable addRoutes) {
+        int firstIndex = routes.size();
+        addRoutes.run();
+        routes.subList(firstIndex, routes.size())
+                .replaceAll(route -> new Route(route.method(), route.segments(), route.access(), request -> {
+                    precondition.run();
+                    return route.handler().handle(request);
+                }));
     }
 
     public void setObserver(Observer newObserver) {

@@ -4,6 +4,7 @@ import dev.carpool.core.config.TlsFiles;
 import java.io.ByteArrayInputStream;
 import java.security.GeneralSecurityException;
 import java.security.KeyException;
+import java.security.PublicKey;
 import java.security.Signature;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
@@ -37,10 +38,7 @@ record NodeSignature(String value, String certificatePath) {
             if (chain.isEmpty() || !TrustMonitor.isTrusted(chain, TrustMonitor.readAuthorities(files.caFile()))) {
                 return Optional.empty();
             }
-            Signature signature = NodeKey.createSignature(chain.getFirst().getPublicKey());
-            signature.initVerify(chain.getFirst().getPublicKey());
-            signature.update(content);
-            return signature.verify(Base64.getDecoder().decode(value))
+            return isSignedBy(chain.getFirst().getPublicKey(), content, value)
                     ? Optional.of(TlsContexts.getCommonName(chain.getFirst()))
                     : Optional.empty();
         } catch (GeneralSecurityException
@@ -48,6 +46,18 @@ record NodeSignature(String value, String certificatePath) {
                 | InvalidNameException
                 | SSLPeerUnverifiedException _) {
             return Optional.empty();
+        }
+    }
+
+    /** Returns whether value is the Base64 signature of content with the private key of publicKey. */
+    static boolean isSignedBy(PublicKey publicKey, byte[] content, String value) {
+        try {
+            Signature signature = NodeKey.createSignature(publicKey);
+            signature.initVerify(publicKey);
+            signature.update(content);
+            return signature.verify(Base64.getDecoder().decode(value));
+        } catch (GeneralSecurityException | IllegalArgumentException _) {
+            return false;
         }
     }
 

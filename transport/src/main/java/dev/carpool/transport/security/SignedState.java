@@ -2,13 +2,11 @@ package dev.carpool.transport.security;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
-import dev.carpool.core.Json;
 import dev.carpool.core.catalog.CatalogSnapshot;
-import dev.carpool.core.config.LiveTopology;
+import dev.carpool.core.config.ChangeId;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.NodeStateFile;
 import dev.carpool.core.config.TlsFiles;
-import dev.carpool.core.config.UserList;
 import dev.carpool.transport.EventLoops;
 import dev.carpool.transport.rpc.Empty;
 import dev.carpool.transport.rpc.MethodId;
@@ -16,17 +14,14 @@ import dev.carpool.transport.rpc.Priority;
 import dev.carpool.transport.rpc.RpcCaller;
 import dev.carpool.transport.rpc.RpcHandlers;
 import dev.carpool.transport.rpc.RpcMethod;
-import dev.carpool.transport.rpc.RpcOptions;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,15 +32,10 @@ import org.slf4j.LoggerFactory;
  * later changes without trusting the site: it can withhold a version, but cannot invent one.
  */
 public final class SignedState<T> {
-    public static final SignedState<LiveTopology.Versioned> TOPOLOGY =
-            new SignedState<>("topology", LiveTopology.Versioned.class, LiveTopology.Versioned::version);
-    public static final SignedState<UserList> USERS = new SignedState<>("users", UserList.class, UserList::version);
+    public static final SignedState<SiteChange> CHANGE = new SignedState<>(
+            "change", SiteChange.class, value -> value.change().version());
     public static final SignedState<CatalogSnapshot> CATALOG =
             new SignedState<>("catalog", CatalogSnapshot.class, CatalogSnapshot::version);
-
-    /** The sites that snapshots cover. */
-    public static final SignedState<LiveTopology.Versioned> SITES =
-            new SignedState<>("sites", LiveTopology.Versioned.class, LiveTopology.Versioned::version);
 
     private static final Logger LOG = LoggerFactory.getLogger(SignedState.class);
     private static final RpcMethod<ReadRequest, ReadReply> READ =
@@ -58,7 +48,8 @@ public final class SignedState<T> {
     private final Class<T> type;
     private final ToLongFunction<T> versionFunction;
 
-    record Document(String json, NodeSignature signature) {}
+    /** The log's latest change, and whether an operator's confirmation of a restore covers this site's data. */
+    public record SiteChange(ChangeId change, boolean confirmsRestore) {}
 
     record ReadRequest(String kind, long version) {}
 
@@ -67,9 +58,9 @@ public final class SignedState<T> {
      *
      * @param issuer the authority of the signer's certificate; empty for version 0
      */
-    record ReadReply(long version, String issuer, @Nullable Document document) {}
+    record ReadReply(long version, String issuer, @Nullable SignedDocument document) {}
 
-    record SignRequest(String kind, Document document) {}
+    record SignRequest(String kind, SignedDocument document) {}
 
     private SignedState(String kind, Class<T> type, ToLongFunction<T> versionFunction) {
         this.kind = kind;
@@ -77,12 +68,16 @@ public final class SignedState<T> {
         this.versionFunction = versionFunction;
     }
 
-    /** Makes a site store and return the signed versions of its configuration. */
-    public static void register(RpcHandlers handlers, NodeConfig config) {
+    /** Makes a site store and return the signed versions of its configuration. confirmRestore runs before it stores a confirming change. */
+    public static void register(RpcHandlers handlers, NodeConfig config, Runnable confirmRestore) {
         Map<String, SignedState<?>.SiteCopy> copiesByKind = new HashMap<>();
-        for (SignedState<?> state : List.of(TOPOLOGY, USERS, CATALOG, SITES)) {
-            copiesByKind.put(state.kind, state.new SiteCopy(config));
-        }
+
+        copiesByKind.put(CATALOG.kind, CATALOG.new SiteCopy(config, _ -> {}));
+        copiesByKind.put(CHANGE.kind, CHANGE.new SiteCopy(config, value -> {
+            if (value.confirmsRestore()) {
+                confirmRestore.run();
+            }
+        }));
         handlers.register(
                         READ,
                         (request, _) -> Objects.requireNonNull(copiesByKind.get(request.kind()))
@@ -105,7 +100,12 @@ public final class SignedState<T> {
         return site.call(READ, new ReadRequest(kind, version), TIMEOUT)
                 .thenComposeAsync(
                         reply -> needsSignature(reply, tls, version)
-                                ? site.call(SIGN, createSignRequest(site.getPeerName(), tls, value), TIMEOUT)
+                                ? site.call(
+                                                SIGN,
+                                                new SignRequest(
+                                                        kind,
+                                                        SignedDocument.signValue(tls, kind, site.getPeerName(), value)),
+                                                TIMEOUT)
                                         .thenApply(_ -> Optional.<T>empty())
                                 : CompletableFuture.completedFuture(decodeReply(site, tls, reply, version)),
                         EventLoops.VIRTUAL_THREADS);
@@ -122,50 +122,29 @@ public final class SignedState<T> {
                                 .isPresent());
     }
 
-    private SignRequest createSignRequest(String siteName, TlsFiles tls, T value) {
-        String json = Json.toText(value);
-        try {
-            return new SignRequest(
-                    kind, new Document(json, NodeSignature.signContent(tls, createContent(siteName, json))));
-        } catch (GeneralSecurityException e) {
-            throw new CarpoolException(
-                    ErrorCode.CONFIG_FILE_ERROR, "Cannot sign with %s: %s".formatted(tls.keyFile(), e), e);
-        }
-    }
-
     private Optional<T> decodeReply(RpcCaller site, TlsFiles tls, ReadReply reply, long version) {
         Optional<T> value = Optional.ofNullable(reply.document())
-                .flatMap(document -> verifyDocument(site.getPeerName(), tls, document));
+                .flatMap(document -> document.verifyValue(tls, kind, site.getPeerName(), type));
         if (reply.document() != null && value.isEmpty()) {
             LOG.warn("Ignoring the {} that {} reports: no hub has signed that version", kind, site.getPeerName());
         }
         return value.filter(signed -> versionFunction.applyAsLong(signed) > version);
     }
 
-    private Optional<T> verifyDocument(String siteName, TlsFiles tls, Document document) {
-        return document.signature()
-                .findSigner(tls, createContent(siteName, document.json()))
-                .filter(signer -> !RpcOptions.isSiteName(signer))
-                .map(_ -> Json.fromText(document.json(), type));
-    }
-
-    /** The signature covers the site's name, since each site gets its own view. */
-    private byte[] createContent(String siteName, String json) {
-        return String.join("\n", "carpool", kind, siteName, json).getBytes(StandardCharsets.UTF_8);
-    }
-
     private final class SiteCopy {
         private final NodeConfig config;
-        private final NodeStateFile<Document> file;
+        private final Consumer<T> preparer;
+        private final NodeStateFile<SignedDocument> file;
 
-        SiteCopy(NodeConfig config) {
+        SiteCopy(NodeConfig config, Consumer<T> preparer) {
+            this.preparer = preparer;
             this.config = config;
-            file = new NodeStateFile<>(config, "signed-" + kind, Document.class);
+            file = new NodeStateFile<>(config, "signed-" + kind, SignedDocument.class);
         }
 
         /** A damaged file or a retired authority gives version 0, for which the hub signs again. */
         synchronized ReadReply readDocument(long callerVersion) {
-            Document stored = file.readIfIntact().orElse(null);
+            SignedDocument stored = file.readIfIntact().orElse(null);
             long version = stored == null ? 0 : getSignedVersion(stored);
             return stored == null || version == 0
                     ? new ReadReply(0, "", null)
@@ -173,9 +152,10 @@ public final class SignedState<T> {
         }
 
         /** Ignores a version that another hub has replaced meanwhile. */
-        synchronized void storeDocument(Document document) {
+        synchronized void storeDocument(SignedDocument document) {
             try {
                 if (getSignedVersion(document) >= Math.max(1, readDocument(0).version())) {
+                    verifyDocument(document).ifPresent(preparer);
                     file.write(document);
                 }
             } catch (IOException e) {
@@ -183,10 +163,12 @@ public final class SignedState<T> {
             }
         }
 
-        private long getSignedVersion(Document document) {
-            return verifyDocument(config.name(), config.tls(), document)
-                    .map(versionFunction::applyAsLong)
-                    .orElse(0L);
+        private Optional<T> verifyDocument(SignedDocument document) {
+            return document.verifyValue(config.tls(), kind, config.name(), type);
+        }
+
+        private long getSignedVersion(SignedDocument document) {
+            return verifyDocument(document).map(versionFunction::applyAsLong).orElse(0L);
         }
     }
 }

@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.carpool.core.Json;
 import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.config.ChangeId;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.Role;
 import dev.carpool.core.config.Settings;
 import dev.carpool.core.config.TlsFiles;
 import dev.carpool.core.config.Topology;
-import dev.carpool.core.config.UserList;
 import dev.carpool.transport.rpc.MethodId;
 import dev.carpool.transport.rpc.Priority;
 import dev.carpool.transport.rpc.RpcClient;
@@ -35,7 +35,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class SignedStateTest {
 
-    private static final UserList USERS = new UserList(7, List.of());
+    private static final SignedState.SiteChange CHANGE = createChange(7);
 
     @TempDir
     Path directory;
@@ -49,17 +49,16 @@ class SignedStateTest {
         siteTls = issueCertificate("trusted", "site-1");
     }
 
-    /** The site's own users differ from the signed ones, as they do if an earlier release has stored them. */
     @Test
     void restartedSiteReturnsOnlyTheSignedVersion() {
         NodeConfig config = createSiteConfig();
-        new LiveUsers(config).update(new UserList(8, List.of()));
-        assertThat(callSite(createHandlers(config), site -> SignedState.USERS.exchangeValue(site, hubTls, USERS)))
+
+        assertThat(callSite(createHandlers(config), site -> SignedState.CHANGE.exchangeValue(site, hubTls, CHANGE)))
                 .isEmpty();
 
-        assertThat(callSite(createHandlers(config), site -> SignedState.USERS.findNewerValue(site, hubTls, 6)))
-                .contains(USERS);
-        assertThat(callSite(createHandlers(config), site -> SignedState.USERS.findNewerValue(site, hubTls, 7)))
+        assertThat(callSite(createHandlers(config), site -> SignedState.CHANGE.findNewerValue(site, hubTls, 6)))
+                .contains(CHANGE);
+        assertThat(callSite(createHandlers(config), site -> SignedState.CHANGE.findNewerValue(site, hubTls, 7)))
                 .isEmpty();
     }
 
@@ -69,13 +68,13 @@ class SignedStateTest {
         String nextAuthority = Files.readString(rotatedHubTls.caFile());
         Files.writeString(siteTls.caFile(), nextAuthority, StandardOpenOption.APPEND);
         NodeConfig config = createSiteConfig();
-        new LiveUsers(config).update(USERS);
-        callSite(createHandlers(config), site -> SignedState.USERS.exchangeValue(site, hubTls, USERS));
 
-        callSite(createHandlers(config), site -> SignedState.USERS.exchangeValue(site, rotatedHubTls, USERS));
+        callSite(createHandlers(config), site -> SignedState.CHANGE.exchangeValue(site, hubTls, CHANGE));
 
-        assertThat(callSite(createHandlers(config), site -> SignedState.USERS.findNewerValue(site, rotatedHubTls, 6)))
-                .contains(USERS);
+        callSite(createHandlers(config), site -> SignedState.CHANGE.exchangeValue(site, rotatedHubTls, CHANGE));
+
+        assertThat(callSite(createHandlers(config), site -> SignedState.CHANGE.findNewerValue(site, rotatedHubTls, 6)))
+                .contains(CHANGE);
     }
 
     @ParameterizedTest
@@ -88,10 +87,9 @@ class SignedStateTest {
     })
     void hubAcceptsOnlyWhatAHubSignedForThatSite(
             String authority, String signer, String siteName, long signedVersion, boolean isAccepted) throws Exception {
-        String content =
-                String.join("\n", "carpool", "users", siteName, Json.toText(new UserList(signedVersion, List.of())));
-        SignedState.Document document = new SignedState.Document(
-                Json.toText(USERS),
+        String content = String.join("\n", "carpool", "change", siteName, Json.toText(createChange(signedVersion)));
+        SignedDocument document = new SignedDocument(
+                Json.toText(CHANGE),
                 NodeSignature.signContent(
                         issueCertificate(authority, signer), content.getBytes(StandardCharsets.UTF_8)));
         RpcHandlers handlers = new RpcHandlers()
@@ -103,8 +101,12 @@ class SignedStateTest {
                                 Priority.DELTA),
                         (_, _) -> new SignedState.ReadReply(7, "", document));
 
-        assertThat(callSite(handlers, site -> SignedState.USERS.findNewerValue(site, hubTls, 5)))
-                .isEqualTo(isAccepted ? Optional.of(USERS) : Optional.empty());
+        assertThat(callSite(handlers, site -> SignedState.CHANGE.findNewerValue(site, hubTls, 5)))
+                .isEqualTo(isAccepted ? Optional.of(CHANGE) : Optional.empty());
+    }
+
+    private static SignedState.SiteChange createChange(long version) {
+        return new SignedState.SiteChange(new ChangeId(version, 1), false);
     }
 
     private NodeConfig createSiteConfig() {
@@ -127,12 +129,12 @@ class SignedStateTest {
 
     private static RpcHandlers createHandlers(NodeConfig config) {
         RpcHandlers handlers = new RpcHandlers();
-        SignedState.register(handlers, config);
+        SignedState.register(handlers, config, () -> {});
         return handlers;
     }
 
-    private Optional<UserList> callSite(
-            RpcHandlers handlers, Function<RpcClient, CompletableFuture<Optional<UserList>>> call) {
+    private Optional<SignedState.SiteChange> callSite(
+            RpcHandlers handlers, Function<RpcClient, CompletableFuture<Optional<SignedState.SiteChange>>> call) {
         try (RpcServer server = RpcServer.start("127.0.0.1", 0, RpcOptions.of("site-1", siteTls), handlers);
                 RpcClient client = RpcClient.start(
                         new NodeAddress("site-1", "127.0.0.1", server.getPort(), 0, "main"),

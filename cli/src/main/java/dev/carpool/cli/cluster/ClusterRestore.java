@@ -1,0 +1,161 @@
+package dev.carpool.cli.cluster;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.carpool.coordinator.log.QueryLog;
+import dev.carpool.coordinator.membership.RestoreService;
+import dev.carpool.core.config.Role;
+import dev.carpool.core.config.SiteLink;
+import dev.carpool.core.config.Topology;
+import dev.carpool.core.config.User;
+import dev.carpool.gateway.http.RestoreRoutes;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Confirms a restored cluster with the nodes and users of a topology file. */
+public final class ClusterRestore {
+    private final ClusterDirectory directory;
+    private final Consumer<String> output;
+
+    public ClusterRestore(ClusterDirectory directory, Consumer<String> output) {
+        this.directory = directory;
+        this.output = output;
+    }
+
+    /**
+     * Prints how topologyFile differs from the restored cluster, and commits it unless isDryRun. A cluster on this machine
+     * defaults to its own topology file.
+     */
+    public void confirmRestore(@Nullable Path topologyFile, boolean isDryRun) throws IOException, InterruptedException {
+        ClusterFile cluster = directory.readClusterFile();
+        boolean isLocal = Files.exists(directory.getSpecFile());
+        ClusterSpec.require(
+                isLocal || topologyFile != null, "A deployment needs --topology, with its current nodes and users");
+        try (var _ = directory.lockMembership();
+                ClusterClient client = new ClusterClient(cluster)) {
+            ClusterSpec spec = topologyFile == null ? directory.readSpec() : ClusterSpec.read(topologyFile);
+            spec.checkSettings();
+            ClusterUsers users = new ClusterUsers(directory);
+            users.checkAccounts(spec.users());
+            Path authority = directory.resolve("authority");
+            RestoreRoutes.Preview preview =
+                    client.postSigned(authority, RestoreRoutes.PREVIEW_PATH, "", RestoreRoutes.Preview.class);
+            Topology restored = preview.status().topology();
+            Topology planned = TopologyBuilder.rebuild(spec, restored);
+            WanNamespace wan = new WanNamespace(directory);
+            ClusterSpec.require(
+                    !wan.isConfigured() || planned.getNodeNames().equals(restored.getNodeNames()),
+                    "The nodes of a cluster with --wan cannot be changed");
+            printNodes(preview.status(), planned);
+            printUsers(preview, spec);
+            if (isDryRun) {
+                return;
+            }
+            Topology topology = AddedCertificates.issueCertificates(directory, spec, restored, planned);
+            users.applyAccounts(
+                    spec.users(),
+                    preview.users(),
+                    requested -> client.postSigned(
+                                    authority,
+                                    RestoreRoutes.CONFIRMATION_PATH,
+                                    new RestoreRoutes.Confirmation(topology, requested),
+                                    RestoreRoutes.ConfirmationReply.class)
+                            .usersVersion());
+
+            // The operator may have a new token now.
+            try (ClusterClient operator = new ClusterClient(directory.readClusterFile())) {
+                waitForCoordinators(operator, cluster, topology);
+                if (topologyFile != null) {
+                    directory.write(spec, operator.getCatalog(), topology, wan.getDialedHosts(spec));
+                }
+                if (topologyFile != null && isLocal) {
+                    JsonFiles.write(directory.getSpecFile(), spec.with(directory.getSchemaFile(), spec.settings()));
+                    stopRemovedNodes(operator, cluster, topology);
+                }
+                long siteVersion = operator.getLatestCatalog().version();
+                if (siteVersion > operator.getCatalog().version()) {
+                    output.accept(
+                            "Schema: a site has the later catalog_version=%d. Take it over with cluster %s and the current schema."
+                                    .formatted(siteVersion, isLocal ? "set-schema" : "apply"));
+                }
+            }
+        }
+    }
+
+    private void printNodes(RestoreService.Status status, Topology planned) {
+        output.accept("State: " + Objects.requireNonNullElse(status.reason(), "The cluster has detected no restore."));
+        ClusterUpdate.Difference difference = ClusterUpdate.computeDifference(status.topology(), planned);
+        difference.added().forEach(name -> output.accept("Nodes: add " + name));
+        difference.removed().forEach(name -> output.accept("Nodes: remove " + name));
+        status.joiningSites().intersect(planned.getSiteIds()).stream()
+                .forEach(siteId -> output.accept("Nodes: count %s, which was joining. Queries wait for it"
+                        .formatted(SiteLink.getNodeName(siteId))));
+        Set<String> names = planned.getNodeNames();
+        status.nodesAhead().stream()
+                .filter(name -> !names.contains(name))
+                .forEach(name ->
+                        output.accept("Nodes: leave out %s, which was a member after the backup".formatted(name)));
+    }
+
+    private void printUsers(RestoreRoutes.Preview preview, ClusterSpec spec) {
+        List<String> restored = preview.users().users().stream()
+                .map(User::name)
+                .filter(name -> !name.equals(UserFile.OPERATOR_NAME))
+                .toList();
+        List<String> planned =
+                spec.users().stream().map(ClusterSpec.Account::name).toList();
+        planned.stream().filter(name -> !restored.contains(name)).forEach(name -> output.accept("Users: add " + name));
+        restored.stream()
+                .filter(name -> !planned.contains(name))
+                .forEach(name -> output.accept("Users: remove " + name));
+    }
+
+    /** Waits until each running coordinator has applied the confirmation, and accepts the operator's token. */
+    private void waitForCoordinators(ClusterClient operator, ClusterFile cluster, Topology topology)
+            throws IOException, InterruptedException {
+        Set<String> names = Topology.getNames(topology.coordinators());
+        ProgressWait.waitUntilReady(
+                () -> {
+                    List<ProgressWait.Pending> pending = new ArrayList<>();
+                    for (ClusterFile.Node node : cluster.getNodes(Role.COORDINATOR)) {
+                        Optional<String> reason = operator.findUnhealthyReason(node);
+                        boolean isPending = reason.isPresent()
+                                ? reason.get().contains(QueryLog.RESTORE_ADVICE)
+                                        || reason.get().equals(QueryLog.RESTORED_REPLICA_REASON)
+                                : operator.findResource(node, "/v1/status", JsonNode.class)
+                                        .isEmpty();
+                        if (isPending && names.contains(node.name())) {
+                            pending.add(
+                                    new ProgressWait.Pending(node.name(), "has not applied the confirmation", false));
+                        }
+                    }
+                    return pending;
+                },
+                output,
+                "The restore is confirmed.");
+    }
+
+    private void stopRemovedNodes(ClusterClient operator, ClusterFile previous, Topology topology)
+            throws IOException, InterruptedException {
+        ProgressWait.waitUntilReady(
+                () -> operator.getMembership().membership().leavingCoordinators().stream()
+                        .map(node -> new ProgressWait.Pending(node.name(), "still votes", false))
+                        .toList(),
+                output,
+                "The restore is confirmed. Start the added coordinators with cluster up.");
+        LocalCluster cluster = new LocalCluster(directory.resolve(""), output);
+        Set<String> names = topology.getNodeNames();
+        for (ClusterFile.Node node : previous.nodes()) {
+            if (!names.contains(node.name())) {
+                cluster.stopNode(node);
+            }
+        }
+    }
+}

@@ -1,0 +1,111 @@
+package dev.carpool.coordinator.membership;
+
+import dev.carpool.coordinator.log.Command;
+import dev.carpool.coordinator.log.RestoreState;
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.config.ChangeId;
+import dev.carpool.core.config.LiveTopology;
+import dev.carpool.protocol.HubWitness;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Compares the changes that the hubs and their sites have stored with those of the query log. */
+final class RestoreEvidence {
+    private final String nodeName;
+    private final LiveTopology topology;
+    private final Map<String, HubWitness.Reply> repliesByHub = new ConcurrentHashMap<>();
+    private volatile boolean hasHubAwaitedSites;
+
+    RestoreEvidence(String nodeName, LiveTopology topology) {
+        this.nodeName = nodeName;
+        this.topology = topology;
+    }
+
+    void addHubReply(String hubName, HubWitness.Reply reply) {
+        repliesByHub.put(hubName, reply);
+        if (!reply.isAwaitingSites()) {
+            hasHubAwaitedSites = true;
+        }
+    }
+
+    boolean hasHubReplied() {
+        return !repliesByHub.isEmpty();
+    }
+
+    /** Returns whether a hub has run for long enough to have heard from its running sites. */
+    boolean hasHubAwaitedSites() {
+        return hasHubAwaitedSites;
+    }
+
+    /** Returns the report of a change that the log lacks, if a node has one. */
+    Optional<Command.ReportChange> findLostChange(RestoreState state) {
+        return streamChanges()
+                .filter(report -> !state.coversChange(report.change()))
+                .findFirst();
+    }
+
+    /** Returns the nodes that have a change which the log lacks. */
+    SortedSet<String> getNodesAhead(RestoreState state) {
+        return streamChanges()
+                .filter(report -> !state.coversChange(report.change()))
+                .map(Command.ReportChange::nodeName)
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    /** Returns the unreported sites that have now stored a change of the current epoch. */
+    IntRanges getReportedSites(RestoreState state) {
+        return repliesByHub.values().stream()
+                .filter(reply -> reply.change().equals(state.toLatestChange()))
+                .map(HubWitness.Reply::currentSites)
+                .reduce(IntRanges.EMPTY, IntRanges::union)
+                .intersect(state.unreportedSites());
+    }
+
+    /** Returns the newest membership version of a hub that was not restored, unless a site shows that it is outdated. */
+    OptionalLong findIntactHubVersion(RestoreState state) {
+        long newestVersion = getNewestVersion();
+        boolean isLogCurrent = findLostChange(state).isEmpty();
+        return repliesByHub.values().stream()
+                .filter(reply -> !reply.isRestored())
+                .map(HubWitness.Reply::change)
+                .filter(change -> change.version() > 0
+                        && change.version() == newestVersion
+                        && (isLogCurrent || !state.coversChange(change)))
+                .mapToLong(ChangeId::version)
+                .findFirst();
+    }
+
+    long getNewestVersion() {
+        return streamChanges()
+                .mapToLong(report -> report.change().version())
+                .max()
+                .orElseThrow();
+    }
+
+    HubWitness.Publication createPublication(RestoreState state) {
+        return new HubWitness.Publication(
+                state.toLatestChange(),
+                streamChanges()
+                        .map(Command.ReportChange::change)
+                        .filter(state::coversChange)
+                        .collect(Collectors.toSet()),
+                state.unreportedSites(),
+                state.confirmsSites());
+    }
+
+    private Stream<Command.ReportChange> streamChanges() {
+        Stream<Map.Entry<String, ChangeId>> reported = repliesByHub.entrySet().stream()
+                .flatMap(hub -> Stream.concat(
+                        Stream.of(Map.entry(hub.getKey(), hub.getValue().change())),
+                        hub.getValue().uncheckedChangesBySite().entrySet().stream()));
+        ChangeId own = new ChangeId(topology.getVersioned().version(), 0);
+        return Stream.concat(reported, Stream.of(Map.entry(nodeName, own)))
+                .map(entry -> new Command.ReportChange(entry.getKey(), entry.getValue()));
+    }
+}

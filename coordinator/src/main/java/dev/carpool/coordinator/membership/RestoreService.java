@@ -1,0 +1,123 @@
+package dev.carpool.coordinator.membership;
+
+import dev.carpool.coordinator.log.Command;
+import dev.carpool.coordinator.log.QueryLog;
+import dev.carpool.coordinator.log.RestoreState;
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.config.LiveTopology;
+import dev.carpool.core.config.Membership;
+import dev.carpool.core.config.NodeAddress;
+import dev.carpool.core.config.Topology;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Ends the suspension of a restored cluster, by starting a new epoch with the nodes that an operator confirms. */
+public final class RestoreService {
+    private final QueryLog log;
+    private final LiveTopology topology;
+    private final RestoreEvidence evidence;
+    private final InstantSource clock;
+
+    /**
+     * What the cluster knows before a confirmation.
+     *
+     * @param reason why it does not serve; null if it has detected no restore
+     * @param topology the newest nodes that a coordinator or hub has
+     * @param joiningSites those of its sites that snapshots do not cover
+     * @param nodesAhead the nodes that have a change which the log lacks
+     */
+    public record Status(
+            @Nullable String reason, Topology topology, IntRanges joiningSites, SortedSet<String> nodesAhead) {}
+
+    RestoreService(QueryLog log, LiveTopology topology, RestoreEvidence evidence, InstantSource clock) {
+        this.log = log;
+        this.topology = topology;
+        this.evidence = evidence;
+        this.clock = clock;
+    }
+
+    /** Throws CANNOT_CONNECT_NOW until the other coordinators, a hub and its running sites have reported. */
+    public Status getStatus() {
+        if (!evidence.hasHubAwaitedSites()) {
+            throw new CarpoolException(
+                    ErrorCode.CANNOT_CONNECT_NOW, "Waiting for a hub to hear from the running sites");
+        }
+        SortedSet<String> nodesAhead = new TreeSet<>();
+        if (!log.isLost()) {
+            log.awaitCatchUp();
+            nodesAhead = evidence.getNodesAhead(log.getTable().getRestoreState());
+        }
+        LiveTopology.Versioned newest = getNewestTopology();
+        return new Status(log.findRestoreReason().orElse(null), newest.topology(), newest.joiningSites(), nodesAhead);
+    }
+
+    /**
+     * Starts an epoch with the requested nodes. Snapshots cover all its sites at once, since any of them may have joined
+     * after the backup. commitUsers runs before the cluster serves again.
+     */
+    public void confirmRestore(Topology requested, Runnable commitUsers) {
+        TopologyChecks.checkChange(getStatus().topology(), requested);
+        log.acceptLoss();
+        commitUsers.run();
+        // The clock lets the epoch supersede the changes that only offline nodes have. If it is behind, such a node
+        // suspends the cluster again.
+        long version =
+                Math.max(ChronoUnit.MICROS.between(Instant.EPOCH, clock.instant()), evidence.getNewestVersion() + 1);
+        startEpoch(version, requested, requested.getSiteIds(), true);
+    }
+
+    /** Starts an epoch with the nodes that an intact hub has, or throws OBJECT_NOT_IN_PREREQUISITE_STATE. */
+    public void acceptHubConfiguration() {
+        if (!log.isLost()
+                && (log.isAwaitingWitnesses() || log.findRestoreReason().isEmpty())) {
+            throw new CarpoolException(
+                    ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    log.findUnavailableReason().orElse("The query log needs no recovery"));
+        }
+        // The first check keeps a refused request from giving up entries. The second one sees the loaded log.
+        var _ = getIntactHubVersion();
+        log.acceptLoss();
+        long version = getIntactHubVersion() + 1;
+        LiveTopology.Versioned newest = getNewestTopology();
+        startEpoch(version, newest.topology(), newest.topology().getSiteIds().subtract(newest.joiningSites()), false);
+    }
+
+    private long getIntactHubVersion() {
+        return evidence.findIntactHubVersion(log.getTable().getRestoreState())
+                .orElseThrow(() -> new CarpoolException(
+                        ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "No intact hub has the cluster's latest nodes and schema. " + QueryLog.RESTORE_ADVICE));
+    }
+
+    private LiveTopology.Versioned getNewestTopology() {
+        LiveTopology.Versioned received = topology.getVersioned();
+        return log.getTable()
+                .findMembership()
+                .filter(logged -> logged.version() >= received.version())
+                .map(logged ->
+                        new LiveTopology.Versioned(logged.version(), logged.topology(), logged.getJoiningSites()))
+                .orElse(received);
+    }
+
+    private void startEpoch(long minVersion, Topology requested, IntRanges sites, boolean confirmsSites) {
+        Optional<Membership> current = log.getTable().findMembership();
+        List<NodeAddress> leaving =
+                current.map(logged -> logged.getCoordinatorsOutside(requested)).orElse(List.of());
+        Command.ChangeMembership change = new Command.ChangeMembership(
+                current.map(Membership::version).orElse(0L), minVersion, requested, leaving, sites);
+        log.commit(new Command.ConfirmRestore(change, confirmsSites));
+        RestoreState result = log.getTable().getRestoreState();
+        if (result.nonces().getFirst() != change.nonce()) {
+            throw new CarpoolException(
+                    ErrorCode.CANNOT_CONNECT_NOW, "The membership has changed meanwhile; repeat the request");
+        }
+    }
+}

@@ -1,0 +1,140 @@
+package dev.carpool.protocol;
+
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.CatalogSnapshot;
+import dev.carpool.core.config.ChangeId;
+import dev.carpool.core.config.NodeConfig;
+import dev.carpool.core.config.TlsFiles;
+import dev.carpool.transport.rpc.RpcConnection;
+import dev.carpool.transport.security.SignedState;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the signed {@link ChangeId} and catalog of each site that connects, and stores the log's latest change there. A
+ * site's change is replaced only after the leader has found it in the log, so evidence of a restore is never overwritten.
+ */
+final class ChangeRelay {
+    private static final Duration RETRY_INTERVAL = Duration.ofSeconds(5);
+
+    private final Catalog catalog;
+    private final TlsFiles tls;
+    private final Map<RpcConnection, SiteState> statesByConnection = new HashMap<>();
+    private final Map<String, ChangeId> uncheckedChangesBySite = new HashMap<>();
+
+    private static final class SiteState {
+        final int siteId;
+        CompletableFuture<?> pendingCall = CompletableFuture.completedFuture(true);
+        long calledAtNanos;
+        boolean isRead;
+        long signedVersion;
+
+        @Nullable
+        CatalogSnapshot signedCatalog;
+
+        SiteState(int siteId) {
+            this.siteId = siteId;
+        }
+
+        void recordCall(CompletableFuture<?> call) {
+            pendingCall = call;
+            calledAtNanos = System.nanoTime();
+        }
+
+        boolean canCall() {
+            return pendingCall.isDone()
+                    && (!pendingCall.isCompletedExceptionally()
+                            || System.nanoTime() - calledAtNanos > RETRY_INTERVAL.toNanos());
+        }
+    }
+
+    ChangeRelay(NodeConfig config) {
+        catalog = config.catalog();
+        tls = config.tls();
+    }
+
+    /** Completes once the site's change and catalog have been read. */
+    synchronized CompletableFuture<?> addSite(int siteId, RpcConnection connection) {
+        SiteState state = new SiteState(siteId);
+        statesByConnection.put(connection, state);
+        state.recordCall(readSite(connection, state));
+        return state.pendingCall;
+    }
+
+    synchronized void removeSite(RpcConnection connection) {
+        statesByConnection.remove(connection);
+    }
+
+    /** Sends the latest change to the sites that lack it, and repeats failed calls. */
+    synchronized void publishChange(HubWitness.Publication publication) {
+        uncheckedChangesBySite.values().removeIf(publication.coveredChanges()::contains);
+        statesByConnection.keySet().removeIf(connection -> !connection.isOpen());
+        Map.copyOf(statesByConnection).forEach((connection, state) -> {
+            if (state.signedVersion >= publication.latestChange().version() || !state.canCall()) {
+                return;
+            }
+            if (!state.isRead) {
+                state.recordCall(readSite(connection, state));
+            } else if (!uncheckedChangesBySite.containsKey(connection.getPeerName())) {
+                state.recordCall(signChange(connection, state, publication));
+            }
+        });
+    }
+
+    /** Returns, by site name, the changes that the leader has not found in its log yet. */
+    synchronized Map<String, ChangeId> getUncheckedChanges() {
+        return Map.copyOf(uncheckedChangesBySite);
+    }
+
+    /** Returns the connected sites that have stored the change of version, and have no later catalog than this hub. */
+    synchronized IntRanges getCurrentSites(long version) {
+        long catalogVersion = catalog.getSnapshot().version();
+        return IntRanges.from(statesByConnection.values().stream()
+                .filter(state -> state.signedVersion >= version
+                        && (state.signedCatalog == null || state.signedCatalog.version() <= catalogVersion))
+                .mapToInt(state -> state.siteId));
+    }
+
+    /** Returns the connected sites' catalogs that were newer than this hub's when they connected. */
+    synchronized List<CatalogSnapshot> getSiteCatalogs() {
+        return statesByConnection.values().stream()
+                .flatMap(state -> Stream.ofNullable(state.signedCatalog))
+                .toList();
+    }
+
+    private CompletableFuture<?> readSite(RpcConnection connection, SiteState state) {
+        return SignedState.CHANGE
+                .findNewerValue(connection, tls, 0)
+                .thenAcceptBoth(
+                        SignedState.CATALOG.findNewerValue(
+                                connection, tls, catalog.getSnapshot().version()),
+                        (signed, signedCatalog) -> {
+                            synchronized (this) {
+                                signed.ifPresent(
+                                        value -> uncheckedChangesBySite.put(connection.getPeerName(), value.change()));
+                                state.signedCatalog = signedCatalog.orElse(null);
+                                state.isRead = true;
+                            }
+                        });
+    }
+
+    private CompletableFuture<?> signChange(
+            RpcConnection connection, SiteState state, HubWitness.Publication publication) {
+        ChangeId change = publication.latestChange();
+        boolean confirmsRestore =
+                publication.confirmsSites() && publication.unreportedSites().contains(state.siteId);
+        return SignedState.CHANGE
+                .exchangeValue(connection, tls, new SignedState.SiteChange(change, confirmsRestore))
+                .thenRun(() -> {
+                    synchronized (this) {
+                        state.signedVersion = change.version();
+                    }
+                });
+    }
+}
