@@ -17,7 +17,7 @@ WITH server AS (
     JOIN pg_class c ON c.relname = d.name::name AND c.relkind NOT IN ('i', 'I', 'c')
     JOIN pg_namespace n ON n.oid = c.relnamespace
     LEFT JOIN search_path p ON p.namespace = n.nspname::text
-    WHERE n.nspname::text = coalesce(d.namespace, p.namespace)
+    WHERE n.nspname = coalesce(d.namespace, p.namespace)::name
     ORDER BY d.name, p.position
 ), published AS MATERIALIZED (
     -- The view pg_publication_tables has the same rows, but PostgreSQL 18 locks each published table for it.

@@ -55,6 +55,16 @@ class SourceTablesTest extends TestingSourceBase {
                 .containsExactly(List.of("5"));
     }
 
+    @Test
+    void readsATableAndSchemaWithStoredNamesOfOver63Bytes() throws SQLException {
+        String longName = TRUNCATED_NAME + "b";
+        createSite("CREATE SCHEMA %1$s; CREATE TABLE %1$s.%1$s (id int PRIMARY KEY)".formatted(longName));
+        site.startAndAwait();
+        site.execute("INSERT INTO %1$s.%1$s VALUES (5)".formatted(longName));
+
+        assertThat(site.querySite("SELECT id FROM %s", longName, site.awaitVersion())).containsExactly(List.of("5"));
+    }
+
     private void startSiteWithLongColumnName() throws SQLException {
         createSite(SCHEMA_FORMAT.formatted(TRUNCATED_NAME + "b"));
         site.execute("INSERT INTO t VALUES (1, 5)");
