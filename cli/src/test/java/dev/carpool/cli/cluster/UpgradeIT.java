@@ -146,6 +146,26 @@ class UpgradeIT {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"9749675, 08006", "77df4f52, [[\"3.50\"]]"})
+    void servesAnOfflineSiteOnlyFromDataOfTheLastRelease(String release, String expectedText) throws Exception {
+        extractCluster(release);
+        try (TestingCluster chain = new TestingCluster(directory)) {
+            ClusterFile nodes = chain.cluster.readClusterFile();
+            ClusterFile.Node coordinator = nodes.getNode("coordinator-1");
+            chain.cluster.startNodes(
+                    NODE_NAMES.subList(0, 3).stream().map(nodes::getNode).toList());
+
+            String queryId = chain.send(coordinator, "/v1/queries", Map.of("sql", "SELECT sum(amount) FROM sales"))
+                    .path("query_id")
+                    .asText();
+
+            assertThat(chain.send(coordinator, "/v1/queries/" + queryId + "?wait_ms=60000", null)
+                            .toString())
+                    .contains(expectedText);
+        }
+    }
+
     /** Earlier releases accepted a column definition without its comma. */
     private static void assertUsersChangeWithAnInvalidSchemaFile(ClusterDirectory files) throws Exception {
         Files.writeString(files.getSchemaFile(), "CREATE TABLE sales (sale_id integer NOT NULL note text);");

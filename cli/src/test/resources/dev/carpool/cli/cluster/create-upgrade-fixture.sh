@@ -50,6 +50,7 @@ if [[ -n ${WITH_USERS:-} ]]; then
   for file in configured/*/node.json; do cp "$file" "nodes/${file#configured/}"; done
   psql "$(jq -r '.nodes[0].postgres_url' cluster.json)" -c 'CREATE VIEW revenue AS SELECT sum(amount) FROM sales'
   edit_json users.json '.users[].password = "unknown"'
+  edit_json topology.json '.schema = "schema.sql"'
   archived+=(users.json)
 fi
 # After the kill, these two are only in the commit logs.

@@ -118,6 +118,11 @@ public final class ObservedSiteGateway implements SiteGateway {
     }
 
     @Override
+    public boolean hasClosedVersion(int siteId, long incarnation) {
+        return delegate.hasClosedVersion(siteId, incarnation);
+    }
+
+    @Override
     public long getIncarnation(int siteId) {
         return delegate.getIncarnation(siteId);
     }

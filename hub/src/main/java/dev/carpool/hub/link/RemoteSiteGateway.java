@@ -100,6 +100,13 @@ final class RemoteSiteGateway implements SiteGateway {
     }
 
     @Override
+    public boolean hasClosedVersion(int siteId, long incarnation) {
+        return marks.selectMarks(IntRanges.of(siteId)).values().stream()
+                .flatMap(marksBySite -> marksBySite.values().stream())
+                .anyMatch(mark -> mark.incarnation() == incarnation && mark.closedVersion() > 0);
+    }
+
+    @Override
     public long getIncarnation(int siteId) {
         return marks.getMark(siteId).incarnation();
     }

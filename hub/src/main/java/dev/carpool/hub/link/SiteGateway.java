@@ -144,6 +144,11 @@ public interface SiteGateway {
         return 0;
     }
 
+    /** Returns whether the high-water marks record a version that this incarnation of a site has closed for any hub. */
+    default boolean hasClosedVersion(int siteId, long incarnation) {
+        return false;
+    }
+
     /** Returns the latest incarnation of a site that this hub or the site's other hubs have seen; 0 if unknown. */
     default long getIncarnation(int siteId) {
         return 0;

@@ -3,12 +3,8 @@ package dev.carpool.hub.store;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
-import dev.carpool.core.aggregate.AggregateDefinition;
-import dev.carpool.core.aggregate.Measure;
-import dev.carpool.core.aggregate.Source;
 import dev.carpool.hub.store.disk.JsonSegments;
 import dev.carpool.hub.store.disk.SegmentDirectory;
-import dev.carpool.hub.store.table.ChangedDates;
 import dev.carpool.sql.function.StoredAggregates;
 import dev.carpool.storage.segment.Segment;
 import java.io.IOException;
@@ -100,9 +96,14 @@ final class SiteFiles {
 
     private void restoreContent(SegmentDirectory.Content content) {
         SiteManifest manifest = JsonSegments.decodeValue(content.manifest(), SiteManifest.class);
-        if (manifest.formatVersion() < SiteManifest.FIRST_FORMAT_VERSION
-                || manifest.formatVersion() > SiteManifest.FORMAT_VERSION
-                || manifest.siteId() != site.siteId) {
+        if (mayHaveWrongData(manifest)) {
+            LOG.info(
+                    "Discarding the retained data of an earlier release: site_id={}, format_version={}",
+                    site.siteId,
+                    manifest.formatVersion());
+            return;
+        }
+        if (manifest.formatVersion() > SiteManifest.FORMAT_VERSION || manifest.siteId() != site.siteId) {
             throw new CarpoolException(
                     ErrorCode.DATA_CORRUPTED,
                     "Unexpected manifest: format_version=%d, site_id=%d"
@@ -116,31 +117,16 @@ final class SiteFiles {
         site.getState()
                 .aggregates()
                 .removeRevisions(revision -> StoredAggregates.hasOtherZoneRules(revision.description.definition()));
-        if (manifest.formatVersion() < SiteManifest.JAVA_FUNCTIONS_FORMAT_VERSION) {
-            site.getState()
-                    .aggregates()
-                    .removeRevisions(revision -> StoredAggregates.callsJavaFunction(revision.description.definition()));
-        }
-        if (manifest.formatVersion() == SiteManifest.FIRST_FORMAT_VERSION) {
-            site.getState()
-                    .aggregates()
-                    .removeRevisions(revision -> readsRenamedTable(revision) || hasUpdatedDistinctCount(revision));
-        }
     }
 
-    /** A site updated such cells from their earlier counts, and recomputed all others. */
-    private static boolean hasUpdatedDistinctCount(AggregateRevision revision) {
-        AggregateDefinition definition = revision.description.definition();
-        return revision.base.getDateName() == null
-                && definition.source() instanceof Source.Table
-                && definition.measures().stream().anyMatch(measure -> measure.kind() == Measure.Kind.COUNT_DISTINCT);
-    }
-
-    private boolean readsRenamedTable(AggregateRevision revision) {
-        return revision.description.definition().getReadColumns().keySet().stream()
-                .anyMatch(table -> services.catalog().findTable(table).isEmpty()
-                        || ChangedDates.streamOtherNames(services.catalog(), table)
-                                .findAny()
-                                .isPresent());
+    /**
+     * Returns whether a release before {@link SiteManifest#FIRST_FORMAT_VERSION} may have derived the data. The release
+     * of that format saved such data again. It was also the first to record closed versions, and a site with wrong data
+     * changed its incarnation before it closed one.
+     */
+    private boolean mayHaveWrongData(SiteManifest manifest) {
+        return manifest.formatVersion() < SiteManifest.FIRST_FORMAT_VERSION
+                || (manifest.formatVersion() == SiteManifest.FIRST_FORMAT_VERSION
+                        && !services.gateway().hasClosedVersion(site.siteId, manifest.incarnation()));
     }
 }

@@ -46,11 +46,8 @@ record SiteManifest(
     /** The earlier versions have no merges. */
     static final int FORMAT_VERSION = 4;
 
-    /** Java functions gave other results for the aggregates of earlier versions. */
-    static final int JAVA_FUNCTIONS_FORMAT_VERSION = 3;
-
-    /** It has the same fields, but its aggregates of renamed tables and its distinct counts may be wrong. */
-    static final int FIRST_FORMAT_VERSION = 1;
+    /** The releases that wrote earlier versions could derive wrong data. */
+    static final int FIRST_FORMAT_VERSION = 3;
 
     /** A state that is this much older than another loses to it, unless it has over twice the data. */
     private static final long MAX_LAG_MICROS = TimeUnit.MINUTES.toMicros(10);

@@ -2,6 +2,7 @@ package dev.carpool.hub.store;
 
 import static dev.carpool.hub.store.TestingHub.SITES;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.carpool.core.CarpoolException;
@@ -28,7 +29,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A table gets a new name when its key or its date column is widened. */
 class RenamedTableTest {
@@ -84,40 +84,6 @@ class RenamedTableTest {
     }
 
     @ParameterizedTest
-    @CsvSource({
-        "1, true, false, false",
-        "1, false, false, true",
-        "2, true, false, true",
-        "1, false, true, false",
-        "2, false, true, true"
-    })
-    void upgradeDiscardsOnlyAggregatesThatMayBeWrong(
-            int formatVersion, boolean isRenamed, boolean isDistinct, boolean isKept) throws IOException {
-        hub = new TestingHub(sources, TestingHub.AGGREGATES, directory);
-        if (isRenamed) {
-            renameSales();
-        }
-        AggregateDefinition definition = isDistinct
-                ? TestingDefinitions.define(List.of(), TestingDefinitions.BASKETS)
-                : TestingDefinitions.TOTAL;
-        Slice slice = isRenamed ? createRenamedSlice(definition) : new Slice(definition, SITES, IntRanges.ALL);
-        hub.verifyRead(slice, 1);
-        restartFromFormat(formatVersion);
-
-        assertThat(hub.store.getRetained()).isEqualTo(isKept ? List.of(slice) : List.of());
-    }
-
-    @ParameterizedTest
-    @CsvSource({"1, false", "2, false", "3, true"})
-    void upgradeDiscardsAggregatesOfJavaFunctions(int formatVersion, boolean isKept) throws IOException {
-        retainFilteredAggregate("channel::text ~ '[[:<:]]1'", json -> json);
-
-        restartFromFormat(formatVersion);
-
-        assertThat(hub.store.getRetained()).hasSize(isKept ? 2 : 1);
-    }
-
-    @ParameterizedTest
     @CsvSource({"Asia/Tokyo, true, true", "Asia/Tokyo, false, false", "+09:00, false, true"})
     void restartDiscardsAggregatesOfOtherZoneRules(String zone, boolean hasDigest, boolean isKept) throws IOException {
         retainFilteredAggregate(
@@ -152,20 +118,20 @@ class RenamedTableTest {
         aggregates.importRevision(new AggregateRevision(description, total.base, null), 0);
     }
 
-    @Test
-    @ExpectedToFail(value = "upgraded_hub_serves_doubled_sums_of_offline_site", withExceptions = AssertionError.class)
-    void upgradeServesNoWrongCellsOfAnOfflineSite() throws IOException {
+    @ParameterizedTest
+    @CsvSource({"1", "2", "3"})
+    void upgradeServesNoWrongCellsOfAnOfflineSite(int formatVersion) throws IOException {
         // Other rows stand for the cells that a site of an earlier release has sent.
         hub = new TestingHub(new TestingSources(1, SITES, 200), TestingHub.AGGREGATES, directory);
         hub.verifyRead(TOTAL, 1);
-        restartFromFormat(3);
+        restartFromFormat(formatVersion);
         hub.gateway.connectedSites = IntRanges.EMPTY;
 
-        try {
-            hub.verifyRead(TOTAL, 1);
-        } catch (CarpoolException e) {
-            assertThat(e.getCode()).isEqualTo(ErrorCode.CONNECTION_FAILURE);
-        }
+        assertThatThrownBy(() -> hub.verifyRead(TOTAL, 1))
+                .isInstanceOfSatisfying(
+                        CarpoolException.class, e -> assertThat(e.getCode()).isEqualTo(ErrorCode.CONNECTION_FAILURE));
+        hub.gateway.connectedSites = SITES;
+        hub.verifyRead(TOTAL, 1);
     }
 
     private void restartFromFormat(int formatVersion) throws IOException {

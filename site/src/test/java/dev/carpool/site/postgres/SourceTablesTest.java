@@ -62,7 +62,8 @@ class SourceTablesTest extends TestingSourceBase {
         site.startAndAwait();
         site.execute("INSERT INTO %1$s.%1$s VALUES (5)".formatted(longName));
 
-        assertThat(site.querySite("SELECT id FROM %s", longName, site.awaitVersion())).containsExactly(List.of("5"));
+        assertThat(site.querySite("SELECT id FROM %s", longName, site.awaitVersion()))
+                .containsExactly(List.of("5"));
     }
 
     private void startSiteWithLongColumnName() throws SQLException {
