@@ -1,5 +1,6 @@
 package dev.carpool.gateway;
 
+import dev.carpool.coordinator.schedule.CopyOrderLog;
 import dev.carpool.coordinator.schedule.QueryScheduler;
 import dev.carpool.coordinator.schedule.ResultHandle;
 import dev.carpool.coordinator.schedule.ResultReader;
@@ -64,7 +65,7 @@ final class TestingScheduler implements ResultReader, AutoCloseable {
                 + " (i * 1.25)::DECIMAL(8, 2) AS price FROM generate_series(1, " + ITEM_COUNT + ") t(i)");
     }
 
-    QueryScheduler startScheduler(long term, Membership initial) {
+    QueryScheduler startScheduler(long term, Membership initial, CopyOrderLog unusedCopyLog) {
         return new QueryScheduler() {
             private volatile long membershipVersion = initial.version();
 

@@ -9,14 +9,9 @@ import org.jspecify.annotations.Nullable;
  * @param completeAtOffsetNanos an instant, relative to the arrival of the request, before which the sites committed
  *     nothing that the version omits. Adding it to the time at which the request was sent overestimates the age.
  * @param unreachableSites the sites whose data was read from a hub's copy while they were unreachable
- * @param copyAgeNanos at most the time from the latest copy of a site's source to this reply; null without a recent one
  */
 public record Confirmation(
         long completeAtOffsetNanos,
         long latestCommitVersion,
-        IntRanges unreachableSites,
-        @Nullable Long copyAgeNanos) {
-    public Confirmation(long completeAtOffsetNanos, long latestCommitVersion, IntRanges unreachableSites) {
-        this(completeAtOffsetNanos, latestCommitVersion, unreachableSites, null);
-    }
+        IntRanges unreachableSites) {
 }

@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
  * @param announcedVersion the version that queries will use next, or 0. The hub advances {@code sites} to it.
  * @param sitesOfOtherHubs the sites that new windows read at other hubs
  * @param outageNanosBySite how long each unavailable site has been so. The hub keeps it for the next leader.
+ * @param admittedCopyIds by site id, those of the hub's {@link Reply#newCopyIds} whose barrier is in the query log
  */
 public record Heartbeat(
         long term,
@@ -21,7 +22,8 @@ public record Heartbeat(
         long announcedVersion,
         IntRanges sites,
         IntRanges sitesOfOtherHubs,
-        Map<Integer, Long> outageNanosBySite) {
+        Map<Integer, Long> outageNanosBySite,
+ Map<Integer, Long> admittedCopyIds) {
     /** After a longer time without a heartbeat, a site may have returned and failed again. */
     private static final Duration MAX_OUTAGE_REPORT_AGE = Duration.ofSeconds(10);
 
@@ -46,6 +48,7 @@ public record Heartbeat(
      * @param handlingNanos the time from the arrival of the request until this reply
      * @param isBusy whether the hub has used most of its cores since the previous heartbeat
      * @param outageNanosBySite those of the previous heartbeat, {@linkplain #extendOutages extended} until now
+     * @param newCopyIds by site id, the copies of sources that this leader has not admitted yet
      */
     public record Reply(
             IntRanges connectedSites,
@@ -59,5 +62,6 @@ public record Heartbeat(
             long handlingNanos,
             boolean isBusy,
             boolean isDiskStalled,
-            Map<Integer, Long> outageNanosBySite) {}
+            Map<Integer, Long> outageNanosBySite,
+ Map<Integer, Long> newCopyIds) {}
 }

@@ -37,8 +37,8 @@ public final class HubMethods {
 
     public static final RpcMethod<PageKeys, MissingPages> FIND_MISSING_PAGES =
             new RpcMethod<>(MethodId.FIND_MISSING_PAGES, PageKeys.class, MissingPages.class, Priority.DELTA);
-    public static final RpcMethod<ProbeSite, Empty> PROBE_SITE =
-            new RpcMethod<>(MethodId.PROBE_SITE, ProbeSite.class, Empty.class, Priority.CONTROL);
+    public static final RpcMethod<ProbeSite, ProbeSite.Reply> PROBE_SITE =
+            new RpcMethod<>(MethodId.PROBE_SITE, ProbeSite.class, ProbeSite.Reply.class, Priority.CONTROL);
 
     private HubMethods() {}
 }

@@ -1,5 +1,6 @@
 package dev.carpool.coordinator.log;
 
+import dev.carpool.coordinator.schedule.CopyOrder;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.carpool.core.IntRanges;
@@ -32,6 +33,8 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Command.ReportChange.class),
     @JsonSubTypes.Type(Command.ConfirmRestore.class),
     @JsonSubTypes.Type(Command.ReportSites.class),
+    @JsonSubTypes.Type(Command.AddCopyBarrier.class),
+    @JsonSubTypes.Type(Command.AddLatestCommits.class),
     @JsonSubTypes.Type(Command.Barrier.class)
 })
 public sealed interface Command {
@@ -127,6 +130,12 @@ public sealed interface Command {
 
     /** Removes the oldest finished queries, until expiredCount have been removed since the log began. */
     record Expire(long expiredCount) implements Command {}
+
+    /** See {@link CopyOrder#addBarrier}. */
+    record AddCopyBarrier(Map<Integer, Long> copyIdsBySite, long version, IntRanges siteIds) implements Command {}
+
+    /** See {@link CopyOrder#addLatestCommits}. */
+    record AddLatestCommits(List<CopyOrder.LatestCommit> commits) implements Command {}
 
     /** Changes nothing. A node that has applied it has applied everything that was acknowledged before it. */
     record Barrier() implements Command {}

@@ -1,5 +1,6 @@
 package dev.carpool.coordinator.log;
 
+import dev.carpool.coordinator.schedule.CopyOrder;
 import dev.carpool.coordinator.log.QueryRecord.Active;
 import dev.carpool.coordinator.log.QueryRecord.Finished;
 import dev.carpool.coordinator.schedule.ResultHandle;
@@ -36,6 +37,7 @@ public final class QueryTable {
     private volatile SessionState sessions = SessionState.INITIAL;
     private ViewState views = ViewState.INITIAL;
     private volatile RestoreState restoreState = RestoreState.createInitial(0);
+    private volatile CopyOrder copyOrder = CopyOrder.INITIAL;
     private long expiredCount;
     private long latestAnsweredVersion;
     private @Nullable Membership membership;
@@ -53,6 +55,7 @@ public final class QueryTable {
             @Nullable UserState users,
             @Nullable SessionState sessions,
             @Nullable ViewState views,
+            @Nullable CopyOrder copyOrder,
             @Nullable RestoreState restoreState,
             @Nullable Membership membership,
             @Nullable CatalogSnapshot catalog) {}
@@ -108,6 +111,14 @@ public final class QueryTable {
             }
             case Command.ConfirmRestore confirmation -> {
                 confirmRestore(confirmation, term);
+                yield Optional.empty();
+            }
+            case Command.AddCopyBarrier barrier -> {
+                copyOrder = copyOrder.addBarrier(barrier.copyIdsBySite(), barrier.version(), barrier.siteIds());
+                yield Optional.empty();
+            }
+            case Command.AddLatestCommits replies -> {
+                copyOrder = copyOrder.addLatestCommits(replies.commits());
                 yield Optional.empty();
             }
             case Command.Barrier _ -> Optional.empty();
@@ -171,6 +182,10 @@ public final class QueryTable {
         return views;
     }
 
+    public CopyOrder getCopyOrder() {
+        return copyOrder;
+    }
+
     public OutcomeMemory getOutcomeMemory() {
         return outcomeMemory;
     }
@@ -199,6 +214,7 @@ public final class QueryTable {
                 users,
                 sessions,
                 views,
+                copyOrder,
                 restoreState,
                 membership,
                 catalog);
@@ -214,6 +230,7 @@ public final class QueryTable {
         users = Objects.requireNonNullElse(snapshot.users(), UserState.INITIAL);
         sessions = Objects.requireNonNullElse(snapshot.sessions(), SessionState.INITIAL);
         views = Objects.requireNonNullElse(snapshot.views(), ViewState.INITIAL);
+        copyOrder = Objects.requireNonNullElse(snapshot.copyOrder(), CopyOrder.INITIAL);
         expiredCount = snapshot.expiredCount();
         latestAnsweredVersion = snapshot.latestAnsweredVersion();
         membership = snapshot.membership();

@@ -105,7 +105,7 @@ final class QueryRunner implements AutoCloseable {
             current = new LeaderTerm(
                     term.getAsLong(),
                     membership.version(),
-                    schedulerFactory.startScheduler(term.getAsLong(), membership),
+                    schedulerFactory.startScheduler(term.getAsLong(), membership, new ReplicatedCopyOrder(log)),
                     log,
                     compiler,
                     clock,

@@ -1,5 +1,6 @@
 package dev.carpool.coordinator.schedule;
 
+import dev.carpool.core.config.SiteLink;
 import dev.carpool.coordinator.schedule.QueryScheduler.ExplainMode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.Slice;
@@ -29,6 +30,9 @@ final class Attempt {
     IntRanges unreachableSites = IntRanges.EMPTY;
     /** One slice for each fragment, once the filters are resolved. */
     List<Slice> slices = List.of();
+
+    /** Whether a fragment or one of its filters reads a reference table. */
+    boolean hasReferenceLookup;
 
     /** Set while the hubs execute the attempt. */
     @Nullable
@@ -93,6 +97,13 @@ final class Attempt {
     /** Returns the sites that the resolved slices read. */
     IntRanges getSites() {
         return slices.stream().filter(Attempt::readsData).map(Slice::sites).reduce(IntRanges.EMPTY, IntRanges::union);
+    }
+
+    /** Returns the sites on whose rows the result depends, which include site 0 if it reads a reference table. */
+    IntRanges getSourceSites() {
+        return hasReferenceLookup || !key.compiled().referenceColumns().isEmpty()
+                ? getSites().union(IntRanges.of(SiteLink.REFERENCE_SITE_ID))
+                : getSites();
     }
 
     /** Returns what a later leader needs to answer members with this attempt's result; null if it is no member's answer. */

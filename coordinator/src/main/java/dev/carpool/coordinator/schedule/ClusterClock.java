@@ -67,6 +67,13 @@ final class ClusterClock {
                 .reduce(ownMicros, Math::max);
     }
 
+    /** Returns the slowest clock among the leader's and the hubs'. */
+    long getEarliestMicros() {
+        return reportsByHub.values().stream()
+                .mapToLong(report -> report.epochMicros() + getAgeMicros(report))
+                .reduce(loop.getEpochMicros(), Math::min);
+    }
+
     /** Returns whether versions may follow a commit. It may be a little ahead of the leader, of a hub, or of most sites. */
     boolean isPlausible(long commitVersion) {
         return commitVersion - maxSkewMicros <= Math.max(getEpochMicros(), getLatestHubMicros())

@@ -47,13 +47,13 @@ public final class HubCluster implements ResultReader, AutoCloseable {
     }
 
     /** Starts the scheduler of a Raft term. Hubs then reject the schedulers of older terms. */
-    public QueryScheduler startScheduler(long term, Membership membership) {
+    public QueryScheduler startScheduler(long term, Membership membership, CopyOrderLog copyLog) {
         return new WindowScheduler(
                 term,
                 membership,
                 options,
                 new Planner(config.catalog(), options.sharing()),
-                WindowScheduler.Environment.startThreads(connections, Metrics.globalRegistry));
+                WindowScheduler.Environment.startThreads(connections, copyLog, Metrics.globalRegistry));
     }
 
     @Override

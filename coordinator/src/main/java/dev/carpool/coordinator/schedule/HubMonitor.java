@@ -65,7 +65,7 @@ final class HubMonitor {
 
         boolean isReplacedInOpenWindow(String hub);
 
-        void onHeartbeatReply(Heartbeat.Reply reply);
+        void onHeartbeatReply(String hub, Heartbeat.Reply reply);
 
         void onSiteRecovered();
 
@@ -294,7 +294,7 @@ final class HubMonitor {
                         hub.hasReplied = true;
                         outages.inheritOutages(reply.outageNanosBySite(), loop.getNanos());
                     }
-                    listener.onHeartbeatReply(reply);
+                    listener.onHeartbeatReply(hub.name, reply);
                 },
                 failure -> {
                     overdue.cancel();

@@ -55,7 +55,7 @@ public interface QueryScheduler extends AutoCloseable {
     /** Starts the scheduler of a term. */
     @FunctionalInterface
     interface Factory {
-        QueryScheduler startScheduler(long term, Membership membership);
+        QueryScheduler startScheduler(long term, Membership membership, CopyOrderLog copyLog);
     }
 
     /** Whether the answer is the query's rows, or its plan in one text column. */

@@ -35,6 +35,7 @@ final class QueryTracker {
     private final WindowGatherer gatherer;
     private final KeyReader keyReader;
     private final RunTakeover takeover;
+    private final CopyBarriers copyBarriers;
     private final MeterRegistry metrics;
     private final RetryPolicy.Context retryContext;
     private final AttemptTable attempts;
@@ -52,6 +53,7 @@ final class QueryTracker {
             WindowGatherer gatherer,
             KeyReader keyReader,
             RunTakeover takeover,
+            CopyBarriers copyBarriers,
             MeterRegistry metrics) {
         this.metrics = metrics;
         this.membership = membership;
@@ -59,6 +61,7 @@ final class QueryTracker {
         this.gatherer = gatherer;
         this.keyReader = keyReader;
         this.takeover = takeover;
+        this.copyBarriers = copyBarriers;
         retryContext = context;
         loop = context.loop();
         versions = context.versions();
@@ -168,6 +171,11 @@ final class QueryTracker {
             versions.observeCommit(completed.confirmation().latestCommitVersion());
             attempt.applyConfirmation(completed.confirmation(), sentAtNanos);
         }
+        Failure orderFailure = copyBarriers.findFailure(attempt.getSourceSites(), attempt.key.version()).orElse(null);
+        if (orderFailure != null) {
+            rejectUnorderedAttempt(attempt, orderFailure);
+            return;
+        }
         ResultHandle result = new ResultHandle(
                 resultId, completed.hubs(), completed.rowCount(), completed.pageCount(), completed.digest());
         attempt.result = result;
@@ -232,6 +240,19 @@ final class QueryTracker {
         attempts.finish(attempt).forEach(query -> handleFailure(query, attempt.key.version(), failure));
     }
 
+    /** Copies may keep arriving, so a query that can move to a readable version does not count this as an error. */
+    private void rejectUnorderedAttempt(Attempt attempt, Failure failure) {
+        boolean isLaterVersionReadable = copyBarriers.advancePastGaps(attempt.key.version());
+        for (PendingQuery query : attempts.finish(attempt)) {
+            if (isLaterVersionReadable && query.retries.getFixedVersion() == 0) {
+                query.stages.discardKeys();
+                startStage(query);
+            } else {
+                handleFailure(query, attempt.key.version(), failure);
+            }
+        }
+    }
+
     private void restartAttempt(Attempt attempt) {
         for (PendingQuery query : attempts.finish(attempt)) {
             query.stages.discardKeys();
@@ -253,7 +274,9 @@ final class QueryTracker {
                 found,
                 (_, completed, resultId, sentAtNanos) -> {
                     // A hub may have failed, with its copy of the result, while there was no leader.
-                    if (completed.hubs().stream().allMatch(monitor::isLive)) {
+                    // This leader does not know which sites the run has read.
+                    if (completed.hubs().stream().allMatch(monitor::isLive)
+                            && copyBarriers.findFailure(membership.topology().getSiteIds(), attempt.key.version()).isEmpty()) {
                         completeAttempt(attempt, completed, resultId, sentAtNanos);
                     } else {
                         restartAttempt(attempt);

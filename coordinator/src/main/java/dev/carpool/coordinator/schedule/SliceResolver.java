@@ -331,6 +331,7 @@ final class SliceResolver {
             }
             Resolution resolution = getResolution(filter);
             if (resolution.confirmation != null) {
+                attempt.hasReferenceLookup = true;
                 attempt.applyConfirmation(resolution.confirmation, resolution.sentAtNanos);
             }
             return candidates.intersect(resolution.selection.values());

@@ -64,6 +64,24 @@ final class VersionSequence {
         return true;
     }
 
+    /** Makes later windows take a version of at least {@code minVersion}, unless it is implausible. Returns whether they do. */
+    boolean requireVersion(long minVersion) {
+        boolean isPlausible = observeCommit(minVersion);
+        if (isPlausible) {
+            expiredVersion = Math.max(expiredVersion, minVersion - 1);
+        }
+        return isPlausible;
+    }
+
+    /**
+     * Returns a version above those that the sites have closed. A chosen version counts only up to an interval beyond the
+     * sites' reports and the slowest clock, since it may come from a clock far ahead, which versions stop following.
+     */
+    long getUnusedVersion() {
+        long maxVersion = Math.max(latestCommitVersion, clock.getEarliestMicros()) + TimeUnit.NANOSECONDS.toMicros(intervalNanos);
+        return Math.max(latestCommitVersion, Math.min(Math.max(currentVersion, announcedVersion), maxVersion)) + 1;
+    }
+
     /** Returns the version for a window. It moves on when it is below requestedVersion, or too old without an announced successor. */
     long chooseVersion(long requestedVersion) {
         discardUnclosableVersions();

@@ -46,6 +46,7 @@ final class WindowScheduler implements QueryScheduler {
     private final HubCalls calls;
     private final HubMonitor monitor;
     private final VersionSequence versions;
+    private final CopyBarriers copyBarriers;
     private final WindowGatherer gatherer;
     private final QueryTracker tracker;
     private final UserLoads loads;
@@ -73,13 +74,14 @@ final class WindowScheduler implements QueryScheduler {
             EventLoop loop,
             Executor plannerExecutor,
             HubCaller hubs,
+            CopyOrderLog copyLog,
             RandomGenerator random,
             MeterRegistry metrics,
             Runnable onClose) {
-        static Environment startThreads(HubCaller hubs, MeterRegistry metrics) {
+        static Environment startThreads(HubCaller hubs, CopyOrderLog copyLog, MeterRegistry metrics) {
             ThreadEventLoop loop = new ThreadEventLoop("scheduler");
             ThreadEventLoop plannerLoop = new ThreadEventLoop("planner");
-            return new Environment(loop, plannerLoop, hubs, new SecureRandom(), metrics, () -> {
+            return new Environment(loop, plannerLoop, hubs, copyLog, new SecureRandom(), metrics, () -> {
                 plannerLoop.close();
                 loop.close();
             });
@@ -97,6 +99,7 @@ final class WindowScheduler implements QueryScheduler {
         monitor = new HubMonitor(loop, calls, topology, options, events);
         versions = new VersionSequence(loop, monitor.getClock(), options.versionInterval());
         versions.observeCommit(membership.getSitesVersion());
+        copyBarriers = new CopyBarriers(loop, calls, monitor, versions, environment.copyLog);
         loads = new UserLoads(options.maxRunningQueries());
         gatherer = new WindowGatherer(loop, options, loads, this::closeWindowIfDue);
         catalog = planner.getCatalog();
@@ -109,6 +112,7 @@ final class WindowScheduler implements QueryScheduler {
                 gatherer,
                 new KeyReader(calls, this.planner),
                 takeover,
+                copyBarriers,
                 environment.metrics);
         resolver = new SliceResolver(loop, calls, monitor, versions, tracker::getMembership, this::recordHubLoss);
         announcer = new VersionAnnouncer(loop, options, versions, monitor, resolver);
@@ -216,6 +220,7 @@ final class WindowScheduler implements QueryScheduler {
     private void runTick() {
         loop.schedule(TICK_INTERVAL, this::runTick);
         reporter.recordSavingsIfDue();
+        copyBarriers.runStep(tracker.getMembership().topology().getSiteIds());
         announcer.runStep();
         tracker.getRawRowQuota().checkTimeouts();
         tracker.releaseSuspects();
@@ -291,6 +296,10 @@ final class WindowScheduler implements QueryScheduler {
         Map<Attempt, QueryDemand> demands = new LinkedHashMap<>();
         for (Attempt attempt : window.attempts()) {
             demands.put(attempt, attempt.toDemand());
+            attempt.hasReferenceLookup |= attempt.slices.stream()
+                    .filter(Attempt::readsData)
+                    .flatMap(slice -> slice.definition().getReadColumns().keySet().stream())
+                    .anyMatch(table -> catalog.getTable(table).isReference());
             IntRanges sites = attempt.getSites();
             attempt.members.forEach(query -> query.requiredSites = sites);
         }
@@ -391,7 +400,8 @@ final class WindowScheduler implements QueryScheduler {
                     announcer.getAnnouncedVersion(),
                     announcer.getSites(hub),
                     monitor.getSitesOfOtherHubs(hub),
-                    monitor.getOutages().getNanosBySite(loop.getNanos()));
+                    monitor.getOutages().getNanosBySite(loop.getNanos()),
+ copyBarriers.getAdmittedCopies(hub));
         }
 
         @Override
@@ -405,7 +415,8 @@ final class WindowScheduler implements QueryScheduler {
         }
 
         @Override
-        public void onHeartbeatReply(Heartbeat.Reply reply) {
+        public void onHeartbeatReply(String hub, Heartbeat.Reply reply) {
+ copyBarriers.setReportedCopies(hub, reply.newCopyIds());
             versions.observeCommit(reply.latestCommitVersion());
             reply.futureCommitVersions().values().forEach(versions::observeCommit);
         }

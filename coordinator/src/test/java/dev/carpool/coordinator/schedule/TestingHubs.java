@@ -109,6 +109,10 @@ final class TestingHubs implements HubCaller {
     int fatalCrashCount;
     ExitCause fatalExitCause = ExitCause.FAULT;
     int recoveryCount;
+    int probeCount;
+    /** By site id, the copies that the leader has not admitted. Their sites are not connected. */
+    final Map<Integer, Long> newCopyIds = new HashMap<>();
+
     Map<Integer, Long> futureCommitVersions = Map.of();
 
     /** What the evaluation of a site filter reports in place of its sites. */
@@ -214,6 +218,10 @@ final class TestingHubs implements HubCaller {
                 - siteClockOffsets.getOrDefault(siteId, Duration.ZERO).toNanos();
     }
 
+    long getSiteClockMicros(int siteId) {
+        return loop.getTrueEpochMicros() + siteClockOffsets.getOrDefault(siteId, Duration.ZERO).toNanos() / 1000;
+    }
+
     void setSourceHealth(int siteId, SourceHealth health) {
         sourceHealth = Map.of(siteId, health);
     }
@@ -265,7 +273,13 @@ final class TestingHubs implements HubCaller {
             hub.calls.remove(callId);
         });
         @SuppressWarnings("unchecked") // handleRequest replies with the method's response type.
-        Consumer<Object> reply = value -> transmit(hub, future, () -> future.complete((R) value));
+        Consumer<Object> reply = value -> transmit(hub, future, () -> {
+            if (value instanceof CarpoolException error) {
+                future.completeExceptionally(error);
+            } else {
+                future.complete((R) value);
+            }
+        });
         transmit(hub, future, () -> {
             try {
                 handleRequest(name, request, reply);
@@ -305,21 +319,19 @@ final class TestingHubs implements HubCaller {
                                         : loop.getNanos() - hub.termStartNanos
                                                 > Duration.ofSeconds(5).toNanos()));
                 announceVersion(hub, heartbeat);
+                heartbeat.admittedCopyIds().forEach(newCopyIds::remove);
                 hub.leaderTimeout.cancel();
                 hub.leaderTimeout = loop.schedule(Duration.ofSeconds(20), hub.windows::clear);
                 reply.accept(new Heartbeat.Reply(
                         IntRanges.range(0, SITE_COUNT + 1)
-                                .subtract(getOfflineSites().subtract(hub.idleSites)),
+                                .subtract(getOfflineSites().subtract(hub.idleSites))
+.subtract(IntRanges.from(newCopyIds.keySet().stream().mapToInt(siteId -> siteId))),
                         0,
                         futureCommitVersions,
                         recoveryCount,
                         loop.getTrueEpochMicros() + hub.clockOffset.toNanos() / 1000,
                         sitesWithReportedClock.stream()
-                                .mapToLong(siteId -> loop.getTrueEpochMicros()
-                                        + siteClockOffsets
-                                                        .getOrDefault(siteId, Duration.ZERO)
-                                                        .toNanos()
-                                                / 1000)
+                                .mapToLong(this::getSiteClockMicros)
                                 .reduce(0, Math::max),
                         hub.reachedVersion,
                         hub.unreachableHubs,
@@ -328,14 +340,18 @@ final class TestingHubs implements HubCaller {
                         hub.isDiskStalled,
                         hub.lastHeartbeat == null
                                 ? Map.of()
-                                : hub.lastHeartbeat.extendOutages(loop.getNanos() - hub.lastHeartbeatNanos)));
+                                : hub.lastHeartbeat.extendOutages(loop.getNanos() - hub.lastHeartbeatNanos), Map.copyOf(newCopyIds)));
                 hub.lastHeartbeat = heartbeat;
                 hub.lastHeartbeatNanos = loop.getNanos();
             }
             case ProbeSite probe ->
                 loop.schedule(Duration.ofSeconds(offlineSites.contains(probe.siteId()) ? 10 : 0), () -> {
                     hub.idleSites = hub.idleSites.subtract(IntRanges.of(probe.siteId()));
-                    reply.accept(Empty.INSTANCE);
+                    probeCount++;
+                    reply.accept(
+                            offlineSites.contains(probe.siteId())
+                                    ? createConnectionFailure()
+                                    : new ProbeSite.Reply(getSiteClockMicros(probe.siteId())));
                 });
             case GetInventory _ ->
                 reply.accept(new GetInventory.Reply(
@@ -597,9 +613,7 @@ final class TestingHubs implements HubCaller {
         long latestCommitVersion = 0;
         for (int site : sites) {
             completeAtNanos = Math.min(completeAtNanos, getFirstOmittedCommitNanos(site, version));
-            long offsetMicros =
-                    siteClockOffsets.getOrDefault(site, Duration.ZERO).toNanos() / 1000;
-            latestCommitVersion = Math.max(latestCommitVersion, loop.getTrueEpochMicros() + offsetMicros);
+            latestCommitVersion = Math.max(latestCommitVersion, getSiteClockMicros(site));
         }
         IntRanges unreachable =
                 IntRanges.from(sites.stream().mapToInt(site -> site)).intersect(getOfflineSites());

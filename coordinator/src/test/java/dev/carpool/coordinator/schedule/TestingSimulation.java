@@ -63,6 +63,7 @@ final class TestingSimulation {
     final Random random;
     final TestingHubs hubs;
     final List<Submission> submissions = new ArrayList<>();
+    final CopyOrderLog copyLog = new CopyOrderLog.InMemory();
     WindowScheduler scheduler;
 
     private final Topology topology;
@@ -205,6 +206,7 @@ final class TestingSimulation {
                 loop,
                 task -> loop.schedule(Duration.ofMillis(1), task),
                 hubs,
+                copyLog,
                 random,
                 Metrics.globalRegistry,
                 () -> {});

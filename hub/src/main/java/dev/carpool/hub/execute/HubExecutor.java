@@ -1,5 +1,6 @@
 package dev.carpool.hub.execute;
 
+import dev.carpool.protocol.ProbeSite;
 import com.sun.management.OperatingSystemMXBean;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.Catalog;
@@ -170,7 +171,7 @@ public final class HubExecutor implements AutoCloseable {
         forCoordinators.registerAsync(HubMethods.RESOLVE_FILTERS, (request, _) -> filters.resolveFilters(request));
         forCoordinators.registerAsync(
                 HubMethods.PROBE_SITE,
-                (request, _) -> gateway.probeSite(request.siteId()).handle((_, _) -> Empty.INSTANCE));
+                (request, _) -> gateway.probeSite(request.siteId()).thenApply(advance -> new ProbeSite.Reply(advance.latestCommitVersion())));
         forCoordinators.register(HubMethods.OPEN_WINDOW, (request, _) -> openWindow(request));
         forCoordinators.register(HubMethods.RUN_QUERY, this::runQuery);
         forCoordinators.register(HubMethods.REASSIGN_SITES, (request, _) -> reassignSites(request));
@@ -240,7 +241,8 @@ public final class HubExecutor implements AutoCloseable {
                 findDiskStall().isPresent(),
                 previous == null
                         ? Map.of()
-                        : previous.heartbeat().extendOutages(nowNanos - previous.receivedAtNanos()));
+                        : previous.heartbeat().extendOutages(nowNanos - previous.receivedAtNanos()),
+ gateway.admitCopies(request.term(), request.admittedCopyIds()));
     }
 
     private Empty openWindow(OpenWindow request) {

@@ -88,7 +88,7 @@ public final class ObservedSiteGateway implements SiteGateway {
     }
 
     /** Closes the first version, which every site has closed already. */
-    CompletableFuture<?> probeSite(int siteId) {
+    CompletableFuture<SiteAdvance> probeSite(int siteId) {
         return delegate.advance(siteId, 1, 1, Map.of(), List.of());
     }
 
@@ -113,8 +113,8 @@ public final class ObservedSiteGateway implements SiteGateway {
     }
 
     @Override
-    public @Nullable Long getCopiedAtNanos(IntRanges siteIds, long version) {
-        return delegate.getCopiedAtNanos(siteIds, version);
+    public Map<Integer, Long> admitCopies(long leaderTerm, Map<Integer, Long> copyIdsBySite) {
+        return delegate.admitCopies(leaderTerm, copyIdsBySite);
     }
 
     @Override

@@ -151,13 +151,10 @@ final class PartReader {
                     }
 
                     long siteLinkBytes = lease.getTransferredBytes();
-                    // The query may also read the reference tables of site 0.
-                    Long copiedAtNanos =
-                            services.gateway().getCopiedAtNanos(part.sites().union(IntRanges.of(0)), window.version());
                     return PartCells.create(
                             part,
                             cells.chunks(),
-                            cells.freshness().withCopy(copiedAtNanos),
+                            cells.freshness(),
                             new RunQuery.InputProfile(
                                     cells.cellCount(), 0, siteLinkBytes, lease.getChargedBytes(part.sites())));
                 });

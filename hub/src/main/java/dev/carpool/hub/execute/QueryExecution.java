@@ -122,7 +122,6 @@ final class QueryExecution {
             if (freshness.isPresent() && isOutdated(freshness.get(), readyAtNanos)) {
                 return new RunQuery.Outdated(freshness.get().latestCommitVersion());
             }
-            freshness.ifPresent(this::checkCopyOrder);
             List<RunQuery.InputProfile> profiles = new ArrayList<>(window.summarizeInputs(inputs));
             List<List<String>> digests = inputs.stream()
                     .map(input -> input.stream().map(PartCells::digest).toList())
@@ -145,16 +144,6 @@ final class QueryExecution {
         }
     }
 
-    /** Refuses a query that cannot run at a newer version. An unreachable site's age may be overstated, so it does not count. */
-    private void checkCopyOrder(Freshness freshness) {
-        if (freshness.mayOmitCommitBeforeCopy() && freshness.unreachableSites().isEmpty()) {
-            throw new CarpoolException(
-                    ErrorCode.SNAPSHOT_TOO_OLD,
-                    "Snapshot version %d may omit a commit from before a site's new copy of its source"
-                            .formatted(window.request.version()));
-        }
-    }
-
     private ReferenceSnapshot openReferences() {
         ReferenceSnapshot references = task.await(services.references.open(window.request.version()));
         references.checkReadable(request.referenceColumns());
@@ -169,9 +158,6 @@ final class QueryExecution {
         RunQuery.AgeLimit limit = request.ageLimit();
         if (limit == null) {
             return false;
-        }
-        if (freshness.mayOmitCommitBeforeCopy()) {
-            return true;
         }
         long confirmationAgeNanos = receivedAtNanos - freshness.completeAtNanos();
         long waitNanos = limit.includesWait() ? nowNanos - receivedAtNanos : 0;

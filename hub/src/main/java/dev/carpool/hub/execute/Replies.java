@@ -54,16 +54,14 @@ final class Replies {
         return new Confirmation(
                 freshness.completeAtNanos() - receivedAtNanos,
                 freshness.latestCommitVersion(),
-                freshness.unreachableSites(),
-                freshness.copiedAtNanos() == null ? null : System.nanoTime() - freshness.copiedAtNanos());
+                freshness.unreachableSites());
     }
 
     static Freshness toFreshness(Confirmation confirmation, long sentAtNanos) {
         return new Freshness(
                 sentAtNanos + confirmation.completeAtOffsetNanos(),
                 confirmation.latestCommitVersion(),
-                confirmation.unreachableSites(),
-                confirmation.copyAgeNanos() == null ? null : System.nanoTime() - confirmation.copyAgeNanos());
+                confirmation.unreachableSites());
     }
 
     static <T> CompletableFuture<List<T>> concatenateAll(List<CompletableFuture<List<T>>> futures) {

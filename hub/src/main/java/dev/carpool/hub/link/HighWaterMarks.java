@@ -3,7 +3,6 @@ package dev.carpool.hub.link;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.carpool.core.IntRanges;
-import dev.carpool.core.SourceCopy;
 import dev.carpool.transport.protocol.LinkProtocol.HighWaterMark;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -26,9 +25,6 @@ final class HighWaterMarks {
     private final String hubName;
     private final HighWaterMarkFile<MarkContent> markFile;
     private final Map<String, Map<Integer, HighWaterMark>> marksByHub = new ConcurrentHashMap<>();
-    private final Map<Integer, CopyTime> copyTimesBySite = new ConcurrentHashMap<>();
-
-    private record CopyTime(long version, long nanos) {}
 
     /** {@code sites} has this hub's marks, and {@code copies} those of the others, by hub name. */
     record MarkContent(
@@ -59,24 +55,6 @@ final class HighWaterMarks {
             }
         }));
         return selected;
-    }
-
-    /** See {@link SiteGateway#getCopiedAtNanos}. */
-    @Nullable
-    Long getCopiedAtNanos(IntRanges siteIds, long version) {
-        return copyTimesBySite.entrySet().stream()
-                .filter(entry ->
-                        siteIds.contains(entry.getKey()) && entry.getValue().version() <= version)
-                .map(entry -> entry.getValue().nanos())
-                .max((left, right) -> Long.signum(left - right))
-                .orElse(null);
-    }
-
-    /** Call it before {@link #observeMark}, since it ignores an incarnation that this hub has seen. */
-    void observeCopy(int siteId, long incarnation, SourceCopy copy) {
-        if (incarnation > getMark(siteId).incarnation()) {
-            copyTimesBySite.put(siteId, new CopyTime(copy.version(), System.nanoTime() - copy.ageNanos()));
-        }
     }
 
     void observeMark(int siteId, HighWaterMark mark) {

@@ -95,8 +95,8 @@ final class RemoteSiteGateway implements SiteGateway {
     }
 
     @Override
-    public @Nullable Long getCopiedAtNanos(IntRanges siteIds, long version) {
-        return marks.getCopiedAtNanos(siteIds, version);
+    public Map<Integer, Long> admitCopies(long leaderTerm, Map<Integer, Long> copyIdsBySite) {
+        return sites.getCopyAdmission().admitCopies(leaderTerm, copyIdsBySite);
     }
 
     @Override

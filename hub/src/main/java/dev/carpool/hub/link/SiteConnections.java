@@ -70,6 +70,7 @@ final class SiteConnections implements ConnectionListener {
     private final LiveTopology topology;
     private final TlsFiles tls;
     private final SourceHealthReports sourceHealth = new SourceHealthReports();
+    private final CopyAdmission copyAdmission = new CopyAdmission();
     private final SiteClocks clocks = new SiteClocks(System::nanoTime);
     private final IntFunction<SiteChannel> createChannel;
     private final Map<Integer, StatisticsRequest> statisticsRequests = new ConcurrentHashMap<>();
@@ -123,6 +124,10 @@ final class SiteConnections implements ConnectionListener {
 
     SourceHealthReports getSourceHealth() {
         return sourceHealth;
+    }
+
+    CopyAdmission getCopyAdmission() {
+        return copyAdmission;
     }
 
     SiteClocks getClocks() {
@@ -305,17 +310,33 @@ final class SiteConnections implements ConnectionListener {
             return;
         }
         CommitReport mark = reply.latestCommit();
-        Optional.ofNullable(reply.copy())
-                .ifPresent(copy -> highWaterMarks.observeCopy(siteId, mark.incarnation(), copy));
         observeCommit(siteId, mark, reply.catalogVersion());
-        findChannel(connection).ifPresent(channel -> channel.attachConnection(connection, mark.incarnation()));
-        if (connection.isOpen()) {
-            refreshStatistics(siteId, mark.incarnation());
+        if (reply.copyId() == 0) {
+            attachSite(siteId, connection, mark.incarnation());
         } else {
-            onDisconnected(connection);
+            var _ = copyAdmission
+                    .requestAdmission(siteId, reply.copyId())
+                    .thenAcceptAsync(
+                            isAdmitted -> {
+                                if (isAdmitted && connection.isOpen()) {
+                                    attachSite(siteId, connection, mark.incarnation());
+                                } else {
+                                    connection.close();
+                                }
+                            },
+                            Thread::startVirtualThread);
         }
         if (!evidence.hasAllReplies()) {
             runLater(VERIFICATION_RETRY_DELAY, () -> verifyAgain(siteId, connection));
+        }
+    }
+
+    private void attachSite(int siteId, RpcConnection connection, long incarnation) {
+        findChannel(connection).ifPresent(channel -> channel.attachConnection(connection, incarnation));
+        if (connection.isOpen()) {
+            refreshStatistics(siteId, incarnation);
+        } else {
+            onDisconnected(connection);
         }
     }
 

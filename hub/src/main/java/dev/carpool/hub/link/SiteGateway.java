@@ -31,9 +31,12 @@ public interface SiteGateway {
         return 0;
     }
 
-    /** Returns when one of the sites last copied its source up to {@code version}, among the incarnations that were new to this hub; else null. */
-    default @Nullable Long getCopiedAtNanos(IntRanges siteIds, long version) {
-        return null;
+    /**
+     * Connects the sites whose copies of their sources the leader has admitted, and returns by site id the copies that it
+     * has yet to admit.
+     */
+    default Map<Integer, Long> admitCopies(long leaderTerm, Map<Integer, Long> copyIdsBySite) {
+        return Map.of();
     }
 
     /** Returns the statistics that connected sites have reported, by site id and table name. */

@@ -130,36 +130,6 @@ class HubExecutorTest {
     }
 
     @Test
-    void anAnswerThatMayOmitACommitFromBeforeACopyIsOutdated() {
-        RunQuery.AgeLimit limit = new RunQuery.AgeLimit(0, TimeUnit.HOURS.toNanos(1), true);
-        hubs.get("hub-2").copiedAtNanos = System.nanoTime() - TimeUnit.MINUTES.toNanos(30);
-        openWindow(2, IntRanges.of(4));
-        assertThat(startQuery(2, SUM_SQL, limit).join()).isInstanceOf(RunQuery.Completed.class);
-
-        hubs.get("hub-2").copiedAtNanos = System.nanoTime();
-        openWindow(3, IntRanges.of(5));
-        assertThat(startQuery(3, SUM_SQL, limit).join()).isEqualTo(new RunQuery.Outdated(77));
-    }
-
-    @Test
-    void aFixedVersionThatMayOmitACommitFromBeforeACopyIsTooOld() {
-        hubs.get("hub-2").copiedAtNanos = System.nanoTime();
-        openWindow(2, IntRanges.of(4));
-
-        assertThat(runForFailure(2, SUM_SQL).code()).isEqualTo(ErrorCode.SNAPSHOT_TOO_OLD);
-    }
-
-    @Test
-    @ExpectedToFail(value = "new_copy_ignores_min_version", withExceptions = AssertionError.class)
-    void anUnreachableSiteThatMayHaveACommitFromBeforeACopyIsNotRead() {
-        hubs.get("hub-2").copiedAtNanos = System.nanoTime();
-        hubs.get("hub-1").unreachableSites = IntRanges.of(1);
-        openWindow(2, IntRanges.of(4));
-
-        assertThat(startQuery(2, SUM_SQL, null).join()).isInstanceOf(RunQuery.Failed.class);
-    }
-
-    @Test
     void reportsTheOldestConfirmationOfAllHubs() {
         RunQuery.Completed completed =
                 (RunQuery.Completed) startQuery(1, SUM_SQL, null).join();
@@ -232,7 +202,7 @@ class HubExecutorTest {
 
     @Test
     void rejectsAnOlderTermAndDropsItsWindows() {
-        Heartbeat heartbeat = new Heartbeat(TERM + 1, List.of(), 0, 0, IntRanges.EMPTY, IntRanges.EMPTY, Map.of());
+        Heartbeat heartbeat = new Heartbeat(TERM + 1, List.of(), 0, 0, IntRanges.EMPTY, IntRanges.EMPTY, Map.of(), Map.of());
         call("hub-2", HubMethods.HEARTBEAT, heartbeat);
         hubs.get("hub-2").clockOffsetNanos = TimeUnit.SECONDS.toNanos(6);
         call("hub-2", HubMethods.HEARTBEAT, heartbeat);
@@ -241,14 +211,14 @@ class HubExecutorTest {
         assertThatThrownBy(() -> call(
                         "hub-2",
                         HubMethods.HEARTBEAT,
-                        new Heartbeat(TERM, List.of(), 0, 0, IntRanges.EMPTY, IntRanges.EMPTY, Map.of())))
+                        new Heartbeat(TERM, List.of(), 0, 0, IntRanges.EMPTY, IntRanges.EMPTY, Map.of(), Map.of())))
                 .extracting(error -> CarpoolException.from(error).getCode())
                 .isEqualTo(ErrorCode.CANNOT_CONNECT_NOW);
     }
 
     @Test
     void heartbeatReportsTheLatestClosedVersion() {
-        Heartbeat heartbeat = new Heartbeat(TERM, List.of(1L), 2, 0, IntRanges.EMPTY, IntRanges.EMPTY, Map.of());
+        Heartbeat heartbeat = new Heartbeat(TERM, List.of(1L), 2, 0, IntRanges.EMPTY, IntRanges.EMPTY, Map.of(), Map.of());
 
         assertThat(call("hub-1", HubMethods.HEARTBEAT, heartbeat).latestCommitVersion())
                 .isEqualTo(TestingHub.CLOSED_VERSION);
@@ -360,7 +330,7 @@ class HubExecutorTest {
     void reportsAnAnnouncedVersionOnceItsSitesHaveAdvanced() throws InterruptedException {
         TestingHub hub = hubs.get("hub-1");
         hub.readGate = new CompletableFuture<>();
-        Heartbeat heartbeat = new Heartbeat(TERM, List.of(1L), 2, 8, IntRanges.of(1, 2), IntRanges.EMPTY, Map.of());
+        Heartbeat heartbeat = new Heartbeat(TERM, List.of(1L), 2, 8, IntRanges.of(1, 2), IntRanges.EMPTY, Map.of(), Map.of());
         assertThat(call("hub-1", HubMethods.HEARTBEAT, heartbeat).reachedVersion())
                 .isZero();
 

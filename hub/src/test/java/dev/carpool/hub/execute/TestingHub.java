@@ -60,7 +60,6 @@ final class TestingHub implements AggregateStore, ReferenceStore, SiteGateway, A
 
     final List<Map.Entry<IntRanges, Long>> advances = new CopyOnWriteArrayList<>();
     volatile long clockOffsetNanos;
-    volatile Long copiedAtNanos;
 
     volatile IntRanges unreachableSites = IntRanges.EMPTY;
 
@@ -143,11 +142,6 @@ final class TestingHub implements AggregateStore, ReferenceStore, SiteGateway, A
     }
 
     @Override
-    public Long getCopiedAtNanos(IntRanges siteIds, long version) {
-        return copiedAtNanos;
-    }
-
-    @Override
     public long getLatestClosedVersion() {
         return CLOSED_VERSION;
     }
@@ -217,7 +211,7 @@ final class TestingHub implements AggregateStore, ReferenceStore, SiteGateway, A
             long completeAtNanos =
                     getNanoTime() - TimeUnit.MINUTES.toNanos(fragment.sites().getStart(0));
             return readGate.thenApply(_ -> new FragmentCells(
-                    chunks, fragment.sites().getSize(), new Freshness(completeAtNanos, 77, unreachableSites, null)));
+                    chunks, fragment.sites().getSize(), new Freshness(completeAtNanos, 77, unreachableSites)));
         }
 
         @Override

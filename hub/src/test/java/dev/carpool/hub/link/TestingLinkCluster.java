@@ -1,5 +1,7 @@
 package dev.carpool.hub.link;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.CompletableFuture;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeAddress;
@@ -71,7 +73,9 @@ final class TestingLinkCluster implements AutoCloseable {
     private final Database decoder = Database.openInMemory();
     private final TestingTimeoutClock clock;
 
-    record Hub(Database database, SiteLinks links, RpcServer server, ValueReporter<Boolean> useReporter) {}
+    volatile boolean admitsCopies = true;
+
+    record Hub(Database database, SiteLinks links, RpcServer server, ValueReporter<Boolean> useReporter, AtomicBoolean isStopped) {}
 
     record Site(Database database, VersionedStore store, HubLinks links) {}
 
@@ -133,13 +137,26 @@ final class TestingLinkCluster implements AutoCloseable {
                 new TimeoutClock(clock::getNanos));
         ValueReporter<Boolean> useReporter = ReportHubUse.createReporter(handlers);
         RpcServer server = RpcServer.start("127.0.0.1", 0, RpcOptions.of(config), handlers);
-        hubs.put(hubIndex, new Hub(database, links, server, useReporter));
+        hubs.put(hubIndex, new Hub(database, links, server, useReporter, new AtomicBoolean()));
         proxies.forEach(siteProxies -> siteProxies.get(hubIndex).setHubPort(server.getPort()));
+        admitCopiesPeriodically(links.getGateway(), hubs.get(hubIndex).isStopped());
+    }
+
+    /** Stands in for the leader's heartbeats. */
+    private void admitCopiesPeriodically(SiteGateway gateway, AtomicBoolean isStopped) {
+        if (admitsCopies) {
+            gateway.admitCopies(1, gateway.admitCopies(1, Map.of()));
+        }
+        if (!isStopped.get()) {
+            CompletableFuture.delayedExecutor(10, TimeUnit.MILLISECONDS)
+                    .execute(() -> admitCopiesPeriodically(gateway, isStopped));
+        }
     }
 
     void stopHub(int hubIndex) {
         proxies.forEach(siteProxies -> siteProxies.get(hubIndex).setHubPort(0));
         Hub hub = hubs.remove(hubIndex);
+        hub.isStopped().set(true);
         hub.server().close();
         hub.links().close();
         hub.database().close();

@@ -107,7 +107,7 @@ final class HistoryExchange implements ConnectionListener {
         return new HandshakeReply(
                 report,
                 store.getCatalog().version(),
-                store.getVerifier().findSourceCopy().orElse(null));
+                store.getVerifier().getCopyId());
     }
 
     /** Sends a new commit or a step of the clock to the hubs that have verified this incarnation. The owner calls it periodically. */

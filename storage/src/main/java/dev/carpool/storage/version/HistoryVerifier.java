@@ -2,7 +2,6 @@ package dev.carpool.storage.version;
 
 import static dev.carpool.storage.version.VersionedStore.IMPORT_VERSION;
 
-import dev.carpool.core.SourceCopy;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.version.StoreState.Incarnation;
@@ -158,16 +157,9 @@ public final class HistoryVerifier {
         return isProvisional() && !writer.isFenced() && !hasSeenIncarnation;
     }
 
-    /** Only the wall clock dates a copy by an earlier process. That copy is omitted if the clock is now behind it. */
-    public Optional<SourceCopy> findSourceCopy() {
-        Incarnation own = tables.getState().incarnation();
-        OptionalLong reloadedAtNanos = writer.getReloadedAtNanos();
-        long ageNanos = reloadedAtNanos.isPresent()
-                ? System.nanoTime() - reloadedAtNanos.getAsLong()
-                : TimeUnit.MICROSECONDS.toNanos(queue.getWallVersion() - own.firstNumber());
-        return own.reloadVersion() > IMPORT_VERSION && ageNanos >= 0
-                ? Optional.of(new SourceCopy(own.reloadVersion(), ageNanos))
-                : Optional.empty();
+    /** Returns the id of the latest copy of a source or recovery that replaced the rows, or 0. */
+    public long getCopyId() {
+        return tables.getState().incarnation().copyId();
     }
 
     private void saveIncarnation(Incarnation incarnation) {

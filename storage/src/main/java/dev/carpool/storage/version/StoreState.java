@@ -46,16 +46,17 @@ record StoreState(
      * @param isProvisional whether the site has imported it by itself, and no hub has confirmed it yet
      * @param firstNumber its number before any {@link #withNumber}
      * @param reloadVersion the version at which a recovery last replaced the rows; or 0
+     * @param copyId a random id of that replacement; 0 without one, or if an earlier release made it
      */
     @JsonIgnoreProperties("imported_tables") // Formats 3 and 4 have it.
     record Incarnation(
-            long number, boolean isAuthoritative, boolean isProvisional, long firstNumber, long reloadVersion) {
+            long number, boolean isAuthoritative, boolean isProvisional, long firstNumber, long reloadVersion, long copyId) {
         Incarnation {
             firstNumber = firstNumber == 0 ? number : firstNumber;
         }
 
-        Incarnation(long number, boolean isAuthoritative, boolean isProvisional, long reloadVersion) {
-            this(number, isAuthoritative, isProvisional, number, reloadVersion);
+        Incarnation(long number, boolean isAuthoritative, boolean isProvisional, long reloadVersion, long copyId) {
+            this(number, isAuthoritative, isProvisional, number, reloadVersion, copyId);
         }
 
         /** Returns whether another node may know this history under {@code seenNumber}. */
@@ -65,11 +66,11 @@ record StoreState(
 
         /** Keeps the history, but makes the hubs discard what they hold of it. */
         Incarnation withNumber(long newNumber) {
-            return new Incarnation(newNumber, isAuthoritative, isProvisional, firstNumber, reloadVersion);
+            return new Incarnation(newNumber, isAuthoritative, isProvisional, firstNumber, reloadVersion, copyId);
         }
 
         Incarnation withConfirmation() {
-            return new Incarnation(number, isAuthoritative, false, firstNumber, reloadVersion);
+            return new Incarnation(number, isAuthoritative, false, firstNumber, reloadVersion, copyId);
         }
     }
 
@@ -88,7 +89,7 @@ record StoreState(
         return new StoreState(
                 FORMAT_VERSION,
                 identity,
-                new Incarnation(0, false, false, 0),
+                new Incarnation(0, false, false, 0, 0),
                 progress,
                 0,
                 VersionedStore.IMPORT_VERSION,
@@ -127,7 +128,7 @@ record StoreState(
     /** Keeps the history, but makes the hubs discard what they hold of it. */
     StoreState withNextIncarnation() {
         return withChangedIncarnation(
-                new Incarnation(incarnation.number() + 1, true, false, incarnation.reloadVersion()));
+                new Incarnation(incarnation.number() + 1, true, false, incarnation.reloadVersion(), incarnation.copyId()));
     }
 
     /** Unlike {@link #withIncarnation}, keeps the history. */

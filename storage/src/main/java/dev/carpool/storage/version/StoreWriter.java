@@ -1,5 +1,6 @@
 package dev.carpool.storage.version;
 
+import java.security.SecureRandom;
 import static dev.carpool.storage.version.VersionedStore.IMPORT_VERSION;
 
 import dev.carpool.core.CarpoolException;
@@ -56,7 +57,6 @@ final class StoreWriter implements AutoCloseable {
     /** The commits that the replay at startup has left in the log. */
     private volatile List<Commit> unreplayedCommits;
 
-    private volatile OptionalLong reloadedAtNanos = OptionalLong.empty();
     private long purgedCommitVersion;
 
     StoreWriter(
@@ -227,7 +227,7 @@ final class StoreWriter implements AutoCloseable {
     /** Replaces the rows with an import that nobody has asked for, and that stays provisional until it is confirmed. */
     void startProvisionalImport(TableLoader loader, CatalogSnapshot catalog) {
         runLocked(() -> {
-            Incarnation incarnation = new Incarnation(createIncarnationNumber(), false, true, 0);
+            Incarnation incarnation = new Incarnation(createIncarnationNumber(), false, true, 0, 0);
             tables.replace(
                     loader, catalog, tables.getState().withIncarnation(incarnation, IMPORT_VERSION, null), List.of());
             activateIncarnation();
@@ -251,14 +251,17 @@ final class StoreWriter implements AutoCloseable {
             // The new history starts above the lost commits, even if the clock is behind.
             queue.advanceClock(marker.getMark().commitVersion());
             long version = queue.issueStartVersion(sourceMicros);
-            long reloadVersion =
-                    loader == null ? tables.getState().incarnation().reloadVersion() : version;
-            Incarnation incarnation = new Incarnation(createIncarnationNumber(), true, false, reloadVersion);
+            Incarnation previous = tables.getState().incarnation();
+            Incarnation incarnation = new Incarnation(
+                    createIncarnationNumber(),
+                    true,
+                    false,
+                    loader == null ? previous.reloadVersion() : version,
+                    loader == null ? previous.copyId() : new SecureRandom().nextLong(1, Long.MAX_VALUE));
             StoreState state = tables.getState().withIncarnation(incarnation, version, sourcePosition);
             if (loader == null) {
                 tables.saveState(state);
             } else {
-                reloadedAtNanos = OptionalLong.of(System.nanoTime());
                 tables.replace(
                         loader,
                         catalog,
@@ -272,11 +275,6 @@ final class StoreWriter implements AutoCloseable {
             }
             activateIncarnation();
         });
-    }
-
-    /** Returns when this process last began to replace the rows in {@link #startIncarnation}, on System.nanoTime. */
-    OptionalLong getReloadedAtNanos() {
-        return reloadedAtNanos;
     }
 
     private long createIncarnationNumber() {

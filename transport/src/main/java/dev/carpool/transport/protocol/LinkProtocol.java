@@ -1,7 +1,6 @@
 package dev.carpool.transport.protocol;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
-import dev.carpool.core.SourceCopy;
 import dev.carpool.core.SourceHealth;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.transport.rpc.Empty;
@@ -71,12 +70,12 @@ public final class LinkProtocol {
      */
     public record Handshake(int protocolVersion, List<HighWaterMark> marks, boolean isComplete, long closedVersion) {}
 
-    /** The site's history, and the catalog version to which it has durably altered its tables. */
+    /** The site's history, and the catalog version to which it has durably altered its tables. {@code copyId} identifies its latest copy of its source, or is 0. */
     public record HandshakeReply(
             CommitReport latestCommit,
             long catalogVersion,
 
-            @Nullable SourceCopy copy) {}
+            long copyId) {}
 
     /** A history of a site, its last commit, and its wall clock in microseconds since the Unix epoch. */
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)

@@ -1,0 +1,28 @@
+package dev.carpool.coordinator.query;
+
+import dev.carpool.coordinator.log.Command;
+import dev.carpool.coordinator.log.QueryLog;
+import dev.carpool.coordinator.schedule.CopyOrder;
+import dev.carpool.coordinator.schedule.CopyOrderLog;
+import dev.carpool.core.IntRanges;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Stores the {@link CopyOrder} in the query log. */
+record ReplicatedCopyOrder(QueryLog log) implements CopyOrderLog {
+    @Override
+    public CopyOrder getOrder() {
+        return log.getTable().getCopyOrder();
+    }
+
+    @Override
+    public CompletableFuture<?> addBarrier(Map<Integer, Long> copyIdsBySite, long version, IntRanges siteIds) {
+        return log.append(new Command.AddCopyBarrier(copyIdsBySite, version, siteIds));
+    }
+
+    @Override
+    public CompletableFuture<?> addLatestCommits(List<CopyOrder.LatestCommit> commits) {
+        return log.append(new Command.AddLatestCommits(commits));
+    }
+}

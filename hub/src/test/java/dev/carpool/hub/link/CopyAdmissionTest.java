@@ -1,0 +1,99 @@
+package dev.carpool.hub.link;
+
+import static dev.carpool.hub.link.TestingLinkCluster.upsert;
+import static dev.carpool.hub.link.TestingLinkCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.carpool.storage.version.TableLoader;
+import dev.carpool.storage.version.VersionedStore;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A hub reads a site's copy of its source only after the leader has admitted it. */
+class CopyAdmissionTest {
+    private TestingLinkCluster cluster;
+
+    @BeforeEach
+    void startCluster(@TempDir Path directory) throws IOException {
+        cluster = new TestingLinkCluster(directory);
+        cluster.admitsCopies = false;
+    }
+
+    @AfterEach
+    void stopCluster() throws IOException {
+        cluster.close();
+    }
+
+    @Test
+    void firstImportIsNoCopy() {
+        cluster.commit(1, List.of(upsert("stock", 1, 1, 5)));
+        restartHub();
+
+        waitUntil(this::isSiteConnected);
+        assertThat(getNewCopyIds(1)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-5, 5})
+    void copyWaitsForTheLeaderAfterARestartWithAnotherClock(int offsetMinutes) {
+        reloadSite();
+        cluster.stopSite(1);
+        restartHub();
+        cluster.startSite(1, options -> options.withClock(() -> Instant.now().plus(Duration.ofMinutes(offsetMinutes))));
+
+        Map<Integer, Long> copyIds = admitCopy();
+
+        assertThat(getNewCopyIds(1)).isEmpty();
+        assertThat(getNewCopyIds(2)).isEqualTo(copyIds);
+        assertThat(isSiteConnected()).isTrue();
+    }
+
+    @Test
+    void admissionOfAnEarlierCopyDoesNotAdmitTheNext() {
+        reloadSite();
+        Map<Integer, Long> firstCopyIds = admitCopy();
+        reloadSite();
+        waitUntil(() -> !getNewCopyIds(1).isEmpty());
+
+        assertThat(cluster.getGateway(0).admitCopies(1, firstCopyIds)).containsOnlyKeys(1);
+        assertThat(admitCopy()).isNotEqualTo(firstCopyIds);
+    }
+
+    private Map<Integer, Long> admitCopy() {
+        waitUntil(() -> !getNewCopyIds(1).isEmpty());
+        Map<Integer, Long> copyIds = getNewCopyIds(1);
+        assertThat(isSiteConnected()).isFalse();
+        cluster.getGateway(0).admitCopies(1, copyIds);
+        waitUntil(this::isSiteConnected);
+        return copyIds;
+    }
+
+    private Map<Integer, Long> getNewCopyIds(long term) {
+        return cluster.getGateway(0).admitCopies(term, Map.of());
+    }
+
+    private boolean isSiteConnected() {
+        return cluster.getGateway(0).getConnectedSites().contains(1);
+    }
+
+    private void reloadSite() {
+        VersionedStore store = cluster.getSite(1).store();
+        store.fence("The test replaces the rows.");
+        store.recover(TableLoader.EMPTY);
+    }
+
+    private void restartHub() {
+        cluster.stopHub(0);
+        cluster.startHub(0);
+    }
+}
