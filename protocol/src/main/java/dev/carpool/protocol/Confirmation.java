@@ -1,7 +1,6 @@
 package dev.carpool.protocol;
 
 import dev.carpool.core.IntRanges;
-import org.jspecify.annotations.Nullable;
 
 /**
  * How current a snapshot version is at some sites, in a form that needs no common clock.
@@ -10,8 +9,4 @@ import org.jspecify.annotations.Nullable;
  *     nothing that the version omits. Adding it to the time at which the request was sent overestimates the age.
  * @param unreachableSites the sites whose data was read from a hub's copy while they were unreachable
  */
-public record Confirmation(
-        long completeAtOffsetNanos,
-        long latestCommitVersion,
-        IntRanges unreachableSites) {
-}
+public record Confirmation(long completeAtOffsetNanos, long latestCommitVersion, IntRanges unreachableSites) {}

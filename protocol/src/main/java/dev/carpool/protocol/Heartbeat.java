@@ -23,7 +23,7 @@ public record Heartbeat(
         IntRanges sites,
         IntRanges sitesOfOtherHubs,
         Map<Integer, Long> outageNanosBySite,
- Map<Integer, Long> admittedCopyIds) {
+        Map<Integer, Long> admittedCopyIds) {
     /** After a longer time without a heartbeat, a site may have returned and failed again. */
     private static final Duration MAX_OUTAGE_REPORT_AGE = Duration.ofSeconds(10);
 
@@ -43,6 +43,7 @@ public record Heartbeat(
      * @param recoveryCount grows when a site gets a new incarnation
      * @param epochMicros the hub's clock
      * @param siteEpochMicros the latest plausible clock of the hub's sites, also of the offline ones; 0 if unknown
+     * @param sitesConfirmingClock the connected sites whose clock is not far behind the hub's
      * @param reachedVersion the last announced version for which no site is still awaited
      * @param unreachableHubs the other hubs to which it has no connection
      * @param handlingNanos the time from the arrival of the request until this reply
@@ -57,11 +58,12 @@ public record Heartbeat(
             long recoveryCount,
             long epochMicros,
             long siteEpochMicros,
+            IntRanges sitesConfirmingClock,
             long reachedVersion,
             List<String> unreachableHubs,
             long handlingNanos,
             boolean isBusy,
             boolean isDiskStalled,
             Map<Integer, Long> outageNanosBySite,
- Map<Integer, Long> newCopyIds) {}
+            Map<Integer, Long> newCopyIds) {}
 }

@@ -1,8 +1,8 @@
 package dev.carpool.coordinator.log;
 
-import dev.carpool.coordinator.schedule.CopyOrder;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.carpool.coordinator.schedule.CopyOrder;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.config.ChangeId;

@@ -1,8 +1,8 @@
 package dev.carpool.coordinator.log;
 
-import dev.carpool.coordinator.schedule.CopyOrder;
 import dev.carpool.coordinator.log.QueryRecord.Active;
 import dev.carpool.coordinator.log.QueryRecord.Finished;
+import dev.carpool.coordinator.schedule.CopyOrder;
 import dev.carpool.coordinator.schedule.ResultHandle;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.config.ChangeId;

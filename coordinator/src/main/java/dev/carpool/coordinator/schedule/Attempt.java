@@ -1,10 +1,10 @@
 package dev.carpool.coordinator.schedule;
 
-import dev.carpool.core.config.SiteLink;
 import dev.carpool.coordinator.schedule.QueryScheduler.ExplainMode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.config.Membership;
+import dev.carpool.core.config.SiteLink;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.Reduction;
 import dev.carpool.planner.QueryDemand;

@@ -1,11 +1,13 @@
 package dev.carpool.coordinator.schedule;
 
+import dev.carpool.core.IntRanges;
 import dev.carpool.protocol.Heartbeat;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
@@ -17,6 +19,9 @@ final class ClusterClock {
     /** One hub cannot show that the leader's clock is the wrong one. */
     private static final int MIN_WITNESS_COUNT = 2;
 
+    /** A hub that is ahead of the leader by less than this agrees with it, so its sites need not be counted. */
+    private static final long MIN_HUB_LEAD_MICROS = TimeUnit.SECONDS.toMicros(1);
+
     private final EventLoop loop;
     private final long maxSkewMicros;
     private final long maxSiteSkewMicros;
@@ -24,7 +29,11 @@ final class ClusterClock {
     private long siteCount;
 
     private record Report(
-            long epochMicros, long siteEpochMicros, long receivedAtNanos, Map<Integer, Long> futureCommitVersions) {}
+            long epochMicros,
+            long siteEpochMicros,
+            IntRanges confirmingSites,
+            long receivedAtNanos,
+            Map<Integer, Long> futureCommitVersions) {}
 
     ClusterClock(EventLoop loop, Duration maxSkew, Duration maxSiteSkew) {
         this.loop = loop;
@@ -37,7 +46,11 @@ final class ClusterClock {
         reportsByHub.put(
                 hub,
                 new Report(
-                        reply.epochMicros(), reply.siteEpochMicros(), loop.getNanos(), reply.futureCommitVersions()));
+                        reply.epochMicros(),
+                        reply.siteEpochMicros(),
+                        reply.sitesConfirmingClock(),
+                        loop.getNanos(),
+                        reply.futureCommitVersions()));
     }
 
     void removeHub(String hub) {
@@ -59,8 +72,8 @@ final class ClusterClock {
      */
     long getVersionMicros() {
         long ownMicros = getEpochMicros();
-        // The hubs may share the wrong clock of a site, so they do not raise this bound.
-        long maxMicros = ownMicros + maxSkewMicros;
+        // The hubs may share the wrong clock of a site, so they raise this bound only together with most sites.
+        long maxMicros = Math.max(ownMicros, getConfirmedHubMicros(ownMicros + MIN_HUB_LEAD_MICROS)) + maxSkewMicros;
         return reportsByHub.values().stream()
                 .mapToLong(report -> report.siteEpochMicros() + getAgeMicros(report))
                 .filter(micros -> micros <= maxMicros)
@@ -69,9 +82,7 @@ final class ClusterClock {
 
     /** Returns the slowest clock among the leader's and the hubs'. */
     long getEarliestMicros() {
-        return reportsByHub.values().stream()
-                .mapToLong(report -> report.epochMicros() + getAgeMicros(report))
-                .reduce(loop.getEpochMicros(), Math::min);
+        return reportsByHub.values().stream().mapToLong(this::getHubMicros).reduce(loop.getEpochMicros(), Math::min);
     }
 
     /** Returns whether versions may follow a commit. It may be a little ahead of the leader, of a hub, or of most sites. */
@@ -107,9 +118,30 @@ final class ClusterClock {
                         .truncatedTo(ChronoUnit.SECONDS));
     }
 
+    /** Returns the latest hub clock from {@code minMicros} on that most sites confirm, or 0. */
+    private long getConfirmedHubMicros(long minMicros) {
+        List<Map.Entry<Long, IntRanges>> sitesByClock = reportsByHub.values().stream()
+                .map(report -> Map.entry(getHubMicros(report), report.confirmingSites()))
+                .filter(entry -> entry.getKey() >= minMicros)
+                .sorted(Map.Entry.comparingByKey(Comparator.reverseOrder()))
+                .toList();
+        IntRanges confirmingSites = IntRanges.EMPTY;
+        for (Map.Entry<Long, IntRanges> entry : sitesByClock) {
+            confirmingSites = confirmingSites.union(entry.getValue());
+            if (confirmingSites.getSize() > siteCount / 2) {
+                return entry.getKey();
+            }
+        }
+        return 0;
+    }
+
+    private long getHubMicros(Report report) {
+        return report.epochMicros() + getAgeMicros(report);
+    }
+
     private long getLatestHubMicros() {
         return reportsByHub.values().stream()
-                .mapToLong(report -> report.epochMicros() + getAgeMicros(report))
+                .mapToLong(this::getHubMicros)
                 .max()
                 .orElse(0);
     }

@@ -171,7 +171,9 @@ final class QueryTracker {
             versions.observeCommit(completed.confirmation().latestCommitVersion());
             attempt.applyConfirmation(completed.confirmation(), sentAtNanos);
         }
-        Failure orderFailure = copyBarriers.findFailure(attempt.getSourceSites(), attempt.key.version()).orElse(null);
+        Failure orderFailure = copyBarriers
+                .findFailure(attempt.getSourceSites(), attempt.key.version())
+                .orElse(null);
         if (orderFailure != null) {
             rejectUnorderedAttempt(attempt, orderFailure);
             return;
@@ -276,7 +278,9 @@ final class QueryTracker {
                     // A hub may have failed, with its copy of the result, while there was no leader.
                     // This leader does not know which sites the run has read.
                     if (completed.hubs().stream().allMatch(monitor::isLive)
-                            && copyBarriers.findFailure(membership.topology().getSiteIds(), attempt.key.version()).isEmpty()) {
+                            && copyBarriers
+                                    .findFailure(membership.topology().getSiteIds(), attempt.key.version())
+                                    .isEmpty()) {
                         completeAttempt(attempt, completed, resultId, sentAtNanos);
                     } else {
                         restartAttempt(attempt);

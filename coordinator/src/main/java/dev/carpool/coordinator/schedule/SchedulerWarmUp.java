@@ -55,7 +55,8 @@ final class SchedulerWarmUp implements HubCaller {
                 Membership.createInitial(1, view.topology()),
                 options,
                 new Planner(catalog, options.sharing()),
-                WindowScheduler.Environment.startThreads(new SchedulerWarmUp(view), new CopyOrderLog.InMemory(), new CompositeMeterRegistry()))) {
+                WindowScheduler.Environment.startThreads(
+                        new SchedulerWarmUp(view), new CopyOrderLog.InMemory(), new CompositeMeterRegistry()))) {
             List<CompletableFuture<Boolean>> outcomes = new ArrayList<>();
             for (CompiledQuery query : queries) {
                 outcomes.add(scheduler
@@ -83,12 +84,14 @@ final class SchedulerWarmUp implements HubCaller {
                         0,
                         TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()),
                         0,
+                        IntRanges.EMPTY,
                         heartbeat.announcedVersion(),
                         List.of(),
                         0,
                         false,
                         false,
-                        Map.of(), Map.of());
+                        Map.of(),
+                        Map.of());
             case GetInventory _ ->
                 new GetInventory.Reply(
                         1,

@@ -78,7 +78,8 @@ final class VersionSequence {
      * sites' reports and the slowest clock, since it may come from a clock far ahead, which versions stop following.
      */
     long getUnusedVersion() {
-        long maxVersion = Math.max(latestCommitVersion, clock.getEarliestMicros()) + TimeUnit.NANOSECONDS.toMicros(intervalNanos);
+        long maxVersion =
+                Math.max(latestCommitVersion, clock.getEarliestMicros()) + TimeUnit.NANOSECONDS.toMicros(intervalNanos);
         return Math.max(latestCommitVersion, Math.min(Math.max(currentVersion, announcedVersion), maxVersion)) + 1;
     }
 

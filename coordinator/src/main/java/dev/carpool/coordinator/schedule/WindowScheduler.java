@@ -401,7 +401,7 @@ final class WindowScheduler implements QueryScheduler {
                     announcer.getSites(hub),
                     monitor.getSitesOfOtherHubs(hub),
                     monitor.getOutages().getNanosBySite(loop.getNanos()),
- copyBarriers.getAdmittedCopies(hub));
+                    copyBarriers.getAdmittedCopies(hub));
         }
 
         @Override
@@ -416,7 +416,7 @@ final class WindowScheduler implements QueryScheduler {
 
         @Override
         public void onHeartbeatReply(String hub, Heartbeat.Reply reply) {
- copyBarriers.setReportedCopies(hub, reply.newCopyIds());
+            copyBarriers.setReportedCopies(hub, reply.newCopyIds());
             versions.observeCommit(reply.latestCommitVersion());
             reply.futureCommitVersions().values().forEach(versions::observeCommit);
         }

@@ -121,7 +121,8 @@ class CopyBarriersTest {
         simulation.runFor(Duration.ofMinutes(1));
 
         assertThat(simulation.copyLog.getOrder().barrierCount()).isOne();
-        assertThat(simulation.copyLog.getOrder().getPendingSites(Long.MAX_VALUE)).isEqualTo(IntRanges.EMPTY);
+        assertThat(simulation.copyLog.getOrder().getPendingSites(Long.MAX_VALUE))
+                .isEqualTo(IntRanges.EMPTY);
         assertThat(hubs.probeCount).isEqualTo(probeCount);
     }
 

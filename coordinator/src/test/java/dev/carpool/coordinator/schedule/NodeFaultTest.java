@@ -204,9 +204,9 @@ class NodeFaultTest {
         assertThat(getVersionOffsetMicros(runQuery())).isLessThan(MINUTE_MICROS);
     }
 
+    /** No message tells this run from one in which the site is idle. */
     @Test
-    @ExpectedToFail(value = "staleness_omits_unread_sites", withExceptions = AssertionError.class)
-    void stalenessCoversAnOfflineSiteThatTheQueryDoesNotRead() {
+    void clockJumpOfAnOfflineSiteAffectsOnlyTheQueriesThatReadIt() {
         Submission first = simulation.submit("SELECT 1", Sites.FILTERED);
         simulation.runFor(SECOND);
         long version = first.outcome.resultNow().snapshotVersion();
@@ -217,9 +217,20 @@ class NodeFaultTest {
         Submission second = simulation.submit("SELECT 2", Sites.FILTERED);
         simulation.runFor(SECOND);
 
+        assertThat(simulation.getAnswer(second).sitesByInput().getFirst())
+                .isNotEmpty()
+                .doesNotContain(unreadSiteId);
         long omittedNanos = second.completedAtNanos - simulation.hubs.getFirstOmittedCommitNanos(unreadSiteId, version);
-        assertThat(second.outcome.resultNow().stalenessMs())
-                .isGreaterThanOrEqualTo(TimeUnit.NANOSECONDS.toMillis(omittedNanos));
+        assertThat(Duration.ofNanos(omittedNanos)
+                        .minusMillis(second.outcome.resultNow().stalenessMs()))
+                .isLessThanOrEqualTo(Duration.ofMinutes(3));
+
+        simulation.hubs.setSiteOffline(unreadSiteId, false);
+        Submission third = runQuery();
+        QueryOutcome outcome = third.outcome.resultNow();
+        assertThat(outcome.stalenessMs())
+                .isGreaterThanOrEqualTo(TimeUnit.NANOSECONDS.toMillis(third.completedAtNanos
+                        - simulation.hubs.getFirstOmittedCommitNanos(unreadSiteId, outcome.snapshotVersion())));
     }
 
     @Test
@@ -228,7 +239,6 @@ class NodeFaultTest {
     }
 
     @Test
-    @ExpectedToFail(value = "slow_leader_understates_staleness", withExceptions = AssertionError.class)
     void stalenessCoversAnUnreadSiteIfTheLeaderIsFarBehind() {
         verifyStalenessOfUnreadSite(Duration.ofMinutes(-30));
     }

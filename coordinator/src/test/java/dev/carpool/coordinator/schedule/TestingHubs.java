@@ -219,7 +219,8 @@ final class TestingHubs implements HubCaller {
     }
 
     long getSiteClockMicros(int siteId) {
-        return loop.getTrueEpochMicros() + siteClockOffsets.getOrDefault(siteId, Duration.ZERO).toNanos() / 1000;
+        return loop.getTrueEpochMicros()
+                + siteClockOffsets.getOrDefault(siteId, Duration.ZERO).toNanos() / 1000;
     }
 
     void setSourceHealth(int siteId, SourceHealth health) {
@@ -325,7 +326,8 @@ final class TestingHubs implements HubCaller {
                 reply.accept(new Heartbeat.Reply(
                         IntRanges.range(0, SITE_COUNT + 1)
                                 .subtract(getOfflineSites().subtract(hub.idleSites))
-.subtract(IntRanges.from(newCopyIds.keySet().stream().mapToInt(siteId -> siteId))),
+                                .subtract(IntRanges.from(
+                                        newCopyIds.keySet().stream().mapToInt(siteId -> siteId))),
                         0,
                         futureCommitVersions,
                         recoveryCount,
@@ -333,6 +335,11 @@ final class TestingHubs implements HubCaller {
                         sitesWithReportedClock.stream()
                                 .mapToLong(this::getSiteClockMicros)
                                 .reduce(0, Math::max),
+                        IntRanges.from(sitesWithReportedClock.subtract(getOfflineSites()).stream()
+                                .filter(siteId -> hub.clockOffset
+                                                .minus(siteClockOffsets.getOrDefault(siteId, Duration.ZERO))
+                                                .toMinutes()
+                                        <= 10)),
                         hub.reachedVersion,
                         hub.unreachableHubs,
                         hub.isBusy ? 2 * hub.linkDelay.toNanos() : 0,
@@ -340,7 +347,8 @@ final class TestingHubs implements HubCaller {
                         hub.isDiskStalled,
                         hub.lastHeartbeat == null
                                 ? Map.of()
-                                : hub.lastHeartbeat.extendOutages(loop.getNanos() - hub.lastHeartbeatNanos), Map.copyOf(newCopyIds)));
+                                : hub.lastHeartbeat.extendOutages(loop.getNanos() - hub.lastHeartbeatNanos),
+                        Map.copyOf(newCopyIds)));
                 hub.lastHeartbeat = heartbeat;
                 hub.lastHeartbeatNanos = loop.getNanos();
             }

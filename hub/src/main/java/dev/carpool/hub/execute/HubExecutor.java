@@ -1,6 +1,5 @@
 package dev.carpool.hub.execute;
 
-import dev.carpool.protocol.ProbeSite;
 import com.sun.management.OperatingSystemMXBean;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.Catalog;
@@ -24,6 +23,7 @@ import dev.carpool.protocol.HubCaller;
 import dev.carpool.protocol.HubMethods;
 import dev.carpool.protocol.ListRuns;
 import dev.carpool.protocol.OpenWindow;
+import dev.carpool.protocol.ProbeSite;
 import dev.carpool.protocol.PublishTopology;
 import dev.carpool.protocol.ReassignSites;
 import dev.carpool.protocol.ReleaseWindow;
@@ -171,7 +171,8 @@ public final class HubExecutor implements AutoCloseable {
         forCoordinators.registerAsync(HubMethods.RESOLVE_FILTERS, (request, _) -> filters.resolveFilters(request));
         forCoordinators.registerAsync(
                 HubMethods.PROBE_SITE,
-                (request, _) -> gateway.probeSite(request.siteId()).thenApply(advance -> new ProbeSite.Reply(advance.latestCommitVersion())));
+                (request, _) -> gateway.probeSite(request.siteId())
+                        .thenApply(advance -> new ProbeSite.Reply(advance.latestCommitVersion())));
         forCoordinators.register(HubMethods.OPEN_WINDOW, (request, _) -> openWindow(request));
         forCoordinators.register(HubMethods.RUN_QUERY, this::runQuery);
         forCoordinators.register(HubMethods.REASSIGN_SITES, (request, _) -> reassignSites(request));
@@ -234,15 +235,14 @@ public final class HubExecutor implements AutoCloseable {
                 ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()),
                 gateway.getSiteClockMicros(IntRanges.from(
                         request.outageNanosBySite().keySet().stream().mapToInt(Integer::intValue))),
+                gateway.getSitesConfirmingClock(),
                 versions.getReachedVersion(),
                 peers.getUnreachableHubs(),
                 call.getElapsedNanos(),
                 previous != null && previous.isBusyUntil(current),
                 findDiskStall().isPresent(),
-                previous == null
-                        ? Map.of()
-                        : previous.heartbeat().extendOutages(nowNanos - previous.receivedAtNanos()),
- gateway.admitCopies(request.term(), request.admittedCopyIds()));
+                previous == null ? Map.of() : previous.heartbeat().extendOutages(nowNanos - previous.receivedAtNanos()),
+                gateway.admitCopies(request.term(), request.admittedCopyIds()));
     }
 
     private Empty openWindow(OpenWindow request) {

@@ -16,7 +16,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
-import org.jspecify.annotations.Nullable;
 
 /** A gateway that records the sites' confirmations, for the status page. */
 public final class ObservedSiteGateway implements SiteGateway {
@@ -100,6 +99,11 @@ public final class ObservedSiteGateway implements SiteGateway {
     @Override
     public long getSiteClockMicros(IntRanges offlineSites) {
         return delegate.getSiteClockMicros(offlineSites);
+    }
+
+    @Override
+    public IntRanges getSitesConfirmingClock() {
+        return delegate.getSitesConfirmingClock();
     }
 
     @Override

@@ -1,7 +1,5 @@
 package dev.carpool.hub.execute;
 
-import dev.carpool.core.CarpoolException;
-import dev.carpool.core.ErrorCode;
 import dev.carpool.core.query.PartitionedResidual;
 import dev.carpool.hub.link.Freshness;
 import dev.carpool.hub.link.ReferenceStore;

@@ -1,7 +1,6 @@
 package dev.carpool.hub.link;
 
 import dev.carpool.core.IntRanges;
-import org.jspecify.annotations.Nullable;
 
 /**
  * How current a snapshot version is at some sites.
@@ -11,10 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param latestCommitVersion the highest commit version that the sites reported
  * @param unreachableSites the sites whose data was read from a hub's copy while they were unreachable
  */
-public record Freshness(
-        long completeAtNanos,
-        long latestCommitVersion,
-        IntRanges unreachableSites) {
+public record Freshness(long completeAtNanos, long latestCommitVersion, IntRanges unreachableSites) {
 
     public Freshness addUnreachableSites(IntRanges sites) {
         return new Freshness(completeAtNanos, latestCommitVersion, unreachableSites.union(sites));
@@ -22,8 +18,8 @@ public record Freshness(
 
     public Freshness merge(Freshness other) {
         return new Freshness(
-                        completeAtNanos - other.completeAtNanos < 0 ? completeAtNanos : other.completeAtNanos,
-                        Math.max(latestCommitVersion, other.latestCommitVersion),
-                        unreachableSites.union(other.unreachableSites));
+                completeAtNanos - other.completeAtNanos < 0 ? completeAtNanos : other.completeAtNanos,
+                Math.max(latestCommitVersion, other.latestCommitVersion),
+                unreachableSites.union(other.unreachableSites));
     }
 }

@@ -26,7 +26,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** Translates the gateway's calls into site requests, and their payloads into results. */
 final class RemoteSiteGateway implements SiteGateway {
@@ -75,6 +74,14 @@ final class RemoteSiteGateway implements SiteGateway {
     @Override
     public long getSiteClockMicros(IntRanges offlineSites) {
         return sites.getClocks().getLatestMicros(getConnectedSites().union(offlineSites), getMaxPlausibleVersion());
+    }
+
+    @Override
+    public IntRanges getSitesConfirmingClock() {
+        return sites.getClocks()
+                .selectSitesFrom(
+                        getConnectedSites(),
+                        ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now().minus(maxClockSkew)));
     }
 
     @Override

@@ -30,6 +30,15 @@ final class SiteClocks {
         reportsBySite.put(siteId, new Report(epochMicros, nowNanos, nowNanos));
     }
 
+    /** Returns those of {@code siteIds} whose clock has reached {@code minMicros}. */
+    synchronized IntRanges selectSitesFrom(IntRanges siteIds, long minMicros) {
+        long nowNanos = nanoClock.getAsLong();
+        return IntRanges.from(reportsBySite.entrySet().stream()
+                        .filter(entry -> entry.getValue().extrapolateMicros(nowNanos) >= minMicros)
+                        .mapToInt(Map.Entry::getKey))
+                .intersect(siteIds);
+    }
+
     /** Returns the latest clock up to {@code maxMicros}, or 0. Reports of sites outside {@code activeSites} expire. */
     synchronized long getLatestMicros(IntRanges activeSites, long maxMicros) {
         long nowNanos = nanoClock.getAsLong();

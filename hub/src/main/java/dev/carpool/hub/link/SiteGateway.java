@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A hub's access to the sites that are connected to it. Requests issued together travel together. A future fails with
@@ -140,6 +139,11 @@ public interface SiteGateway {
      */
     default long getSiteClockMicros(IntRanges offlineSites) {
         return 0;
+    }
+
+    /** Returns the connected sites whose clock is at most query.max_clock_skew_s behind this hub's. */
+    default IntRanges getSitesConfirmingClock() {
+        return IntRanges.EMPTY;
     }
 
     /** Returns the highest plausible version that a site is known to have closed, also before a restart; 0 if none. */

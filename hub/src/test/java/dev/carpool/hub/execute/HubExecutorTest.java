@@ -71,7 +71,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two hubs over TLS. hub-1 reads sites 1 and 2 and merges; hub-2 reads site 3. */
 @Timeout(60)
@@ -202,7 +201,8 @@ class HubExecutorTest {
 
     @Test
     void rejectsAnOlderTermAndDropsItsWindows() {
-        Heartbeat heartbeat = new Heartbeat(TERM + 1, List.of(), 0, 0, IntRanges.EMPTY, IntRanges.EMPTY, Map.of(), Map.of());
+        Heartbeat heartbeat =
+                new Heartbeat(TERM + 1, List.of(), 0, 0, IntRanges.EMPTY, IntRanges.EMPTY, Map.of(), Map.of());
         call("hub-2", HubMethods.HEARTBEAT, heartbeat);
         hubs.get("hub-2").clockOffsetNanos = TimeUnit.SECONDS.toNanos(6);
         call("hub-2", HubMethods.HEARTBEAT, heartbeat);
@@ -218,7 +218,8 @@ class HubExecutorTest {
 
     @Test
     void heartbeatReportsTheLatestClosedVersion() {
-        Heartbeat heartbeat = new Heartbeat(TERM, List.of(1L), 2, 0, IntRanges.EMPTY, IntRanges.EMPTY, Map.of(), Map.of());
+        Heartbeat heartbeat =
+                new Heartbeat(TERM, List.of(1L), 2, 0, IntRanges.EMPTY, IntRanges.EMPTY, Map.of(), Map.of());
 
         assertThat(call("hub-1", HubMethods.HEARTBEAT, heartbeat).latestCommitVersion())
                 .isEqualTo(TestingHub.CLOSED_VERSION);
@@ -330,7 +331,8 @@ class HubExecutorTest {
     void reportsAnAnnouncedVersionOnceItsSitesHaveAdvanced() throws InterruptedException {
         TestingHub hub = hubs.get("hub-1");
         hub.readGate = new CompletableFuture<>();
-        Heartbeat heartbeat = new Heartbeat(TERM, List.of(1L), 2, 8, IntRanges.of(1, 2), IntRanges.EMPTY, Map.of(), Map.of());
+        Heartbeat heartbeat =
+                new Heartbeat(TERM, List.of(1L), 2, 8, IntRanges.of(1, 2), IntRanges.EMPTY, Map.of(), Map.of());
         assertThat(call("hub-1", HubMethods.HEARTBEAT, heartbeat).reachedVersion())
                 .isZero();
 

@@ -23,6 +23,16 @@ class SiteClocksTest {
     }
 
     @Test
+    void selectsTheSitesWhoseExtrapolatedClockHasReachedATime() {
+        clocks.addReport(1, 99);
+        clocks.addReport(2, 100);
+        clocks.addReport(3, 100);
+        nanos.addAndGet(7000);
+
+        assertThat(clocks.selectSitesFrom(IntRanges.of(1, 2, 4), 107)).isEqualTo(IntRanges.of(2));
+    }
+
+    @Test
     void ignoresASiteThatUsesOtherHubs() {
         clocks.addReport(1, 100);
         clocks.addReport(2, 5000);

@@ -1,7 +1,5 @@
 package dev.carpool.hub.link;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.CompletableFuture;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeAddress;
@@ -38,8 +36,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -75,7 +75,12 @@ final class TestingLinkCluster implements AutoCloseable {
 
     volatile boolean admitsCopies = true;
 
-    record Hub(Database database, SiteLinks links, RpcServer server, ValueReporter<Boolean> useReporter, AtomicBoolean isStopped) {}
+    record Hub(
+            Database database,
+            SiteLinks links,
+            RpcServer server,
+            ValueReporter<Boolean> useReporter,
+            AtomicBoolean isStopped) {}
 
     record Site(Database database, VersionedStore store, HubLinks links) {}
 

@@ -105,9 +105,7 @@ final class HistoryExchange implements ConnectionListener {
             onDisconnected(connection);
         }
         return new HandshakeReply(
-                report,
-                store.getCatalog().version(),
-                store.getVerifier().getCopyId());
+                report, store.getCatalog().version(), store.getVerifier().getCopyId());
     }
 
     /** Sends a new commit or a step of the clock to the hubs that have verified this incarnation. The owner calls it periodically. */

@@ -7,8 +7,6 @@ import dev.carpool.storage.Database;
 import dev.carpool.storage.version.StoreState.Incarnation;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

@@ -50,7 +50,12 @@ record StoreState(
      */
     @JsonIgnoreProperties("imported_tables") // Formats 3 and 4 have it.
     record Incarnation(
-            long number, boolean isAuthoritative, boolean isProvisional, long firstNumber, long reloadVersion, long copyId) {
+            long number,
+            boolean isAuthoritative,
+            boolean isProvisional,
+            long firstNumber,
+            long reloadVersion,
+            long copyId) {
         Incarnation {
             firstNumber = firstNumber == 0 ? number : firstNumber;
         }
@@ -127,8 +132,8 @@ record StoreState(
 
     /** Keeps the history, but makes the hubs discard what they hold of it. */
     StoreState withNextIncarnation() {
-        return withChangedIncarnation(
-                new Incarnation(incarnation.number() + 1, true, false, incarnation.reloadVersion(), incarnation.copyId()));
+        return withChangedIncarnation(new Incarnation(
+                incarnation.number() + 1, true, false, incarnation.reloadVersion(), incarnation.copyId()));
     }
 
     /** Unlike {@link #withIncarnation}, keeps the history. */

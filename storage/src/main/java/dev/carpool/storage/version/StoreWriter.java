@@ -1,6 +1,5 @@
 package dev.carpool.storage.version;
 
-import java.security.SecureRandom;
 import static dev.carpool.storage.version.VersionedStore.IMPORT_VERSION;
 
 import dev.carpool.core.CarpoolException;
@@ -10,6 +9,7 @@ import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.storage.version.StoreState.Incarnation;
 import io.micrometer.core.instrument.Metrics;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;

@@ -8,7 +8,6 @@ import dev.carpool.transport.rpc.MethodId;
 import dev.carpool.transport.rpc.Priority;
 import dev.carpool.transport.rpc.RpcMethod;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** The calls on the connection that a site dials to a hub. docs/internals/transfers.md describes the protocol. */
 public final class LinkProtocol {
@@ -71,11 +70,7 @@ public final class LinkProtocol {
     public record Handshake(int protocolVersion, List<HighWaterMark> marks, boolean isComplete, long closedVersion) {}
 
     /** The site's history, and the catalog version to which it has durably altered its tables. {@code copyId} identifies its latest copy of its source, or is 0. */
-    public record HandshakeReply(
-            CommitReport latestCommit,
-            long catalogVersion,
-
-            long copyId) {}
+    public record HandshakeReply(CommitReport latestCommit, long catalogVersion, long copyId) {}
 
     /** A history of a site, its last commit, and its wall clock in microseconds since the Unix epoch. */
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
