@@ -6,10 +6,10 @@
 
 **Cause:** The hub took each unseen incarnation with a commit for a copy, also a first import. It computed the age from the site's wall clock, and took a negative one for 0. Site 0's copy also counted for snapshots that precede it.
 
-**Fix:** The handshake names a copy only if a load has replaced the rows, with its version and its age on the site's monotonic clock. It counts only for snapshots from that version on. After a restart the site has only its wall clock, and omits a copy that this puts in the future.
+**Fix:** A copy has no time any more, only a stored id, which gets a [logged barrier](../copy-barriers.md) once. A first import has none.
 
-**What failed on the way:** Nothing.
+**What failed on the way:** The first fix sent the copy's age on the monotonic clock. After a restart, the site had only its wall clock, and misdated or omitted the copy.
 
-**Cost:** If a site copies and then restarts with another clock offset, a hub that has not yet seen it misdates or omits the copy.
+**Cost:** After a hub's restart, a site with a copy connects one or two heartbeats later.
 
-**Test:** Each part of the fix was undone alone, and a test of `CopyTimeTest` failed: `firstImportIsNoCopy` if an import counts, `restartWithASlowClockReportsNoCopy` and `copyKeepsItsTimeAfterAClockStep` with the wall clock's age, and the latter also if the copy's version is ignored. `copyKeepsItsTimeAfterARestartWithASlowClock` and `copyKeepsItsTimeAfterARestartWithAFastClock` show the open case, and are expected to fail. A fix would replace `restartWithASlowClockReportsNoCopy` and `wallClockDatesTheCopyOfAnEarlierProcess`, which assert the present fallback.
+**Test:** `CopyAdmissionTest.firstImportIsNoCopy` and `copyWaitsForTheLeaderAfterARestartWithAnotherClock`.

@@ -6,10 +6,10 @@
 
 **Cause:** Versions ignore the sites' clocks if those are more than `query.max_clock_skew_s` ahead of the leader's.
 
-**Fix:** None. It is a case of [staleness_omits_unread_sites](staleness_omits_unread_sites.md).
+**Fix:** Each hub reports which connected sites confirm its clock. If most sites do, that clock bounds the versions in place of the leader's.
 
-**What failed on the way:** Letting the hubs vouch for those clocks caused [two_hubs_and_site_clock_jump_stops_cluster](two_hubs_and_site_clock_jump_stops_cluster.md), which is worse.
+**What failed on the way:** Letting the hubs alone vouch for those clocks caused [two_hubs_and_site_clock_jump_stops_cluster](two_hubs_and_site_clock_jump_stops_cluster.md). The bug was then filed as a case of [staleness_omits_unread_sites](staleness_omits_unread_sites.md), but that argument does not cover it: the other sites' clocks tell the two runs apart.
 
-**Cost:** None.
+**Cost:** A set of site ids in each heartbeat reply.
 
-**Test:** `NodeFaultTest.stalenessCoversAnUnreadSiteIfTheLeaderIsFarBehind` is expected to fail: the answer reports 5 s instead of 15 s. Its control, with a leader 3 minutes behind, passes.
+**Test:** `NodeFaultTest.stalenessCoversAnUnreadSiteIfTheLeaderIsFarBehind` reported 5 s instead of 15 s without the fix.

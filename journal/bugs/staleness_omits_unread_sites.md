@@ -12,7 +12,7 @@ only the sites that a query reads confirm its age.
 also while the site is offline, and the leader takes no version below it. So a snapshot includes the commits from before it was
 chosen, up to the time that a report is in transit.
 
-The bug stays open for a clock that no hub knows: one that jumps while its site is offline, or whose hubs all restart then.
+A documented limit remains for a clock that no hub knows: one that jumps while its site is offline, or whose hubs all restart then.
 That run and one in which the site commits nothing give the leader the same messages, so any rule at the leader reports the same
 age for both. Counting each outage as the age would break the promise that other queries stay fresh. Versions also do not
 follow a clock that is more than `query.max_clock_skew_s` ahead, since other nodes would refuse them.
@@ -24,5 +24,4 @@ version, so versions would never return to the real time.
 even if its site commits nothing.
 
 **Test:** `NodeFaultTest.versionsIncludeTheCommitsOfAnUnreadSiteWhoseClockIsAhead`, `SiteClocksTest`, `HistoryExchangeTest` and
-`SiteClockTest.hubKeepsTheClockOfAnOfflineSite`. `NodeFaultTest.stalenessCoversAnOfflineSiteThatTheQueryDoesNotRead` has the jump
-during an outage, and is expected to fail.
+`SiteClockTest.hubKeepsTheClockOfAnOfflineSite`. `NodeFaultTest.clockJumpOfAnOfflineSiteAffectsOnlyTheQueriesThatReadIt` tests the limit's bound.
