@@ -37,7 +37,8 @@ class RevocationIT extends RestoreTestBase {
         }
         JsonFiles.write(users.getFile(), backedUpUsers);
         JsonFiles.write(testing.clusterDirectory.getSpecFile(), backedUpSpec);
-        testing.cluster.startNodes(List.of(getNode("hub-1"), getNode(COORDINATOR)));
+        startUnconfirmed(RESTORED_NAMES);
+        confirmRestore(null, false);
         // The restored users get a version above that of every revocation.
         users.setUser(new Account("ana", "analyst", 0, Map.of(), null, null));
         assertThat(readUserNames("hub-1")).contains("till", "gone", "north", "ana");
@@ -69,17 +70,45 @@ class RevocationIT extends RestoreTestBase {
         }
         users.setUser(new Account("eve", "operator", 0, Map.of(), null, null));
         awaitNodes(users);
-        for (String name : RESTORED_NAMES) {
-            testing.cluster.stopNode(getNode(name));
-            restoreNode(name);
-        }
-        testing.cluster.startNodes(List.of(getNode("hub-1"), getNode(COORDINATOR)));
+        restoreImages();
 
         do {
             users.applyAccounts(List.of());
         } while (!users.awaitNodes().isEmpty());
 
         assertThat(readUserNames("site-1")).containsExactly("carpool");
+    }
+
+    @Test
+    void confirmationGivesNewSecretsToAnOperatorThatTheSitesKnowAsRevoked() throws Exception {
+        ClusterUsers users = new ClusterUsers(testing.clusterDirectory);
+        for (String name : RESTORED_NAMES) {
+            backUpNode(name);
+        }
+        UserFile backedUpUsers = UserFile.read(users.getFile());
+        users.rotateSecrets(UserFile.OPERATOR_NAME, false);
+        users.rotateSecrets(UserFile.OPERATOR_NAME, true);
+        awaitNodes(users);
+        restoreImages();
+        JsonFiles.write(users.getFile(), backedUpUsers);
+        while (!readUserNames(COORDINATOR).isEmpty()) {
+            Thread.sleep(100);
+        }
+
+        confirmRestore(null, false);
+
+        assertThat(testing.querySum()).isEqualTo(1);
+        assertThat(testing.cluster.readClusterFile().token())
+                .isNotEqualTo(backedUpUsers.getEntry(UserFile.OPERATOR_NAME).token());
+    }
+
+    /** Restores the coordinator and the hub undetectably, while the sites run. */
+    private void restoreImages() throws Exception {
+        for (String name : RESTORED_NAMES) {
+            testing.cluster.stopNode(getNode(name));
+            restoreImage(name);
+        }
+        testing.cluster.startNodes(List.of(getNode("hub-1"), getNode(COORDINATOR)));
     }
 
     private static void awaitNodes(ClusterUsers users) throws Exception {
