@@ -25,6 +25,9 @@ def move_nodes_to_images(cluster: ClusterDriver) -> None:
     cluster.run_command("down")
     for name in cluster.get_names():
         directory = cluster.directory / "nodes" / name
+        # The copy is complete, but copied stamps would make the node wait for a confirmation of its restore.
+        for stamp_file in directory.rglob("*.stamp"):
+            stamp_file.unlink()
         command = ["mkfs.ext4", "-q", "-d", directory, directory.with_suffix(".img"), IMAGE_SIZE]
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
         shutil.rmtree(directory)

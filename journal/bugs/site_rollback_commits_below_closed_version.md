@@ -16,4 +16,4 @@ the past, the site has nothing that shows what it had closed. That now needs an 
 
 **Cost:** In that case, the site's data crosses its link again.
 
-**Test:** `HighWaterMarkTest.aCommitBelowAClosedVersionGivesTheSiteANewIncarnation`, `StoreRecoveryTest.renumbersTheIncarnationAfterACommitBelowAClosedVersion` and, for the limit, `StoreRestoreTest.commitOfAnUndeclaredImageBelowAClosedVersionIsKeptAndReported`.
+**Test:** `HighWaterMarkTest.aCommitBelowAClosedVersionGivesTheSiteANewIncarnation`, `StoreRecoveryTest.renumbersTheIncarnationAfterACommitBelowAClosedVersion` and, for the limit, `StoreRestoreTest.offlineCommitBelowAClosedVersionIsKeptAndReported`. The reproduction script copies files, so it now sends `accept`.

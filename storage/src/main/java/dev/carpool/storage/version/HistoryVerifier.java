@@ -90,12 +90,16 @@ public final class HistoryVerifier {
      */
     public void verifyClosedVersion(long seenIncarnation, long seenCommitVersion, long seenClosedVersion) {
         long number = tables.getState().incarnation().number();
+        // The commit may also be the start of an incarnation that an operator accepted offline.
+        boolean hasLateCommit = seenIncarnation <= number && queue.hasCommitBetween(seenCommitVersion, seenClosedVersion);
         if (seenIncarnation == number) {
             queue.restoreClock(seenClosedVersion);
         }
-        if (writer.isFenced()
-                || seenIncarnation < number
-                || (seenIncarnation == number && !queue.hasCommitBetween(seenCommitVersion, seenClosedVersion))) {
+        if (hasLateCommit) {
+            lateCommitWarning = "The site was rolled back. Earlier answers at versions %d to %d may lack a commit that it has made since"
+                    .formatted(seenCommitVersion + 1, seenClosedVersion);
+        }
+        if (writer.isFenced() || seenIncarnation < number || (seenIncarnation == number && !hasLateCommit)) {
             return;
         }
         writer.runLocked(() -> {
@@ -104,11 +108,6 @@ public final class HistoryVerifier {
             saveIncarnation(own.withNumber(Math.max(own.number(), seenIncarnation + 1)));
             writer.publishMark();
         });
-        if (seenIncarnation == number) {
-            lateCommitWarning =
-                    "The site was rolled back. Earlier answers at versions %d to %d may lack a commit that it has made since"
-                            .formatted(seenCommitVersion + 1, seenClosedVersion);
-        }
         LOGGER.warn(
                 "The hubs discard their data of incarnation={}, which does not match this store up to version={}",
                 seenIncarnation,

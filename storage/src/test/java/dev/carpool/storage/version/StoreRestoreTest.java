@@ -105,14 +105,20 @@ class StoreRestoreTest {
         assertThat(site.store.getVerifier().findLossReason(laterVersion)).isEmpty();
     }
 
-    @Test
-    void commitOfAnUndeclaredImageBelowAClosedVersionIsKeptAndReported() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void offlineCommitBelowAClosedVersionIsKeptAndReported(boolean isAccepted) throws IOException {
         long incarnation = site.store.getIncarnation();
         long closedVersion = site.getWallVersion() + 30_000_000;
         site.store.closeVersion(closedVersion);
         restoreFiles();
-        validateStamps();
+        if (!isAccepted) {
+            validateStamps();
+        }
         site.open();
+        if (isAccepted) {
+            site.store.recover(null);
+        }
         commitSale(2);
 
         site.store.getVerifier().verifyCommit(incarnation, keptVersion);
