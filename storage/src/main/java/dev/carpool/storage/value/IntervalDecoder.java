@@ -134,7 +134,7 @@ final class IntervalDecoder {
         isRounded |= micros != 0 || DateTimeDecoder.exceedsMicros(fraction);
         int sign = field.startsWith("-") ? -1 : 1;
         micros = Math.addExact(
-                Math.multiplyExact(hours, sign * 3600 * SECOND_MICROS),
+                Math.multiplyExact(hours, sign * 3600L * SECOND_MICROS),
                 sign * ((minutes * 60L + seconds) * SECOND_MICROS + DateTimeDecoder.parseFractionMicros(fraction)));
     }
 
