@@ -16,7 +16,6 @@ import org.slf4j.LoggerFactory;
 public final class HistoryVerifier {
     private static final Logger LOGGER = LoggerFactory.getLogger(HistoryVerifier.class);
 
-    private final Database database;
     private final StoreTables tables;
     private final CommitQueue queue;
     private final StoreWriter writer;
@@ -26,12 +25,11 @@ public final class HistoryVerifier {
     private volatile @Nullable String lateCommitWarning;
 
     HistoryVerifier(
-            Database database,
+            
             StoreTables tables,
             CommitQueue queue,
             StoreWriter writer,
             Runnable incarnationListener) {
-        this.database = database;
         this.tables = tables;
         this.queue = queue;
         this.writer = writer;

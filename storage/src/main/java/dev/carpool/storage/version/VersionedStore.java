@@ -80,7 +80,7 @@ public final class VersionedStore implements AutoCloseable {
         this.retryCheck = new RetryCheck(database, tables);
         this.largeRowLimit = new LargeRowLimit(database, writer::flush);
         this.addedTables = new AddedTables(tables);
-        this.verifier = new HistoryVerifier(database, tables, queue, writer, this::notifyIncarnationListeners);
+        this.verifier = new HistoryVerifier(tables, queue, writer, this::notifyIncarnationListeners);
         this.diskFaults = new DiskFaults(database, options);
     }
 
