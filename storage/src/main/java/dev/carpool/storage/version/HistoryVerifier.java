@@ -3,7 +3,6 @@ package dev.carpool.storage.version;
 import static dev.carpool.storage.version.VersionedStore.IMPORT_VERSION;
 
 import dev.carpool.core.catalog.TableSchema;
-import dev.carpool.storage.Database;
 import dev.carpool.storage.version.StoreState.Incarnation;
 import java.util.List;
 import java.util.Optional;
@@ -24,12 +23,7 @@ public final class HistoryVerifier {
     private final AtomicLong seenCatalogVersion = new AtomicLong();
     private volatile @Nullable String lateCommitWarning;
 
-    HistoryVerifier(
-            
-            StoreTables tables,
-            CommitQueue queue,
-            StoreWriter writer,
-            Runnable incarnationListener) {
+    HistoryVerifier(StoreTables tables, CommitQueue queue, StoreWriter writer, Runnable incarnationListener) {
         this.tables = tables;
         this.queue = queue;
         this.writer = writer;
@@ -89,13 +83,15 @@ public final class HistoryVerifier {
     public void verifyClosedVersion(long seenIncarnation, long seenCommitVersion, long seenClosedVersion) {
         long number = tables.getState().incarnation().number();
         // The commit may also be the start of an incarnation that an operator accepted offline.
-        boolean hasLateCommit = seenIncarnation <= number && queue.hasCommitBetween(seenCommitVersion, seenClosedVersion);
+        boolean hasLateCommit =
+                seenIncarnation <= number && queue.hasCommitBetween(seenCommitVersion, seenClosedVersion);
         if (seenIncarnation == number) {
             queue.restoreClock(seenClosedVersion);
         }
         if (hasLateCommit) {
-            lateCommitWarning = "The site was rolled back. Earlier answers at versions %d to %d may lack a commit that it has made since"
-                    .formatted(seenCommitVersion + 1, seenClosedVersion);
+            lateCommitWarning =
+                    "The site was rolled back. Earlier answers at versions %d to %d may lack a commit that it has made since"
+                            .formatted(seenCommitVersion + 1, seenClosedVersion);
         }
         if (writer.isFenced() || seenIncarnation < number || (seenIncarnation == number && !hasLateCommit)) {
             return;
