@@ -3,6 +3,7 @@ package dev.carpool.coordinator.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.carpool.coordinator.schedule.CopyOrder;
 import dev.carpool.coordinator.schedule.QueryScheduler.ExplainMode;
 import dev.carpool.coordinator.schedule.QueryScheduler.QueryOutcome;
 import dev.carpool.coordinator.schedule.ResultHandle;
@@ -34,6 +35,21 @@ class QueryTableTest {
             new QueryOutcome(77, 61_000, IntRanges.of(3), new ResultHandle("r1", List.of("hub-1"), 1, 1, 9), 0));
 
     private final QueryTable table = new QueryTable();
+
+    @Test
+    void copyBarriersSurviveASnapshot() throws IOException {
+        QueryTable original = new QueryTable();
+        original.apply(new Command.AddCopyBarrier(Map.of(1, 7L), 100, IntRanges.of(1, 2)), 1);
+        original.apply(new Command.AddLatestCommits(List.of(new CopyOrder.LatestCommit(1, 1, 150))), 1);
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        LogFormat.writeSnapshot(original.createSnapshot(), output);
+
+        QueryTable restored = new QueryTable();
+        restored.restoreSnapshot(LogFormat.readSnapshot(new ByteArrayInputStream(output.toByteArray())));
+
+        assertThat(restored.getCopyOrder()).isEqualTo(original.getCopyOrder());
+        assertThat(restored.getCopyOrder().barriers()).containsExactly(new CopyOrder.Barrier(1, 100, IntRanges.of(2)));
+    }
 
     @Test
     void changeOfSitesStartsAboveEveryAnswerAndFencesEarlierAttempts() throws IOException {
