@@ -77,9 +77,7 @@ final class CoordinatorRestoreTest {
                         .hasMessageContaining(QueryLog.RESTORE_ADVICE);
             }
 
-            assertThat(sendConfirmation(cluster, signConfirmation(cluster, "authority", 0))
-                            .status())
-                    .isEqualTo(200);
+            confirmRestore(cluster, 0);
             CoordinatorFailureTest.assertAnswers(cluster, 0, List.of(queryId));
             cluster.stopNode(0);
             startNodes(cluster, List.of(0));
@@ -94,17 +92,16 @@ final class CoordinatorRestoreTest {
             Path nodeKey = Files.createDirectory(directory.resolve("node-key"));
             Files.copy(cluster.getConfig(0).tls().certificateFile(), nodeKey.resolve("ca.pem"));
             Files.copy(cluster.getConfig(0).tls().keyFile(), nodeKey.resolve("ca.key"));
-            String valid = signConfirmation(cluster, "authority", 0);
+            String valid = signChallenge(cluster, "authority");
 
             assertThat(Stream.of(
-                                    "{}",
-                                    signConfirmation(cluster, "other-authority", 0),
-                                    signConfirmation(cluster, "node-key", 0),
-                                    valid.replace("main", "west"),
+                                    "operator",
+                                    signChallenge(cluster, "other-authority"),
+                                    signChallenge(cluster, "node-key"),
                                     valid,
                                     valid)
-                            .map(body -> sendConfirmation(cluster, body).status()))
-                    .containsExactly(403, 403, 403, 403, 200, 403);
+                            .map(token -> sendConfirmation(cluster, token, 0).status()))
+                    .containsExactly(401, 401, 401, 200, 401);
         }
     }
 
@@ -113,16 +110,12 @@ final class CoordinatorRestoreTest {
     void confirmedSitesSurviveARestartAndMustReportBeforeASchemaChange() throws IOException {
         try (TestingCoordinators cluster = new TestingCoordinators(directory, 1, Map.of())) {
             CoordinatorFailureTest.runQueries(cluster, 0, 1);
-            assertThat(sendConfirmation(cluster, signConfirmation(cluster, "authority", 0, 1, 3))
-                            .status())
-                    .isEqualTo(200);
+            confirmRestore(cluster, 0, 1, 3);
             restoreBackup(cluster, List.of(), createBackup(cluster, List.of(0)));
             cluster.startNode(0);
             awaitSuspension(cluster);
 
-            assertThat(sendConfirmation(cluster, signConfirmation(cluster, "authority", 0, 1, 2))
-                            .status())
-                    .isEqualTo(200);
+            confirmRestore(cluster, 0, 1, 2);
             cluster.stopNode(0);
             startNodes(cluster, List.of(0));
 
@@ -199,27 +192,31 @@ final class CoordinatorRestoreTest {
                 .contains(QueryLog.RESTORE_ADVICE);
     }
 
-    /** Returns the body of a confirmation with the given sites, signed with the key in keyDirectoryName. */
-    private String signConfirmation(TestingCoordinators cluster, String keyDirectoryName, int... siteIds)
-            throws IOException {
+    private void confirmRestore(TestingCoordinators cluster, int... siteIds) throws IOException {
+        TestingCoordinators.Response response = sendConfirmation(cluster, signChallenge(cluster, "authority"), siteIds);
+        assertThat(response.status()).as("%s", response).isEqualTo(200);
+    }
+
+    private String signChallenge(TestingCoordinators cluster, String keyDirectoryName) throws IOException {
+        RestoreRoutes.Challenge challenge = Json.MAPPER.treeToValue(
+                cluster.send(0, "", "GET", RestoreRoutes.CHALLENGE_PATH, "").body(), RestoreRoutes.Challenge.class);
+        return AuthoritySignature.signText(directory.resolve(keyDirectoryName), challenge.formatText());
+    }
+
+    private static TestingCoordinators.Response sendConfirmation(
+            TestingCoordinators cluster, String token, int... siteIds) {
         Topology topology = cluster.getConfig(0)
                 .topology()
                 .withSites(IntStream.of(siteIds)
                         .mapToObj(siteId -> new SiteLink(siteId, "main", 100, 0, List.of()))
                         .toList());
-        String json = Json.toText(
-                new RestoreRoutes.Confirmation(topology, cluster.getConfig(0).users()));
-        RestoreRoutes.Challenge challenge = Json.MAPPER.treeToValue(
-                cluster.send(0, "", "GET", RestoreRoutes.CHALLENGE_PATH, "").body(), RestoreRoutes.Challenge.class);
-        return Json.toText(new RestoreRoutes.SignedRequest(
-                json,
-                AuthoritySignature.signText(
-                        directory.resolve(keyDirectoryName),
-                        challenge.formatRequest(RestoreRoutes.CONFIRMATION_PATH, json))));
-    }
-
-    private static TestingCoordinators.Response sendConfirmation(TestingCoordinators cluster, String body) {
-        return cluster.send(0, "", "POST", RestoreRoutes.CONFIRMATION_PATH, body);
+        return cluster.send(
+                0,
+                token,
+                "POST",
+                RestoreRoutes.CONFIRMATION_PATH,
+                Json.toText(new RestoreRoutes.Confirmation(
+                        topology, cluster.getConfig(0).users())));
     }
 
     private HubWitness.Marks createBackup(TestingCoordinators cluster, List<Integer> runningIndexes)

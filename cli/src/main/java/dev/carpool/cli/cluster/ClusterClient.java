@@ -196,7 +196,7 @@ final class ClusterClient implements AutoCloseable {
         }
     }
 
-    /** Posts body to a coordinator without a token, signed with the key in authorityDirectory. */
+    /** Posts body to a coordinator as the holder of the key in authorityDirectory. */
     <T> T postSigned(Path authorityDirectory, String path, Object body, Class<T> replyType)
             throws IOException, InterruptedException {
         String json = Json.toText(body);
@@ -208,13 +208,14 @@ final class ClusterClient implements AutoCloseable {
             }
             String text = Json.MAPPER
                     .readValue(challenge.body(), RestoreRoutes.Challenge.class)
-                    .formatRequest(path, json);
-            String signed = Json.toText(
-                    new RestoreRoutes.SignedRequest(json, AuthoritySignature.signText(authorityDirectory, text)));
+                    .formatText();
             return send(
                     node,
                     path,
-                    HttpRequest.newBuilder().timeout(RETRY_PERIOD).POST(HttpRequest.BodyPublishers.ofString(signed)));
+                    HttpRequest.newBuilder()
+                            .timeout(RETRY_PERIOD)
+                            .header("Authorization", "Bearer " + AuthoritySignature.signText(authorityDirectory, text))
+                            .POST(HttpRequest.BodyPublishers.ofString(json)));
         });
     }
 

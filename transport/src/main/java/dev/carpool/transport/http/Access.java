@@ -2,7 +2,7 @@ package dev.carpool.transport.http;
 
 import dev.carpool.core.config.User;
 
-/** Who may use a route. An operator may use every route. */
+/** Who may use a route. An operator may use every route that accepts users. */
 public enum Access {
     /** Needs no token. */
     PUBLIC,
@@ -12,7 +12,9 @@ public enum Access {
     QUERY,
     /** The sources of the serving site. */
     WRITE,
-    OPERATOR;
+    OPERATOR,
+    /** The holder of the certificate authority's key, and no user. See {@link Routes#setAuthorityCheck}. */
+    AUTHORITY;
 
     boolean isGranted(User user, int siteId) {
         return user.role() == User.UserRole.OPERATOR
@@ -21,7 +23,7 @@ public enum Access {
                     case AUTHENTICATED -> user.privileges().sites() == null;
                     case QUERY -> user.role() == User.UserRole.ANALYST;
                     case WRITE -> user.role() == User.UserRole.SOURCE && user.siteId() == siteId;
-                    case OPERATOR -> false;
+                    case OPERATOR, AUTHORITY -> false;
                 };
     }
 }

@@ -2,6 +2,7 @@ package dev.carpool.transport.http;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.config.Privileges;
 import dev.carpool.core.config.User;
 import dev.carpool.transport.EventLoops;
 import dev.carpool.transport.security.LiveUsers;
@@ -44,6 +45,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
     private static final String BEARER_PREFIX = "Bearer ";
     private static final int MAX_PIPELINED_REQUESTS = 128;
+    private static final User AUTHORITY_USER =
+            new User("certificate authority", User.UserRole.OPERATOR, 0, "", "", null, Map.of(), Privileges.ALL);
 
     /** The state that all connections of a server share. */
     record Shared(
@@ -149,7 +152,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         }
         Access access = match.route().access();
         String authorization = head.headers().get("authorization", "");
-        Client client = authenticateClient(authorization);
+        Client client = authenticateClient(authorization, access);
         User user = client.user();
         exchange.statusListener =
                 status -> shared.routes().getObserver().onResponse(user, address, target, access, status);
@@ -164,7 +167,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             exchange.bodyOwner = isRead || access == Access.PUBLIC ? null : user;
             exchange.action = body -> {
                 while (true) {
-                    Client current = authenticateClient(authorization);
+                    Client current = authenticateClient(authorization, access);
                     HttpResponse response = findRefusal(current, access, target)
                             .orElseGet(() -> runHandler(
                                     target,
@@ -177,7 +180,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                                             queryParameters,
                                             body)));
                     // A long poll must not return what its user may no longer read.
-                    if (!isRead || current.equals(authenticateClient(authorization))) {
+                    if (!isRead || current.equals(authenticateClient(authorization, access))) {
                         return response;
                     }
                 }
@@ -215,13 +218,15 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                         "The Authorization header has no valid bearer token"));
     }
 
-    private Client authenticateClient(String authorization) {
+    private Client authenticateClient(String authorization, Access access) {
         if (!authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
             return new Client(null, null, false);
         }
-        Optional<String> digest = shared.routes()
-                .getTokenResolver()
-                .resolveToken(authorization.substring(BEARER_PREFIX.length()).strip());
+        String token = authorization.substring(BEARER_PREFIX.length()).strip();
+        if (access == Access.AUTHORITY) {
+            return new Client(shared.routes().isAuthorityToken(token) ? AUTHORITY_USER : null, null, false);
+        }
+        Optional<String> digest = shared.routes().getTokenResolver().resolveToken(token);
         return new Client(
                 digest.flatMap(shared.users().getAuthenticator()::findTokenUser).orElse(null),
                 digest.orElse(null),
@@ -234,7 +239,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         if (owner == null || length == 0) {
             return;
         }
-        if (shared.users().getAuthenticator().findUser(owner.name()).isEmpty()) {
+        if (!owner.equals(AUTHORITY_USER)
+                && shared.users().getAuthenticator().findUser(owner.name()).isEmpty()) {
             refuseRequest(exchange, createUnauthorizedResponse());
             return;
         }

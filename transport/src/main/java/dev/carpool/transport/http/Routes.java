@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +59,7 @@ public final class Routes {
     private final List<Route> routes = new CopyOnWriteArrayList<>();
 
     private volatile TokenResolver tokenResolver = token -> Optional.of(Credentials.digestToken(token));
+    private volatile Predicate<String> authorityCheck = _ -> false;
     private volatile Observer observer = (_, _, _, _, _) -> {};
 
     /** Returns routes that answer every request with 503 and the reason, since 404 would deny that a query exists. */
@@ -90,6 +92,15 @@ public final class Routes {
                     precondition.run();
                     return route.handler().handle(request);
                 }));
+    }
+
+    /** Sets the test of the bearer token for the routes with {@link Access#AUTHORITY}. */
+    public void setAuthorityCheck(Predicate<String> newCheck) {
+        authorityCheck = newCheck;
+    }
+
+    boolean isAuthorityToken(String bearerToken) {
+        return authorityCheck.test(bearerToken);
     }
 
     public void setObserver(Observer newObserver) {

@@ -7,7 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 
-/** Signs requests with the key of the cluster's certificate authority, which no node holds. */
+/** Signs challenges with the key of the cluster's certificate authority, which no node holds. */
 public final class AuthoritySignature {
     private AuthoritySignature() {}
 
