@@ -131,7 +131,7 @@ class StoreSchemaChangeTest {
     void offlineStoreSkipsVersionsWithoutResurrectingValues() {
         createStore("id int PRIMARY KEY, note text, amount int");
         CatalogSnapshot initial = catalog;
-        long version = upsertRow("1", "old note", "5");
+        upsertRow("1", "old note", "5");
         catalog = deriveCatalog(createDdl("id int PRIMARY KEY, amount int, level int NOT NULL DEFAULT 3"));
         catalog = deriveCatalog(createDdl("level int NOT NULL, id bigint PRIMARY KEY, note text, amount bigint"));
         restartStore(catalog);
@@ -139,7 +139,7 @@ class StoreSchemaChangeTest {
         assertThat(getTable().name()).isEqualTo("t#2");
         assertThat(store.findUnavailableReason().orElse("")).contains("column t.note");
         store.recover(null);
-        version = store.getLatestCommitVersion();
+        long version = store.getLatestCommitVersion();
         assertThat(readRows(version)).containsExactly("7|3|1|5");
         version = upsertRow("4", "1", "new note", "6");
         restartStore(initial);
