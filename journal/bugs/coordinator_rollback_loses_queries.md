@@ -6,10 +6,10 @@
 
 **Cause:** Hubs held the commit mark in memory, and a coordinator trusted its disk after 2 s.
 
-**Fix:** Hubs store the mark (`HubWitness`). `LogWitnesses` starts Ratis only when a reachable log reaches the mark, or enough peers have reported. If no log does, `/health` names `POST /v1/recovery`, after which the log continues in a higher term.
+**Fix:** A coordinator whose files are a copy counts as having lost its state, so it votes only after enough peers have reported. For an undeclared image, the hubs' stored commit mark bounds the loss to 200 ms, which is a [limit](../../docs/guarantees.md#a-restored-cluster-waits-for-confirmation).
 
-**What failed on the way:** nothing.
+**What failed on the way:** The commit mark alone, since it trails the log.
 
-**Cost:** A single coordinator, or two of three, cannot restart until a hub is up. The mark trails the log by up to 200 ms, so a rollback that loses only those entries is detected by the other logs alone.
+**Cost:** See [the design](../restore-confirmation.md).
 
-**Test:** `LogWitnessesTest`, `HubWitnessTest` and `CoordinatorFailureTest.restoredCoordinatorsServeOnceTheLossIsAcceptedAndReuseNoId`. `CoordinatorRestoreTest.rollbackKeepsAQueryThatIsNewerThanTheCommitMark` is expected to fail.
+**Test:** `CoordinatorRestoreTest.rollbackKeepsAQueryThatIsNewerThanTheCommitMark` and `undeclaredImageLosesOnlyQueriesAboveTheCommitMark`.

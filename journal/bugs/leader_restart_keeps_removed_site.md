@@ -6,10 +6,10 @@
 
 **Cause:** A list removes only the sites that an older list has added, and `LostSites` keeps those in the leader's memory. To the next leader, the site is one [of the log](restore_counts_site_removed_since_backup.md).
 
-**Fix:** None. The bug is open.
+**Fix:** No leader derives sites any more. The confirmed sites are one entry of the log.
 
-**What failed on the way:** Nothing was built. Recording those sites in the log changes its format. Letting a list remove any site gave silently partial answers before.
+**What failed on the way:** Letting a signed list remove sites gave silently partial answers.
 
-**Cost:** None.
+**Cost:** See [the design](../restore-confirmation.md).
 
-**Test:** `LostSitesTest.newerListRemovesASiteThatAnOlderListAddedBeforeARestart` is expected to fail.
+**Test:** `CoordinatorRestoreTest.confirmedSitesSurviveARestartAndMustReportBeforeASchemaChange`.

@@ -6,10 +6,10 @@
 
 **Cause:** The site's own signed topology was newer than the restored log, which sufficed to add it.
 
-**Fix:** If any site has a later [list of all sites](restore_omits_offline_site.md), that list decides.
+**Fix:** A site's signed change can only suspend the cluster. It never changes the membership.
 
-**What failed on the way:** Nothing.
+**What failed on the way:** Letting the newest signed list decide. The site still returned if it reported first.
 
-**Cost:** None. The site still returns if no other site that knows of its removal connects within 4 s of the hub's start. It is removed again once such a site connects.
+**Cost:** See [the design](../restore-confirmation.md).
 
-**Test:** `LostSitesTest.runningSiteStaysRemovedIfALaterListLacksIt`. `RemovedSiteRestoreTest.removedSiteThatReportsFirstIsInNoMembership` is expected to fail.
+**Test:** `SignedStateRestoreIT.undeclaredImagesServeOnlyUntilAnInformedSiteConnects` checks that the reporting site is not added.

@@ -6,10 +6,10 @@
 
 **Cause:** The leader removes no site of its log on the evidence of a [signed list](restore_omits_offline_site.md).
 
-**Fix:** None. The bug is open.
+**Fix:** The cluster answers nothing until `cluster confirm-restore` commits the sites of the topology file.
 
 **What failed on the way:** Removing the sites that the newest reported list names as removed. That gave silently partial answers in [two](outdated_list_removes_returned_site.md) [cases](reinstalled_cluster_omits_configured_site.md), and was undone. While any site is offline, no list is known to be the latest.
 
-**Cost:** None.
+**Cost:** See [the design](../restore-confirmation.md).
 
-**Test:** `LostSitesTest.siteThatWasRemovedSinceTheBackupStaysRemoved` is expected to fail.
+**Test:** `SignedStateRestoreIT.confirmationCommitsTheCurrentSitesAndUsersWithoutARevokedToken`.

@@ -6,10 +6,10 @@
 
 **Cause:** The change derived a catalog that was not among the sites' ancestors.
 
-**Fix:** Hubs learn a connected site's newer catalog. A schema change takes that catalog over if it asks for the same tables, and is refused otherwise.
+**Fix:** After a confirmed restore, a new catalog is derived only once every site has reported that it has no later one. A schema with the tables of a site's later catalog takes that catalog over.
 
-**What failed on the way:** nothing. A change that is made while every site is offline still diverges. To recover, restore the coordinators and hubs again, and apply the schema once the sites have connected. The sites' `/health` used to advise only an empty data directory, which discards their rows; it now names that recovery.
+**What failed on the way:** Asking only the connected sites. A change made while every site was offline still diverged.
 
-**Cost:** One more call for each connection of a site.
+**Cost:** See [the design](../restore-confirmation.md).
 
-**Test:** `SignedStateRestoreIT.currentSchemaTakesOverTheSitesCatalogAfterARestore`. `CoordinatorRestoreTest.currentSchemaContinuesTheCatalogOfOfflineSites` is expected to fail.
+**Test:** `SignedStateRestoreIT.schemaChangeWaitsForOfflineSitesAndContinuesTheirCatalog`.

@@ -160,7 +160,8 @@ final class LogWitnesses {
         boolean isNewestIntact = positions.stream()
                 .anyMatch(position ->
                         !position.hasLostState() && position.getLastEntry().equals(getNewestEntry()));
-        boolean isUnconfirmed = isRestored || reportsByPeer.values().stream().anyMatch(Report::isRestored)
+        boolean isAnyRestored = isRestored || reportsByPeer.values().stream().anyMatch(Report::isRestored);
+        boolean isUnconfirmed = isAnyRestored
                 ? 2 * lostCount > peerNames.get().size() + 1 && !(hasIntactMark && isNewestIntact)
                 : lostCount == positions.size() && !isNew && !hasIntactMark;
         long storedTerm =
