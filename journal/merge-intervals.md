@@ -34,6 +34,18 @@ Event triggers were rejected before: they need a superuser, miss a partition's `
 A first draft recorded a merge's end as a version that was chosen at the failed version's time. The leader advances from its newest
 version at half speed, so the next version would have been ahead of the clocks. The age now comes from the nearest earlier version.
 
+## Measurement
+
+Eight PostgreSQL sites and one hub shared 4 cores, after an upgrade from commit 77df4f52. The stores wrote consecutive numbers in turn, and one client
+queried at the current time. Each row is one run of 12 s. No answer had a gap.
+
+| DDL | Queries | Median | Maximum |
+| --- | --- | --- | --- |
+| None | 123 | 0.09 s | 0.66 s |
+| All stores create a partition together, every 4 s | 132 | 0.08 s | 0.75 s |
+| All stores create and drop a temporary table, with pauses of 10 ms | 77 | 0.16 s | 0.26 s |
+| All stores create 50 temporary tables, with pauses of 1 s | 50 | 0.10 s | 0.98 s |
+
 ## Costs
 
 - With a partitioned table, the versions of a site's outage are unreadable if its database committed anything.
