@@ -20,11 +20,6 @@ final class PartitionProbe {
                 UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = oid)
             SELECT oid::text FROM tree JOIN pg_partitioned_table ON partrelid = oid""";
 
-    private static final String PREPARE_SQL = """
-            PREPARE partition_probe AS
-            SELECT 'now'::timestamptz, (extract(epoch FROM clock_timestamp()) * 1000000)::bigint,
-                   (pg_current_wal_insert_lsn() - '0/0')::bigint, ARRAY['%s']::regclass[]""";
-
     private final Connection connection;
     private final boolean isEnabled;
     private String analysisTime = "";
@@ -42,7 +37,10 @@ final class PartitionProbe {
         Long[] rootOids =
                 catalog.tables().stream().map(table -> table.relation().oid()).toArray(Long[]::new);
         List<String> oids = Database.query(connection, RELATIONS_SQL, row -> row.getString(1), (Object) rootOids);
-        Database.execute(connection, PREPARE_SQL.formatted(String.join("', '", oids)));
+        Database.execute(connection, """
+                PREPARE partition_probe AS
+                SELECT 'now'::timestamptz, (extract(epoch FROM clock_timestamp()) * 1000000)::bigint,
+                       (pg_current_wal_insert_lsn() - '0/0')::bigint, ARRAY['%s']::regclass[]""".formatted(String.join("', '", oids)));
     }
 
     /** Returns a value if the partitions may have changed since the previous call, and so at the first call. */
