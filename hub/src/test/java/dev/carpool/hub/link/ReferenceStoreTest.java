@@ -185,6 +185,7 @@ class ReferenceStoreTest {
             cluster.startSite(1);
         }
         startHubsAndSource();
+        cluster.getSite(0).store().confirmRestore();
         long version = cluster.commit(0, List.of(upsert("products", 4, "milk", 1, "name")));
 
         assertThat(fetchCategories(0, version)).containsExactly(List.of("tea", "1"));
