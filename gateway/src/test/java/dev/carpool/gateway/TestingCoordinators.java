@@ -59,6 +59,7 @@ final class TestingCoordinators implements AutoCloseable {
     private final Path hubDirectory;
     private final Map<String, HubWitness> witnessesByHub = new HashMap<>();
 
+    private final Map<String, LiveTopology> topologiesByHub = new HashMap<>();
     private final HttpClient httpClient =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     private final List<NodeConfig> configs = new ArrayList<>();
@@ -183,7 +184,8 @@ final class TestingCoordinators implements AutoCloseable {
                     template.catalog(),
                     template.topology(),
                     template.settings());
-            HubWitness witness = new HubWitness(config, new LiveTopology(config), new RpcHandlers());
+            topologiesByHub.put(name, new LiveTopology(config));
+            HubWitness witness = new HubWitness(config, topologiesByHub.get(name), new RpcHandlers());
             witness.exchangeMark(new HubWitness.Request(marks, 0, 0));
             witnessesByHub.put(name, witness);
         }
@@ -199,9 +201,16 @@ final class TestingCoordinators implements AutoCloseable {
 
     private synchronized CompletableFuture<HubWitness.Reply> exchangeMark(
             int index, String hubName, HubWitness.Request request) {
-        return index == indexWithoutHubs && cutHubNames.contains(hubName)
-                ? CompletableFuture.failedFuture(new CarpoolException(ErrorCode.CONNECTION_FAILURE, "No hub"))
-                : CompletableFuture.completedFuture(witnessesByHub.get(hubName).exchangeMark(request));
+        if (index == indexWithoutHubs && cutHubNames.contains(hubName)) {
+            return CompletableFuture.failedFuture(new CarpoolException(ErrorCode.CONNECTION_FAILURE, "No hub"));
+        }
+        if (request.publication() != null) {
+            // A real hub receives the topology in a separate call.
+            LiveTopology topology = topologiesByHub.get(hubName);
+            topology.update(new LiveTopology.Versioned(
+                    request.publication().latestChange().version(), topology.get()));
+        }
+        return CompletableFuture.completedFuture(witnessesByHub.get(hubName).exchangeMark(request));
     }
 
     void stopNode(int index) {
@@ -209,9 +218,16 @@ final class TestingCoordinators implements AutoCloseable {
     }
 
     void awaitHealthy(int index) {
-        waitUntil(
-                "node " + index + " is healthy",
-                () -> send(index, "ann", "GET", "/health", "").status() == 200);
+        try {
+            waitUntil(
+                    "node " + index + " is healthy",
+                    () -> send(index, "ann", "GET", "/health", "").status() == 200);
+        } catch (AssertionError e) {
+            throw new AssertionError(
+                    e.getMessage() + ": "
+                            + send(index, "ann", "GET", "/health", "").body(),
+                    e);
+        }
     }
 
     /** Returns the index of the leader that a node knows, or -1. */

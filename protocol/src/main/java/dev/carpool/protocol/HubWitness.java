@@ -207,8 +207,10 @@ public final class HubWitness implements ConnectionListener, AutoCloseable {
         return topologyVersion > change.version() ? new ChangeId(topologyVersion, 0) : change;
     }
 
+    /** Waits for the topology of the change, since a recovery takes over the topology of a hub that has the newest change. */
     private synchronized void applyPublication(Publication publication) {
-        if (publication.coveredChanges().contains(getLatestChange())) {
+        if (topology.getVersioned().version() >= publication.latestChange().version()
+                && publication.coveredChanges().contains(getLatestChange())) {
             latestChange = publication.latestChange();
             isRestored = false;
             changeRelay.publishChange(publication);
