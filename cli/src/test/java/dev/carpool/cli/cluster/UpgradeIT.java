@@ -35,7 +35,7 @@ class UpgradeIT {
         "720d456, 1735689611243613",
         "0ee5987, 1735689612361365",
         "9749675, 1735689620528485",
-        "77df4f52, 1735689612357645"
+        "77df4f52, 1735689612451061"
     })
     void opensWholeAndChangesItsSchemaBeforeTheLastSiteIsUpgraded(String release, long submittedMinVersion)
             throws Exception {
@@ -156,7 +156,10 @@ class UpgradeIT {
             chain.cluster.startNodes(
                     NODE_NAMES.subList(0, 3).stream().map(nodes::getNode).toList());
 
-            String queryId = chain.send(coordinator, "/v1/queries", Map.of("sql", "SELECT sum(amount) FROM sales"))
+            String queryId = chain.send(
+                            coordinator,
+                            "/v1/queries",
+                            Map.of("sql", "SELECT sum(amount) FROM sales", "timeout_ms", 10_000))
                     .path("query_id")
                     .asText();
 
