@@ -185,7 +185,6 @@ class ReferenceStoreTest {
             cluster.startSite(1);
         }
         startHubsAndSource();
-        cluster.getSite(0).store().confirmRestore();
         long version = cluster.commit(0, List.of(upsert("products", 4, "milk", 1, "name")));
 
         assertThat(fetchCategories(0, version)).containsExactly(List.of("tea", "1"));
@@ -423,6 +422,7 @@ class ReferenceStoreTest {
     private void startHubsAndSource() {
         List.of(0, 1, 2).forEach(cluster::startHub);
         cluster.startSite(0);
+        cluster.getSite(0).store().confirmRestore();
         waitUntil(() -> cluster.getGateway(0).getConnectedSites().containsAll(IntRanges.of(0, 1)));
     }
 }
