@@ -15,8 +15,8 @@ rows, a [leftover slot](bugs/switch_back_stalls_site.md) an endless stall, and a
 The site reads the timeline twice. The first read precedes the preflight check, which would compare another history's catalog
 with the position. The second follows it, since a standby can be promoted in between.
 
-Two standbys of one primary can get the same timeline number. A site that moves between them finds no slot, or a commit that
-differs. It would miss only a slot that is copied between them, is exactly at its position, and starts at a valid record in both.
+Two standbys of one primary can get the same timeline number. A site that moves between them finds no slot, a commit that
+differs, or [WAL that cannot be decoded](bugs/second_standby_stalls_site.md). It would miss only a slot that is copied between them, is exactly at its position, and starts at a valid record in both.
 
 ## A former primary that stays up
 
@@ -25,3 +25,11 @@ differs. It would miss only a slot that is copied between them, is exactly at it
 | Stall on any read-only server | It stalls a read-only role and a closed store's database, whose answers are right. |
 | `targetServerType=preferPrimary` | The site would confirm versions from the old server until it notices the promotion. |
 | **Require a primary if the URL has several hosts; otherwise check where the address leads** | Chosen. With one host, versions can omit the new primary's commits for 5 s after the address has moved. |
+
+## A former primary that stays writable
+
+| Option | Result |
+| --- | --- |
+| Follow the listed primary with the highest timeline | The writers can still use the other one: their driver takes the first writable host, and a standby can be promoted for a test. |
+| End the session whenever a new connection fails | A store at `max_connections` would stall its site. It is kept only for a read-only server. |
+| **Stall while several listed hosts are primaries; follow a single address wherever it leads** | Chosen. It costs one connection to each host every 5 s, and up to 2 s for each silent host when a session starts. |

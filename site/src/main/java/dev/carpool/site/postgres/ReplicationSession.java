@@ -75,6 +75,7 @@ final class ReplicationSession {
     void run() throws Exception {
         try {
             Connection control = register(address.connect());
+            BackendMonitor.requireSinglePrimary(address);
             Optional<String> position = store.getSourcePosition();
             boolean isFenced = store.findUnavailableReason().isPresent();
             if (isFenced && position.isPresent()) {

@@ -66,7 +66,7 @@ final class SourceAddress {
                 "false",
                 "logServerErrorDetail",
                 "false"));
-        if (location.substring(0, location.indexOf('/')).contains(",")) {
+        if (getHosts().size() > 1) {
             // By default, the driver takes the first host that answers, also if it is a former primary.
             properties.setProperty("targetServerType", "primary");
         }
@@ -105,19 +105,33 @@ final class SourceAddress {
     }
 
     Connection connect() throws SQLException {
-        return connect(Map.of());
+        return connect(location, Map.of());
+    }
+
+    /** Returns the URL's hosts, each with its port. */
+    List<String> getHosts() {
+        return List.of(location.substring(0, location.indexOf('/')).split(",", -1));
+    }
+
+    /** Connects to one of {@link #getHosts}, which must match the URL's targetServerType. */
+    Connection connectToHost(String host, int timeoutSeconds) throws SQLException {
+        return connect(
+                host + location.substring(location.indexOf('/')),
+                Map.of("loginTimeout", String.valueOf(timeoutSeconds), "hostRecheckSeconds", "0"));
     }
 
     Connection connectForReplication() throws SQLException {
-        return connect(Map.of(
-                "replication",
-                "database",
-                "assumeMinServerVersion",
-                "15",
-                "preferQueryMode",
-                "simple",
-                "allowEncodingChanges",
-                "true"));
+        return connect(
+                location,
+                Map.of(
+                        "replication",
+                        "database",
+                        "assumeMinServerVersion",
+                        "15",
+                        "preferQueryMode",
+                        "simple",
+                        "allowEncodingChanges",
+                        "true"));
     }
 
     @Override
@@ -125,11 +139,11 @@ final class SourceAddress {
         return location;
     }
 
-    private Connection connect(Map<String, String> extraProperties) throws SQLException {
+    private Connection connect(String targetLocation, Map<String, String> extraProperties) throws SQLException {
         Properties allProperties = new Properties();
         allProperties.putAll(properties);
         allProperties.putAll(extraProperties);
-        Connection connection = DriverManager.getConnection("jdbc:postgresql://" + location, allProperties);
+        Connection connection = DriverManager.getConnection("jdbc:postgresql://" + targetLocation, allProperties);
         try {
             shortenKeepalives(getSocketStream(connection).getSocket());
             Database.execute(connection, SESSION_SQL);

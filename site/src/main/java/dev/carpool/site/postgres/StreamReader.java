@@ -31,7 +31,7 @@ final class StreamReader {
     /** Skips the transactions that the store has already. */
     void skipThrough(SourcePosition position) throws SQLException, IOException {
         while (true) {
-            PgOutput message = stream.readMessage();
+            PgOutput message = readRepeatedMessage();
             if (message instanceof PgOutput.Commit commit && commit.endLsn() >= position.lsn()) {
                 if (commit.endLsn() != position.lsn() || commit.commitMicros() != position.commitMicros()) {
                     throw new CopyRequiredException(
@@ -42,6 +42,22 @@ final class StreamReader {
                 return;
             }
             assembler.skipMessage(message);
+        }
+    }
+
+    /**
+     * Reads a message before the store's position. The server has decoded that WAL before, so a missing file (58P01) or an
+     * internal error (class XX) means that the slot is left from another history with the same timeline id.
+     */
+    private PgOutput readRepeatedMessage() throws SQLException, IOException {
+        try {
+            return stream.readMessage();
+        } catch (SQLException e) {
+            if (String.valueOf(e.getSQLState()).matches("58P01|XX...")) {
+                throw new CopyRequiredException(
+                        "PostgreSQL cannot decode the WAL before the site's position: %s.".formatted(e.getMessage()));
+            }
+            throw e;
         }
     }
 

@@ -104,6 +104,68 @@ class SourceFailoverTest {
     }
 
     @Test
+    void leavesAWritableServerOnceItsAddressLeadsToAnotherPrimary() throws Exception {
+        try (TestingPostgres standby = primary.createStandby();
+                TestingSourceProxy proxy = new TestingSourceProxy(primary.getPort())) {
+            site.port = proxy.getPort();
+            long incarnation = site.startAndAwait();
+            promoteAndInsert(standby, 2);
+
+            proxy.serverPort = standby.getPort();
+            site.waitUntil(() -> site.getIncarnation() > incarnation);
+
+            assertThat(readIds()).containsExactly("1", "2");
+        }
+    }
+
+    @Test
+    void stallsWhileAFormerPrimaryOfItsUrlIsWritableAgain() throws Exception {
+        try (TestingPostgres standby = primary.createStandby()) {
+            site.otherHosts = ",127.0.0.1:" + standby.getPort();
+            site.startAndAwait();
+            primary.stopCleanly();
+            promoteAndInsert(standby, 2);
+            assertThat(readIds()).containsExactly("1", "2");
+            long incarnation = site.getIncarnation();
+
+            primary.restart();
+            site.awaitUnavailableReason("several primaries");
+            primary.stopCleanly();
+
+            assertThat(readIds()).containsExactly("1", "2");
+            assertThat(site.getIncarnation()).isEqualTo(incarnation);
+        }
+    }
+
+    @Test
+    void followsOneServerUnderTwoHostNames() {
+        site.otherHosts = ",localhost:" + primary.getPort();
+        site.start();
+
+        assertThat(readIds()).containsExactly("1");
+    }
+
+    @Test
+    void copiesAgainFromASecondStandbyWithTheSameTimelineAndASlot() throws Exception {
+        site.startAndAwait();
+        try (TestingPostgres firstStandby = primary.createStandby();
+                TestingPostgres secondStandby = primary.createStandby()) {
+            site.close();
+            primary.stopCleanly();
+            primary.copySlotsTo(secondStandby);
+            promoteAndInsert(firstStandby, 2);
+            site.port = firstStandby.getPort();
+            site.startAndAwait();
+            site.close();
+            promoteAndInsert(secondStandby, 3);
+            site.port = secondStandby.getPort();
+            site.start();
+
+            assertThat(readIds()).containsExactly("1", "3");
+        }
+    }
+
+    @Test
     void continuesAPositionWithoutTimelineOnlyOnTheFirstTimeline() throws Exception {
         long incarnation = site.startAndAwait();
         assertThat(restartWithoutTimeline()).isEqualTo(incarnation);
