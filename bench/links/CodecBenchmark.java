@@ -31,7 +31,7 @@ final class CodecBenchmark {
                 LEFT JOIN '%1$s/site_0/promotions.parquet' USING (promotion_id)
             WHERE sale_date > (SELECT max(sale_date) FROM '%1$s/site_%2$s/sales.parquet') - %3$s""";
 
-    private static final String CELL_KEYS = "product, day, promotion, channel";
+    private static final String AGGREGATE_ROW_KEYS = "product, day, promotion, channel";
 
     private CodecBenchmark() {}
 
@@ -44,21 +44,21 @@ final class CodecBenchmark {
             double discounts = queryBits(statement, """
                     SELECT sum(CASE WHEN mechanic = 'coupon' THEN 0.934 / 0.35 WHEN mechanic = 'loyalty_price' THEN 0.94 / 0.64
                         WHEN promotion IS NULL AND discount <> 0 THEN log2(12 * exp(1) / 0.034) ELSE 0 END) FROM lines""");
-            measureCover(
+            measureSharedAggregate(
                     connection,
                     "(date, product, promotion, channel), 4 sums",
-                    CELL_KEYS,
+                    AGGREGATE_ROW_KEYS,
                     "count(*), sum(cost), sum(discount), sum(net), sum(quantity)",
                     queryBits(statement, getCountsSql("product", "day, channel"))
-                            + queryBits(statement, getQuantitiesSql(CELL_KEYS)) + prices + costs + discounts);
-            measureCover(
+                            + queryBits(statement, getQuantitiesSql(AGGREGATE_ROW_KEYS)) + prices + costs + discounts);
+            measureSharedAggregate(
                     connection,
                     "(date, product), net and quantity",
                     "product, day",
                     "count(*), sum(net), sum(quantity)",
                     queryBits(statement, getCountsSql("product", "day"))
                             + queryBits(statement, getQuantitiesSql("product, day")) + prices + discounts);
-            measureCover(
+            measureSharedAggregate(
                     connection,
                     "(date, customer)",
                     "customer, day",
@@ -106,11 +106,11 @@ final class CodecBenchmark {
         }
     }
 
-    private static void measureCover(Connection connection, String name, String keys, String measures, double entropyBits)
+    private static void measureSharedAggregate(Connection connection, String name, String keys, String measures, double entropyBits)
             throws SQLException {
         String sql = "SELECT %s, %s FROM lines GROUP BY ALL ORDER BY ALL NULLS FIRST".formatted(keys, measures);
         List<ColumnBatch> batches = new ArrayList<>();
-        double cellCount = (double) ChunkIo.exportBatches(
+        double aggregateRowCount = (double) ChunkIo.exportBatches(
                 connection, sql, Collections.nCopies((keys + "," + measures).split(",").length, SqlType.BIGINT), batches::add);
         for (int run = 0; run < RUN_COUNT; run++) {
             long startNanos = getCpuNanos();
@@ -121,12 +121,12 @@ final class CodecBenchmark {
             System.out.printf(
                     "%s: %.0f cells, %d bytes, %.2f bits a cell, entropy %.2f, encode %.0f ns, decode %.0f ns%n",
                     name,
-                    cellCount,
+                    aggregateRowCount,
                     byteCount,
-                    Byte.SIZE * byteCount / cellCount,
-                    entropyBits / cellCount,
-                    (encodedNanos - startNanos) / cellCount,
-                    (getCpuNanos() - encodedNanos) / cellCount);
+                    Byte.SIZE * byteCount / aggregateRowCount,
+                    entropyBits / aggregateRowCount,
+                    (encodedNanos - startNanos) / aggregateRowCount,
+                    (getCpuNanos() - encodedNanos) / aggregateRowCount);
         }
     }
 

@@ -4,8 +4,8 @@ import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.coordinator.membership.MembershipService;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.protocol.CommitIndexStore;
 import dev.carpool.protocol.CommitMark;
-import dev.carpool.protocol.HubWitness;
 import dev.carpool.transport.EventLoops;
 import dev.carpool.transport.rpc.Empty;
 import dev.carpool.transport.rpc.MethodId;
@@ -80,7 +80,7 @@ public final class HubReachabilityCheck implements AutoCloseable {
         try {
             tick.incrementAndGet();
             boolean isLeader = log.findLeaderTerm().isPresent();
-            int hubCount = probeHubs(isLeader ? log.getCommitMarks() : HubWitness.Marks.NONE);
+            int hubCount = probeHubs(isLeader ? log.getCommitMarks() : CommitIndexStore.Marks.NONE);
             long reachableCount = countReachableHubs();
             if (isLeader && reachableCount < hubCount) {
                 findSuccessor(reachableCount)
@@ -94,8 +94,9 @@ public final class HubReachabilityCheck implements AutoCloseable {
     }
 
     /** Returns the number of hubs. An error other than a connection failure also shows that a hub is reachable. */
-    private int probeHubs(HubWitness.Marks mark) {
-        Map<String, CompletableFuture<HubWitness.Reply>> replies = hubs.exchangeMark(membership.createHubRequest(mark));
+    private int probeHubs(CommitIndexStore.Marks mark) {
+        Map<String, CompletableFuture<CommitIndexStore.Reply>> replies =
+                hubs.exchangeMark(membership.createHubRequest(mark));
         replies.forEach((name, call) -> {
             var _ = call.whenCompleteAsync(
                     (reply, error) -> {

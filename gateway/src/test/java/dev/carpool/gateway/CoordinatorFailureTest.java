@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.protocol.CommitIndexStore;
 import dev.carpool.protocol.CommitMark;
-import dev.carpool.protocol.HubWitness;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -275,7 +275,7 @@ class CoordinatorFailureTest {
     }
 
     static void awaitCurrentMark(TestingCoordinators cluster) throws IOException {
-        cluster.replaceHubs(HubWitness.Marks.NONE);
+        cluster.replaceHubs(CommitIndexStore.Marks.NONE);
         TestingCoordinators.waitUntil(
                 "the leader reports its mark",
                 () -> !cluster.getHubMarks().lastEntry().equals(CommitMark.NONE));
@@ -300,7 +300,7 @@ class CoordinatorFailureTest {
     @Test
     void runningLogOvertakesTheMarkOfAHubThatReturns() throws IOException {
         try (TestingCoordinators cluster = new TestingCoordinators(directory, 1, Map.of())) {
-            cluster.replaceHubs(new HubWitness.Marks(new CommitMark(7, 1000), new CommitMark(7, 1000)));
+            cluster.replaceHubs(new CommitIndexStore.Marks(new CommitMark(7, 1000), new CommitMark(7, 1000)));
 
             TestingCoordinators.waitUntil(
                     "the hubs follow the log",

@@ -8,7 +8,7 @@ import static dev.carpool.gateway.CoordinatorFailureTest.runQueries;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.carpool.core.config.RestoreDetector;
-import dev.carpool.protocol.HubWitness;
+import dev.carpool.protocol.CommitIndexStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -68,7 +68,7 @@ class CoordinatorRejoinTest {
                 Files.move(backup, dataDirectory);
             }
             if (keepsMarker) {
-                cluster.replaceHubs(HubWitness.Marks.NONE);
+                cluster.replaceHubs(CommitIndexStore.Marks.NONE);
             } else {
                 Files.write(marker, oldMarker);
             }
@@ -94,7 +94,7 @@ class CoordinatorRejoinTest {
         try (TestingCoordinators cluster = new TestingCoordinators(
                 directory, 3, Map.of("raft.snapshot_entries", snapshotEntries, "raft.election_timeout_ms", "600"))) {
             awaitCurrentMark(cluster);
-            HubWitness.Marks backedUpMark = cluster.getHubMarks();
+            CommitIndexStore.Marks backedUpMark = cluster.getHubMarks();
             for (int index = 0; index < 3; index++) {
                 runQueries(cluster, index, 10);
                 cluster.stopNode(index);

@@ -15,7 +15,7 @@ import dev.carpool.core.config.SiteLink;
 import dev.carpool.core.config.Topology;
 import dev.carpool.gateway.http.MembershipRoutes;
 import dev.carpool.gateway.http.RestoreRoutes;
-import dev.carpool.protocol.HubWitness;
+import dev.carpool.protocol.CommitIndexStore;
 import dev.carpool.transport.security.AuthoritySignature;
 import dev.carpool.transport.security.CertificateAuthority;
 import java.io.IOException;
@@ -137,7 +137,7 @@ final class CoordinatorRestoreTest {
     @Test
     void rollbackKeepsAQueryThatIsNewerThanTheCommitMark() throws IOException {
         try (TestingCoordinators cluster = new TestingCoordinators(directory, 3, Map.of())) {
-            HubWitness.Marks marks = createBackup(cluster, List.of(0, 1, 2));
+            CommitIndexStore.Marks marks = createBackup(cluster, List.of(0, 1, 2));
             startNodes(cluster, List.of(0, 1));
             String queryId = cluster.submitQuery(0, Map.of("sql", "SELECT 1"));
             restoreBackup(cluster, List.of(0, 1), marks);
@@ -156,7 +156,7 @@ final class CoordinatorRestoreTest {
     @ValueSource(booleans = {true, false})
     void undeclaredImageLosesOnlyQueriesAboveTheCommitMark(boolean isMarked) throws IOException {
         try (TestingCoordinators cluster = new TestingCoordinators(directory, 3, Map.of())) {
-            HubWitness.Marks marks = createBackup(cluster, List.of(0, 1, 2));
+            CommitIndexStore.Marks marks = createBackup(cluster, List.of(0, 1, 2));
             startNodes(cluster, List.of(0, 1));
             Map<String, String> request = Map.of("sql", "SELECT 0", "idempotency_key", "key");
             String queryId = cluster.submitQuery(0, request);
@@ -219,14 +219,14 @@ final class CoordinatorRestoreTest {
                         topology, cluster.getConfig(0).users())));
     }
 
-    private HubWitness.Marks createBackup(TestingCoordinators cluster, List<Integer> runningIndexes)
+    private CommitIndexStore.Marks createBackup(TestingCoordinators cluster, List<Integer> runningIndexes)
             throws IOException {
         runningIndexes.forEach(cluster::stopNode);
         CoordinatorFailureTest.copyDirectory(directory.resolve("coordinator-0"), directory.resolve("backup"));
         return cluster.getHubMarks();
     }
 
-    private void restoreBackup(TestingCoordinators cluster, List<Integer> runningIndexes, HubWitness.Marks marks)
+    private void restoreBackup(TestingCoordinators cluster, List<Integer> runningIndexes, CommitIndexStore.Marks marks)
             throws IOException {
         runningIndexes.forEach(cluster::stopNode);
         FileUtils.deleteFully(directory.resolve("coordinator-0"));

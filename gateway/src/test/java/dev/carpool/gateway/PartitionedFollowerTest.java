@@ -4,7 +4,7 @@ import static dev.carpool.gateway.TestingCoordinators.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.carpool.protocol.HubWitness;
+import dev.carpool.protocol.CommitIndexStore;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -25,7 +25,7 @@ final class PartitionedFollowerTest {
             try (Connection reader = cluster.connect(follower, "");
                     Connection writer = cluster.connect(peer, "")) {
                 cluster.indexWithoutHubs = follower;
-                HubWitness.Marks marks = cluster.getHubMarks();
+                CommitIndexStore.Marks marks = cluster.getHubMarks();
                 // The read barrier makes the follower apply every entry up to the marks.
                 listViews(reader);
                 failAppends("coordinator-" + follower);

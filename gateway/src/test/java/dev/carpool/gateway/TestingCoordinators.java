@@ -14,7 +14,7 @@ import dev.carpool.core.config.Topology;
 import dev.carpool.core.config.User;
 import dev.carpool.core.config.User.UserRole;
 import dev.carpool.core.testing.TestingPorts;
-import dev.carpool.protocol.HubWitness;
+import dev.carpool.protocol.CommitIndexStore;
 import dev.carpool.transport.rpc.RpcHandlers;
 import dev.carpool.transport.security.CertificateAuthority;
 import dev.carpool.transport.security.Credentials;
@@ -57,7 +57,7 @@ final class TestingCoordinators implements AutoCloseable {
     volatile List<String> cutHubNames = HUB_NAMES;
 
     private final Path hubDirectory;
-    private final Map<String, HubWitness> witnessesByHub = new HashMap<>();
+    private final Map<String, CommitIndexStore> commitIndexStoresByHub = new HashMap<>();
 
     private final Map<String, LiveTopology> topologiesByHub = new HashMap<>();
     private final HttpClient httpClient =
@@ -116,7 +116,7 @@ final class TestingCoordinators implements AutoCloseable {
                     new Settings(settings)));
         }
         hubDirectory = Files.createDirectories(directory.resolve("hubs"));
-        replaceHubs(HubWitness.Marks.NONE);
+        replaceHubs(CommitIndexStore.Marks.NONE);
         IntStream.range(0, nodeCount).forEach(this::startNode);
         IntStream.range(0, nodeCount).forEach(this::awaitHealthy);
     }
@@ -164,8 +164,8 @@ final class TestingCoordinators implements AutoCloseable {
     }
 
     /** Replaces every hub by one that holds the given marks, as a restore or a lost disk does. */
-    synchronized void replaceHubs(HubWitness.Marks marks) throws IOException {
-        witnessesByHub.values().forEach(HubWitness::close);
+    synchronized void replaceHubs(CommitIndexStore.Marks marks) throws IOException {
+        commitIndexStoresByHub.values().forEach(CommitIndexStore::close);
         NodeConfig template = configs.getFirst();
         for (String name : HUB_NAMES) {
             Path home = Files.createTempDirectory(hubDirectory, name);
@@ -185,22 +185,24 @@ final class TestingCoordinators implements AutoCloseable {
                     template.topology(),
                     template.settings());
             topologiesByHub.put(name, new LiveTopology(config));
-            HubWitness witness = new HubWitness(config, topologiesByHub.get(name), new RpcHandlers());
-            witness.exchangeMark(new HubWitness.Request(marks, 0, 0));
-            witnessesByHub.put(name, witness);
+            CommitIndexStore commitIndexStore =
+                    new CommitIndexStore(config, topologiesByHub.get(name), new RpcHandlers());
+            commitIndexStore.exchangeMark(new CommitIndexStore.Request(marks, 0, 0));
+            commitIndexStoresByHub.put(name, commitIndexStore);
         }
     }
 
     /** Returns the highest marks that any hub holds. */
-    synchronized HubWitness.Marks getHubMarks() {
-        return witnessesByHub.values().stream()
-                .map(witness -> witness.exchangeMark(new HubWitness.Request(HubWitness.Marks.NONE, 0, 0))
+    synchronized CommitIndexStore.Marks getHubMarks() {
+        return commitIndexStoresByHub.values().stream()
+                .map(commitIndexStore -> commitIndexStore
+                        .exchangeMark(new CommitIndexStore.Request(CommitIndexStore.Marks.NONE, 0, 0))
                         .marks())
-                .reduce(HubWitness.Marks.NONE, HubWitness.Marks::max);
+                .reduce(CommitIndexStore.Marks.NONE, CommitIndexStore.Marks::max);
     }
 
-    private synchronized CompletableFuture<HubWitness.Reply> exchangeMark(
-            int index, String hubName, HubWitness.Request request) {
+    private synchronized CompletableFuture<CommitIndexStore.Reply> exchangeMark(
+            int index, String hubName, CommitIndexStore.Request request) {
         if (index == indexWithoutHubs && cutHubNames.contains(hubName)) {
             return CompletableFuture.failedFuture(new CarpoolException(ErrorCode.CONNECTION_FAILURE, "No hub"));
         }
@@ -210,7 +212,8 @@ final class TestingCoordinators implements AutoCloseable {
             topology.update(new LiveTopology.Versioned(
                     request.publication().latestChange().version(), topology.get()));
         }
-        return CompletableFuture.completedFuture(witnessesByHub.get(hubName).exchangeMark(request));
+        return CompletableFuture.completedFuture(
+                commitIndexStoresByHub.get(hubName).exchangeMark(request));
     }
 
     void stopNode(int index) {
@@ -289,7 +292,7 @@ final class TestingCoordinators implements AutoCloseable {
     @Override
     public void close() {
         nodesByIndex.values().forEach(CoordinatorNode::close);
-        witnessesByHub.values().forEach(HubWitness::close);
+        commitIndexStoresByHub.values().forEach(CommitIndexStore::close);
         scheduler.close();
         httpClient.shutdownNow();
     }

@@ -20,8 +20,8 @@ import dev.carpool.hub.link.UserRelay;
 import dev.carpool.hub.memory.DatabaseMemory;
 import dev.carpool.hub.memory.MemoryPool;
 import dev.carpool.hub.store.HubStore;
+import dev.carpool.protocol.CommitIndexStore;
 import dev.carpool.protocol.HubConnections;
-import dev.carpool.protocol.HubWitness;
 import dev.carpool.protocol.StopAnnouncer;
 import dev.carpool.sql.function.PostgresFunctions;
 import dev.carpool.storage.Database;
@@ -94,7 +94,7 @@ public final class HubNode implements Node {
                 config.dataDirectory().resolve("parallel-spill"));
         LiveTopology topology = new LiveTopology(config);
         RpcHandlers handlers = new RpcHandlers();
-        components.push(new HubWitness(config, topology, handlers));
+        components.push(new CommitIndexStore(config, topology, handlers));
         HubConnections peers = components.push(new HubConnections(config, topology));
         MemoryPool memory = MemoryPool.create(settings);
         SiteLinks links =

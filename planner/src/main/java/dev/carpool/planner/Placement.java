@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
 
 /** Chooses the hub that reads each site, and the hub that merges each query. */
 public final class Placement {
-    /** The fixed work of one residual query, and the rate at which a hub merges encoded cells. */
+    /** The fixed work of one residual query, and the rate at which a hub merges encoded aggregate rows. */
     private static final double RESIDUAL_SECONDS = 0.003;
 
     private static final double MERGE_BYTES_PER_SECOND = 50e6;

@@ -6,15 +6,15 @@ import dev.carpool.core.aggregate.HeapSize;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.query.WindowPlan;
-import dev.carpool.core.query.WindowPlan.Cover;
 import dev.carpool.core.query.WindowPlan.FragmentPlan;
 import dev.carpool.core.query.WindowPlan.QueryPlan;
+import dev.carpool.core.query.WindowPlan.SharedAggregate;
 import dev.carpool.planner.cost.CostModel;
-import dev.carpool.planner.share.Group;
-import dev.carpool.planner.share.GroupMerger;
 import dev.carpool.planner.share.HeldColumnIndex;
 import dev.carpool.planner.share.Mechanism;
 import dev.carpool.planner.share.Request;
+import dev.carpool.planner.share.RequestGroup;
+import dev.carpool.planner.share.RequestGroupMerger;
 import dev.carpool.planner.share.SharingSearch;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,7 +36,7 @@ import java.util.stream.Collectors;
  * cost of a plan, never an answer, so a new leader starts with a new instance. Not thread-safe.
  */
 public final class Planner {
-    private static final int MAX_OBSERVED_COVER_COUNT = 20_000;
+    private static final int MAX_OBSERVED_SHARED_AGGREGATE_COUNT = 20_000;
 
     private final SharingMode mode;
     private final Catalog catalog;
@@ -95,9 +95,9 @@ public final class Planner {
     }
 
     /**
-     * Returns a valid plan, however small the budget. A fragment without sites or dates gets a cover like any other.
+     * Returns a valid plan, however small the budget. A fragment without sites or dates gets a shared aggregate like any other.
      *
-     * @param budget the time for the search for shared covers, which starts once every fragment has its own
+     * @param budget the time for the search for shared aggregates, which starts once every fragment has its own
      */
     public WindowPlan plan(List<QueryDemand> queries, ClusterView view, Duration budget) {
         applyView(view);
@@ -120,20 +120,21 @@ public final class Planner {
         }
 
         long deadlineNanos = System.nanoTime() + budget.toNanos();
-        List<Group> groups = search.search(requests, view, () -> System.nanoTime() - deadlineNanos > 0);
+        List<RequestGroup> groups = search.search(requests, view, () -> System.nanoTime() - deadlineNanos > 0);
         Set<Long> reducibleIds = queries.stream()
                 .filter(QueryDemand::isReducible)
                 .map(QueryDemand::queryId)
                 .collect(Collectors.toSet());
-        List<Cover> covers = new ArrayList<>();
+        List<SharedAggregate> sharedAggregates = new ArrayList<>();
         List<FragmentPlan> fragments = new ArrayList<>();
         Map<Request, Integer> fragmentIndexes = new HashMap<>();
-        for (Group group : mode == SharingMode.NONE ? groups : GroupMerger.mergeContained(groups, costModel)) {
+        for (RequestGroup group :
+                mode == SharingMode.NONE ? groups : RequestGroupMerger.mergeContained(groups, costModel)) {
             for (Request part : group.requests()) {
                 fragmentIndexes.put(part, fragments.size());
-                fragments.add(createFragment(part, covers.size(), reducibleIds));
+                fragments.add(createFragment(part, sharedAggregates.size(), reducibleIds));
             }
-            covers.add(createCover(group));
+            sharedAggregates.add(createSharedAggregate(group));
         }
 
         Placement placement = new Placement(view);
@@ -151,10 +152,10 @@ public final class Planner {
                             inputs.stream().map(Request::getFragment).toList(), costModel::getBytes),
                     Math.round(inputs.stream().mapToDouble(Request::getOwnBytes).sum())));
         }
-        return new WindowPlan(covers, fragments, queryPlans, placement.getSiteAssignment());
+        return new WindowPlan(sharedAggregates, fragments, queryPlans, placement.getSiteAssignment());
     }
 
-    /** Returns a plan that will not run, so later plans do not count on its covers. */
+    /** Returns a plan that will not run, so later plans do not count on its shared aggregates. */
     public WindowPlan explain(List<QueryDemand> queries, ClusterView view, Duration budget) {
         Runnable restoreState = search.saveState();
         try {
@@ -174,34 +175,35 @@ public final class Planner {
         return bytes > minBytes ? OptionalLong.of(bytes) : OptionalLong.empty();
     }
 
-    /** Returns the estimated size of a fragment's own cells on the site links. */
+    /** Returns the estimated size of a fragment's own aggregate rows on the site links. */
     public double getUnsharedBytes(Slice fragment, ClusterView view) {
         applyView(view);
         return costModel.getBytes(fragment);
     }
 
-    /** Returns the bytes that the cheapest cover of a fragment lacks. */
+    /** Returns the bytes that the cheapest shared aggregate of a fragment lacks. */
     public double getMissingBytes(Slice fragment, ClusterView view) {
         applyView(view);
         return search.getMissingBytes(fragment);
     }
 
-    /** Calibrates the cost model with the bytes that a cover transferred. */
-    public void observeTransfer(Cover cover, long actualBytes) {
-        search.completeTransfer(cover.slice());
-        Double plannedFactor = cover.estimatedBytes() > 0 ? plannedFactors.remove(cover.slice()) : null;
-        // Hubs fetch a cover only where they lack the columns, so its bytes say nothing once they hold some.
-        if (plannedFactor != null && !heldColumns.hasAnyColumn(cover.slice())) {
-            int siteCount = (int) cover.slice().sites().getSize();
+    /** Calibrates the cost model with the bytes that a shared aggregate transferred. */
+    public void observeTransfer(SharedAggregate sharedAggregate, long actualBytes) {
+        search.completeTransfer(sharedAggregate.slice());
+        Double plannedFactor =
+                sharedAggregate.estimatedBytes() > 0 ? plannedFactors.remove(sharedAggregate.slice()) : null;
+        // Hubs fetch a shared aggregate only where they lack the columns, so its bytes say nothing once they hold some.
+        if (plannedFactor != null && !heldColumns.hasAnyColumn(sharedAggregate.slice())) {
+            int siteCount = (int) sharedAggregate.slice().sites().getSize();
             costModel
-                    .getEstimate(cover.slice().definition())
-                    .observe((double) cover.estimatedBytes(), plannedFactor, (double) actualBytes, siteCount);
+                    .getEstimate(sharedAggregate.slice().definition())
+                    .observe((double) sharedAggregate.estimatedBytes(), plannedFactor, (double) actualBytes, siteCount);
         }
     }
 
-    /** Stops counting on a cover whose transfer may have been abandoned, unless the hubs report it. */
-    public void forgetCover(Cover cover) {
-        search.forgetCover(cover.slice());
+    /** Stops counting on a shared aggregate whose transfer may have been abandoned, unless the hubs report it. */
+    public void forgetSharedAggregate(SharedAggregate sharedAggregate) {
+        search.forgetSharedAggregate(sharedAggregate.slice());
     }
 
     /** Replaces the planner's view of what the hubs retain with their reports. */
@@ -210,9 +212,9 @@ public final class Planner {
         search.replaceRetained(retained);
     }
 
-    /** Stops relying on determined keys for a cover's source, after a site found rows that contradict them. */
-    public void rejectDeterminedKeys(AggregateDefinition cover) {
-        search.rejectDeterminedKeys(cover.source());
+    /** Stops relying on determined keys for a shared aggregate's source, after a site found rows that contradict them. */
+    public void rejectDeterminedKeys(AggregateDefinition sharedAggregate) {
+        search.rejectDeterminedKeys(sharedAggregate.source());
     }
 
     private void applyView(ClusterView view) {
@@ -223,41 +225,42 @@ public final class Planner {
     }
 
     /** Without sharing, a key query might have made the fragment almost free, so it counts as no saving. */
-    private static FragmentPlan createFragment(Request part, int coverIndex, Set<Long> reducibleIds) {
+    private static FragmentPlan createFragment(Request part, int sharedAggregateIndex, Set<Long> reducibleIds) {
         double siteBytes = part.getOwnBytes()
                 / (double) Math.max(1, part.getFragment().sites().getSize());
         boolean isReducible = part.getQueryIds().stream().anyMatch(reducibleIds::contains);
         return new FragmentPlan(
                 part.getFragment(),
-                coverIndex,
+                sharedAggregateIndex,
                 part.getQueryIds().size(),
                 Math.round(isReducible ? Math.min(siteBytes, ReductionAdvisor.ROUND_BYTES) : siteBytes));
     }
 
-    private Cover createCover(Group group) {
+    private SharedAggregate createSharedAggregate(RequestGroup group) {
         double missingShare = group.bytes() == 0
                 ? 0
                 : group.requests().stream()
                         .mapToDouble(request -> heldColumns.getMissingShare(request.getFragment()))
                         .max()
                         .orElseThrow();
-        Cover cover = new Cover(
-                group.cover(),
+        SharedAggregate sharedAggregate = new SharedAggregate(
+                group.sharedAggregate(),
                 group.requests().stream()
                         .flatMap(request -> request.getQueryIds().stream())
                         .distinct()
                         .sorted()
                         .toList(),
                 Math.round(missingShare * group.bytes()));
-        // A cover is released when its readers are done, so the bytes of sites that none reads may be incomplete.
-        if (cover.estimatedBytes() > 0 && group.isReadAtAllSites()) {
+        // A shared aggregate is released when its readers are done, so the bytes of sites that none reads may be
+        // incomplete.
+        if (sharedAggregate.estimatedBytes() > 0 && group.isReadAtAllSites()) {
             plannedFactors.put(
-                    cover.slice(),
-                    costModel.getEstimate(cover.slice().definition()).getCalibrationFactor());
-            if (plannedFactors.size() > MAX_OBSERVED_COVER_COUNT) {
+                    sharedAggregate.slice(),
+                    costModel.getEstimate(sharedAggregate.slice().definition()).getCalibrationFactor());
+            if (plannedFactors.size() > MAX_OBSERVED_SHARED_AGGREGATE_COUNT) {
                 plannedFactors.pollFirstEntry();
             }
         }
-        return cover;
+        return sharedAggregate;
     }
 }

@@ -35,13 +35,13 @@ public final class ReductionAdvisor {
     /** Estimates are rough and a round adds a wait, so a reduction must promise this ratio. */
     private static final double MIN_GAIN = 3;
 
-    /** A reduction that selects dates wastes less if it is wrong, since its cells count towards the whole. */
+    /** A reduction that selects dates wastes less if it is wrong, since its aggregate rows count towards the whole. */
     private static final double MIN_DATE_GAIN = 1.5;
 
     /** The assumed share of the keys that HAVING, LIMIT or a filter on a reference table keeps. */
     private static final double RESIDUAL_SELECTIVITY = 0.1;
 
-    /** A fragment of this size costs the hubs more to merge than a round does, even if they retain its cells. */
+    /** A fragment of this size costs the hubs more to merge than a round does, even if they retain its aggregate rows. */
     private static final double LARGE_MERGE_BYTES = 8 << 20;
 
     /** Where a site cannot rank its groups from its pre-aggregates, it takes about a second for this many rows. */

@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Compares the window search with an exhaustive one: every partition of the fragments, with each part on its cheapest
- * cover over every subset of the attributes, or alone.
+ * shared aggregate over every subset of the attributes, or alone.
  */
 class OptimalityTest {
     private static final int FRAGMENT_COUNT = 8;
@@ -51,8 +51,8 @@ class OptimalityTest {
                     .limit(FRAGMENT_COUNT)
                     .toList();
             WindowPlan plan = createPlanner().plan(PlannerTest.toQueries(fragments), VIEW, Duration.ofMinutes(1));
-            double planned = plan.covers().stream()
-                    .mapToDouble(WindowPlan.Cover::estimatedBytes)
+            double planned = plan.sharedAggregates().stream()
+                    .mapToDouble(WindowPlan.SharedAggregate::estimatedBytes)
                     .sum();
             double optimal = findOptimalBytes(fragments, plan);
             totalPlanned += planned;
@@ -85,7 +85,7 @@ class OptimalityTest {
                     ? (double) plan.queries()
                             .get(Integer.numberOfTrailingZeros(set))
                             .unsharedBytes()
-                    : findCheapestCoverBytes(select(fragments, set));
+                    : findCheapestSharedAggregateBytes(select(fragments, set));
             bestBytes[set] = partBytes[set];
             for (int part = (set - 1) & set; part > 0; part = (part - 1) & set) {
                 bestBytes[set] = Math.min(bestBytes[set], partBytes[part] + bestBytes[set ^ part]);
@@ -94,7 +94,7 @@ class OptimalityTest {
         return bestBytes[setCount - 1];
     }
 
-    private double findCheapestCoverBytes(List<Slice> part) {
+    private double findCheapestSharedAggregateBytes(List<Slice> part) {
         IntRanges sites = part.stream().map(Slice::sites).reduce(IntRanges.EMPTY, IntRanges::union);
         IntRanges dates = part.stream().map(Slice::dates).reduce(IntRanges.EMPTY, IntRanges::union);
         boolean needsDate = part.stream().anyMatch(fragment -> !fragment.dates().equals(dates));
@@ -110,10 +110,10 @@ class OptimalityTest {
                 .mapToObj(set -> select(ATTRIBUTES, set))
                 .filter(keys -> !needsDate || keys.contains(TestingWarehouse.DAY))
                 .map(keys -> new AggregateDefinition(TestingWarehouse.FACTS, predicate, keys, measures))
-                .filter(cover -> part.stream()
-                        .allMatch(fragment -> Rollup.fromCells(cover, fragment.definition(), CATALOG)
+                .filter(sharedAggregate -> part.stream()
+                        .allMatch(fragment -> Rollup.fromAggregateRows(sharedAggregate, fragment.definition(), CATALOG)
                                 .isPresent()))
-                .mapToDouble(cover -> costModel.getBytes(new Slice(cover, sites, dates)))
+                .mapToDouble(sharedAggregate -> costModel.getBytes(new Slice(sharedAggregate, sites, dates)))
                 .min()
                 .orElseThrow();
     }

@@ -19,7 +19,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.SharingMode;
 import dev.carpool.core.aggregate.AggregateDefinition;
-import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.ColumnDemand;
 import dev.carpool.core.aggregate.HeldColumns;
 import dev.carpool.core.aggregate.Measure;
@@ -27,9 +27,9 @@ import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.query.WindowPlan;
-import dev.carpool.core.query.WindowPlan.Cover;
 import dev.carpool.core.query.WindowPlan.FragmentPlan;
 import dev.carpool.core.query.WindowPlan.QueryPlan;
+import dev.carpool.core.query.WindowPlan.SharedAggregate;
 import dev.carpool.planner.cost.CostModel;
 import dev.carpool.planner.cost.SizeEstimate;
 import java.time.Duration;
@@ -54,7 +54,7 @@ class PlannerTest {
 
     @ParameterizedTest
     @EnumSource
-    void everyCoverServesItsFragmentsAtAnyBudget(SharingMode mode) {
+    void everySharedAggregateServesItsFragmentsAtAnyBudget(SharingMode mode) {
         Planner planner = new Planner(CATALOG, mode);
         Random random = new Random(1);
         for (int window = 0; window < 30; window++) {
@@ -69,8 +69,15 @@ class PlannerTest {
                     assertThat(part.slice().sites()).isEqualTo(expected.sites());
                     assertThat(remainingDates.containsAll(part.slice().dates())).isTrue();
                     remainingDates = remainingDates.subtract(part.slice().dates());
-                    assertThat(plan.covers().get(part.coverIndex()).queryIds()).contains(query.queryId());
-                    assertServes(plan.covers().get(part.coverIndex()).slice(), part.slice());
+                    assertThat(plan.sharedAggregates()
+                                    .get(part.sharedAggregateIndex())
+                                    .queryIds())
+                            .contains(query.queryId());
+                    assertServes(
+                            plan.sharedAggregates()
+                                    .get(part.sharedAggregateIndex())
+                                    .slice(),
+                            part.slice());
                 }
                 assertThat(remainingDates.isEmpty()).isTrue();
                 if (expected.definition().measures().stream()
@@ -81,18 +88,18 @@ class PlannerTest {
         }
     }
 
-    private static void assertServes(Slice cover, Slice fragment) {
-        assertThat(Rollup.fromCells(cover.definition(), fragment.definition(), CATALOG))
+    private static void assertServes(Slice sharedAggregate, Slice fragment) {
+        assertThat(Rollup.fromAggregateRows(sharedAggregate.definition(), fragment.definition(), CATALOG))
                 .isPresent();
-        assertThat(fragment.sites().subtract(cover.sites()).isEmpty()).isTrue();
-        assertThat(fragment.dates().subtract(cover.dates()).isEmpty()).isTrue();
-        if (!cover.definition().keys().contains(DAY)) {
-            assertThat(cover.dates()).isEqualTo(fragment.dates());
+        assertThat(fragment.sites().subtract(sharedAggregate.sites()).isEmpty()).isTrue();
+        assertThat(fragment.dates().subtract(sharedAggregate.dates()).isEmpty()).isTrue();
+        if (!sharedAggregate.definition().keys().contains(DAY)) {
+            assertThat(sharedAggregate.dates()).isEqualTo(fragment.dates());
         }
     }
 
     @Test
-    void fragmentTakesEachDateFromACoverThatHasIt() {
+    void fragmentTakesEachDateFromASharedAggregateThatHasIt() {
         Planner planner = new Planner(CATALOG, SharingMode.FULL);
         AggregateDefinition byOffer =
                 sumBy(SITES, 1, List.of(), ITEM, OFFER, DAY).definition();
@@ -106,26 +113,26 @@ class PlannerTest {
                 .containsExactlyInAnyOrder(IntRanges.range(309, 372), IntRanges.range(372, 400));
 
         WindowPlan partlyHeld = plan(planner, VIEW, sumBy(SITES, 98, List.of(), BRAND));
-        assertThat(partlyHeld.covers())
-                .filteredOn(cover -> cover.estimatedBytes() > 0)
-                .extracting(cover -> cover.slice().dates())
+        assertThat(partlyHeld.sharedAggregates())
+                .filteredOn(sharedAggregate -> sharedAggregate.estimatedBytes() > 0)
+                .extracting(sharedAggregate -> sharedAggregate.slice().dates())
                 .containsExactly(IntRanges.range(302, 309));
         assertThat(getBytes(plan(planner, VIEW, sumBy(SITES, 98, List.of(), BRAND))))
                 .isZero();
     }
 
     @Test
-    void coverThatHoldsAnOfflineSiteIsExtendedAtAnyCost() {
+    void sharedAggregateThatHoldsAnOfflineSiteIsExtendedAtAnyCost() {
         Planner planner = new Planner(CATALOG, SharingMode.FULL);
         planner.replaceRetained(List.of(sumBy(IntRanges.of(1), 28, List.of(), ITEM, DAY)));
         Slice total = sumBy(SITES, 28, List.of());
         ClusterView offline = new ClusterView(
                 VIEW.topology(), Map.of("hub-1", IntRanges.range(0, 17).subtract(IntRanges.of(1))), VIEW.statistics());
-        assertThat(getCoverKeys(planner.explain(toQueries(List.of(total)), VIEW, UNLIMITED)))
+        assertThat(getSharedAggregateKeys(planner.explain(toQueries(List.of(total)), VIEW, UNLIMITED)))
                 .isEmpty();
-        assertThat(getCoverKeys(plan(planner, offline, total))).containsExactlyInAnyOrder(ITEM, DAY);
+        assertThat(getSharedAggregateKeys(plan(planner, offline, total))).containsExactlyInAnyOrder(ITEM, DAY);
         // The transfers of the other sites are now in flight.
-        assertThat(getCoverKeys(plan(planner, offline, total))).containsExactlyInAnyOrder(ITEM, DAY);
+        assertThat(getSharedAggregateKeys(plan(planner, offline, total))).containsExactlyInAnyOrder(ITEM, DAY);
     }
 
     @Test
@@ -159,7 +166,9 @@ class PlannerTest {
                 .mapToObj(dayCount -> sumBy(SITES, dayCount, List.of(), ITEM))
                 .toArray(Slice[]::new);
         WindowPlan first = plan(planner, VIEW, fragments);
-        first.covers().forEach(cover -> planner.observeTransfer(cover, 2 * cover.estimatedBytes()));
+        first.sharedAggregates()
+                .forEach(sharedAggregate ->
+                        planner.observeTransfer(sharedAggregate, 2 * sharedAggregate.estimatedBytes()));
         assertThat((double) getBytes(plan(planner, VIEW, fragments)) / getBytes(first))
                 .isBetween(1.9, 2.1);
     }
@@ -198,15 +207,15 @@ class PlannerTest {
     void identicalQueriesShareOnlyWhenSharingIsOn() {
         Slice fragment = sumBy(SITES, 7, List.of(), CHANNEL);
         assertThat(plan(new Planner(CATALOG, SharingMode.NONE), VIEW, fragment, fragment)
-                        .covers())
+                        .sharedAggregates())
                 .hasSize(2);
         assertThat(plan(new Planner(CATALOG, SharingMode.WINDOW), VIEW, fragment, fragment)
-                        .covers())
+                        .sharedAggregates())
                 .hasSize(1);
     }
 
     @Test
-    void explainedAndAbandonedCoversDoNotCountAsRetained() {
+    void explainedAndAbandonedSharedAggregatesDoNotCountAsRetained() {
         Planner planner = new Planner(CATALOG, SharingMode.FULL);
         Slice fragment = sumBy(SITES, 7, List.of(), CHANNEL);
         planner.explain(toQueries(List.of(fragment)), VIEW, UNLIMITED);
@@ -215,49 +224,50 @@ class PlannerTest {
         assertThat(getBytes(first)).isPositive();
         assertThat(getBytes(plan(planner, VIEW, fragment))).isZero();
 
-        first.covers().forEach(planner::forgetCover);
+        first.sharedAggregates().forEach(planner::forgetSharedAggregate);
         assertThat(getBytes(plan(planner, VIEW, fragment))).isPositive();
     }
 
     @Test
-    void differentGroupingsAndFiltersShareOneCover() {
+    void differentGroupingsAndFiltersShareOneSharedAggregate() {
         WindowPlan plan = plan(
                 new Planner(CATALOG, SharingMode.WINDOW),
                 VIEW,
                 sumBy(SITES, 7, List.of(), ITEM),
                 sumBy(SITES, 7, List.of(), BRAND, REGION),
                 sumBy(SITES, 7, List.of(isEqual(CATEGORY, 3)), BRAND));
-        assertThat(plan.covers())
+        assertThat(plan.sharedAggregates())
                 .singleElement()
-                .satisfies(
-                        cover -> assertThat(cover.slice().definition().keys()).containsExactly(ITEM));
+                .satisfies(sharedAggregate ->
+                        assertThat(sharedAggregate.slice().definition().keys()).containsExactly(ITEM));
     }
 
     @Test
     void siteAttributesNeverWidenATransfer() {
-        WindowPlan plan =
-                plan(new Planner(CATALOG, SharingMode.NONE), VIEW, sumBy(SITES, 7, List.of(), REGION, Cells.SITE));
-        assertThat(plan.covers().getFirst().slice().definition().keys()).isEmpty();
+        WindowPlan plan = plan(
+                new Planner(CATALOG, SharingMode.NONE), VIEW, sumBy(SITES, 7, List.of(), REGION, AggregateRows.SITE));
+        assertThat(plan.sharedAggregates().getFirst().slice().definition().keys())
+                .isEmpty();
     }
 
     @Test
     void joinPlacementFollowsSelectivity() {
         Slice selective = sumBy(SITES, 28, List.of(isEqual(TICKET, 1), isEqual(OFFER, 1)), CATEGORY);
         Slice unfiltered = sumBy(SITES, 28, List.of(), CATEGORY);
-        assertThat(getCoverKeys(plan(new Planner(CATALOG, SharingMode.NONE), VIEW, selective)))
+        assertThat(getSharedAggregateKeys(plan(new Planner(CATALOG, SharingMode.NONE), VIEW, selective)))
                 .containsExactly(ITEM);
-        assertThat(getCoverKeys(plan(new Planner(CATALOG, SharingMode.NONE), VIEW, unfiltered)))
+        assertThat(getSharedAggregateKeys(plan(new Planner(CATALOG, SharingMode.NONE), VIEW, unfiltered)))
                 .containsExactly(CATEGORY);
     }
 
     @Test
-    void smallQueryLeavesALargeCoverOnAThinLink() {
+    void smallQueryLeavesALargeSharedAggregateOnAThinLink() {
         Slice[] fragments = {sumBy(SITES, 364, List.of(), ITEM, DAY), sumBy(SITES, 300, List.of(), DAY)};
         assertThat(plan(new Planner(CATALOG, SharingMode.WINDOW), createView(16, 2, 25_000, 200, 10_000), fragments)
-                        .covers())
+                        .sharedAggregates())
                 .hasSize(1);
         assertThat(plan(new Planner(CATALOG, SharingMode.WINDOW), createView(16, 2, 25_000, 1, 10_000), fragments)
-                        .covers())
+                        .sharedAggregates())
                 .hasSize(2);
     }
 
@@ -306,9 +316,9 @@ class PlannerTest {
         Planner planner = new Planner(CATALOG, SharingMode.FULL);
         plan(planner, VIEW, sumBy(SITES, 28, List.of(), CATEGORY));
         Slice total = sumBy(SITES, 28, List.of());
-        assertThat(getCoverKeys(plan(planner, VIEW, total))).containsExactly(CATEGORY);
+        assertThat(getSharedAggregateKeys(plan(planner, VIEW, total))).containsExactly(CATEGORY);
         ClusterView offline = new ClusterView(VIEW.topology(), Map.of("hub-1", SITES), VIEW.statistics());
-        assertThat(getCoverKeys(plan(planner, offline, total))).isEmpty();
+        assertThat(getSharedAggregateKeys(plan(planner, offline, total))).isEmpty();
     }
 
     @Test
@@ -346,11 +356,14 @@ class PlannerTest {
         Slice[] fragments = IntStream.range(1, 30)
                 .mapToObj(dayCount -> new Slice(ticketCount, SITES, IntRanges.range(0, dayCount)))
                 .toArray(Slice[]::new);
-        AggregateDefinition cover =
-                plan(planner, VIEW, fragments).covers().getFirst().slice().definition();
-        assertThat(cover.determinedKeys()).containsExactly(DAY);
-        planner.rejectDeterminedKeys(cover);
-        assertThat(plan(planner, VIEW, fragments).covers()).hasSize(fragments.length);
+        AggregateDefinition sharedAggregate = plan(planner, VIEW, fragments)
+                .sharedAggregates()
+                .getFirst()
+                .slice()
+                .definition();
+        assertThat(sharedAggregate.determinedKeys()).containsExactly(DAY);
+        planner.rejectDeterminedKeys(sharedAggregate);
+        assertThat(plan(planner, VIEW, fragments).sharedAggregates()).hasSize(fragments.length);
     }
 
     private static List<Slice> createFragments(Random random, int count) {
@@ -369,11 +382,13 @@ class PlannerTest {
                 .toList();
     }
 
-    private static List<Expression> getCoverKeys(WindowPlan plan) {
-        return plan.covers().getFirst().slice().definition().keys();
+    private static List<Expression> getSharedAggregateKeys(WindowPlan plan) {
+        return plan.sharedAggregates().getFirst().slice().definition().keys();
     }
 
     private static long getBytes(WindowPlan plan) {
-        return plan.covers().stream().mapToLong(Cover::estimatedBytes).sum();
+        return plan.sharedAggregates().stream()
+                .mapToLong(SharedAggregate::estimatedBytes)
+                .sum();
     }
 }

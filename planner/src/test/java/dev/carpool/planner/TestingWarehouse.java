@@ -2,7 +2,7 @@ package dev.carpool.planner;
 
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
-import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.aggregate.Source;
@@ -42,7 +42,7 @@ final class TestingWarehouse {
     static final Column COST = new Column("cost", SqlType.numeric(10, 2));
     static final Lookup CATEGORY = new Lookup("items", "category", List.of(ITEM), SqlType.INTEGER);
     static final Lookup BRAND = new Lookup("items", "brand", List.of(ITEM), SqlType.INTEGER);
-    static final Lookup REGION = new Lookup("shops", "region", List.of(Cells.SITE), SqlType.INTEGER);
+    static final Lookup REGION = new Lookup("shops", "region", List.of(AggregateRows.SITE), SqlType.INTEGER);
     static final Source FACTS = new Source.Table("facts");
     static final Catalog CATALOG = Catalog.of(List.of(
             new TableSchema(

@@ -72,7 +72,7 @@ final class ChangeRelay {
     }
 
     /** Sends the latest change to the sites that lack it, and repeats failed calls. */
-    synchronized void publishChange(HubWitness.Publication publication) {
+    synchronized void publishChange(CommitIndexStore.Publication publication) {
         uncheckedChangesBySite.values().removeIf(publication.coveredChanges()::contains);
         statesByConnection.keySet().removeIf(connection -> !connection.isOpen());
         Map.copyOf(statesByConnection).forEach((connection, state) -> {
@@ -125,7 +125,7 @@ final class ChangeRelay {
     }
 
     private CompletableFuture<?> signChange(
-            RpcConnection connection, SiteState state, HubWitness.Publication publication) {
+            RpcConnection connection, SiteState state, CommitIndexStore.Publication publication) {
         ChangeId change = publication.latestChange();
         boolean confirmsRestore =
                 publication.confirmsSites() && publication.unreportedSites().contains(state.siteId);

@@ -46,15 +46,16 @@ public record Failure(
     }
 
     /**
-     * Returns this failure as every query that reads the fragment's cover receives it. An error from evaluating a cover
-     * can quote its expressions and rows, which may be another user's, so such a message is replaced.
+     * Returns this failure as every query that reads the fragment's shared aggregate receives it. An error from
+     * evaluating a shared aggregate can quote its expressions and rows, which may be another user's, so such a message
+     * is replaced.
      */
     public Failure withFragmentIndex(int index) {
-        boolean canQuoteCover =
+        boolean canQuoteSharedAggregate =
                 EVALUATION_SQL_STATES.matcher(code.getSqlState()).matches();
         return new Failure(
                 code,
-                canQuoteCover ? "A shared transfer failed; the hub's log has the cause" : message,
+                canQuoteSharedAggregate ? "A shared transfer failed; the hub's log has the cause" : message,
                 unavailableSites,
                 readableVersion,
                 merge,

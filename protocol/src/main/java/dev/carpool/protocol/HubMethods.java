@@ -25,10 +25,14 @@ public final class HubMethods {
             new RpcMethod<>(MethodId.LIST_RUNS, ListRuns.class, ListRuns.Reply.class, Priority.DELTA);
     public static final RpcMethod<AwaitRun, RunQuery.Reply> AWAIT_RUN =
             new RpcMethod<>(MethodId.AWAIT_RUN, AwaitRun.class, RunQuery.Reply.class, Priority.DELTA);
-    public static final RpcMethod<FetchParts, FetchParts.Reply> FETCH_PARTS =
-            new RpcMethod<>(MethodId.FETCH_PARTS, FetchParts.class, FetchParts.Reply.class, Priority.DELTA);
-    public static final RpcMethod<ReadPart, PartReply> READ_PART =
-            new RpcMethod<>(MethodId.READ_PART, ReadPart.class, PartReply.class, Priority.BULK);
+    public static final RpcMethod<FetchPartialResults, FetchPartialResults.Reply> FETCH_PARTIAL_RESULTS =
+            new RpcMethod<>(
+                    MethodId.FETCH_PARTIAL_RESULTS,
+                    FetchPartialResults.class,
+                    FetchPartialResults.Reply.class,
+                    Priority.DELTA);
+    public static final RpcMethod<ReadPartialResult, PartialResultReply> READ_PARTIAL_RESULT = new RpcMethod<>(
+            MethodId.READ_PARTIAL_RESULT, ReadPartialResult.class, PartialResultReply.class, Priority.BULK);
 
     public static final RpcMethod<ResultPage, Empty> STORE_PAGE =
             new RpcMethod<>(MethodId.STORE_PAGE, ResultPage.class, Empty.class, Priority.BULK);

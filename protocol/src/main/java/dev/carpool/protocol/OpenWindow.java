@@ -24,16 +24,17 @@ public record OpenWindow(
     private static final ObjectMapper MAPPER = Json.configure(new ObjectMapper(new CBORFactory()));
 
     /**
-     * The covers and the fragments of a {@link WindowPlan}.
+     * The shared aggregates and the fragments of a {@link WindowPlan}.
      *
-     * @param queryIdsByFragment by index, the queries of the fragments of each cover whose fragments differ in their sites
+     * @param queryIdsByFragment by index, the queries of the fragments of each shared aggregate whose fragments differ
+     *     in their sites
      */
     public record Plan(
-            List<WindowPlan.Cover> covers,
+            List<WindowPlan.SharedAggregate> sharedAggregates,
             List<WindowPlan.FragmentPlan> fragments,
             Map<Integer, List<Long>> queryIdsByFragment) {
-        public Plan(List<WindowPlan.Cover> covers, List<WindowPlan.FragmentPlan> fragments) {
-            this(covers, fragments, Map.of());
+        public Plan(List<WindowPlan.SharedAggregate> sharedAggregates, List<WindowPlan.FragmentPlan> fragments) {
+            this(sharedAggregates, fragments, Map.of());
         }
 
         public byte[] encode() {

@@ -3,9 +3,9 @@ package dev.carpool.protocol;
 import java.util.List;
 import java.util.Map;
 
-/** Frees the covers and fragments that no query of a window needs any more. {@code isLast} closes the window. */
+/** Frees the shared aggregates and fragments that no query of a window needs any more. {@code isLast} closes the window. */
 public record ReleaseWindow(
-        long term, long windowId, List<Integer> coverIndexes, List<Integer> fragmentIndexes, boolean isLast) {
-    /** The bytes that crossed this hub's site links, by the index of each released cover that the hub held. */
+        long term, long windowId, List<Integer> sharedAggregateIndexes, List<Integer> fragmentIndexes, boolean isLast) {
+    /** The bytes that crossed this hub's site links, by the index of each released shared aggregate that the hub held. */
     public record Reply(Map<Integer, Long> transferredBytes) {}
 }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * that holds some of these inputs.
  *
  * @param inputs one for each input of the step
- * @param parts for each input, the cells of this partition
+ * @param partialResults for each input, the aggregate rows of this partition
  */
 public record RunPartition(
         long term,
@@ -21,7 +21,7 @@ public record RunPartition(
         PartitionedResidual.Step step,
         List<RunQuery.Input> inputs,
         List<String> referenceTables,
-        List<List<Part>> parts) {
+        List<List<PartialResult>> partialResults) {
     public static final RpcMethod<RunPartition, Reply> METHOD =
             new RpcMethod<>(MethodId.RUN_PARTITION, RunPartition.class, Reply.class, Priority.BULK);
 

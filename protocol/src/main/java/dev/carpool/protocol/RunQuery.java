@@ -37,8 +37,11 @@ public record RunQuery(
      */
     public record Handover(long membershipVersion, List<Long> queryIds, long ageNanos, IntRanges laggingSites) {}
 
-    /** The form of the residual to run instead, if the inputs of its steps have at least {@code minCellCount} cells. */
-    public record Partitioning(PartitionedResidual residual, long minCellCount) {}
+    /**
+     * The form of the residual to run instead, if the inputs of its steps have at least {@code minAggregateRowCount}
+     * aggregate rows.
+     */
+    public record Partitioning(PartitionedResidual residual, long minAggregateRowCount) {}
 
     public List<String> getReferenceTables() {
         return referenceColumns.keySet().stream().sorted().toList();
@@ -53,7 +56,7 @@ public record RunQuery(
     /**
      * A fragment of the query.
      *
-     * @param fragmentIndexes the plan's fragments with its cells; empty if it selects no site or no date
+     * @param fragmentIndexes the plan's fragments with its aggregate rows; empty if it selects no site or no date
      */
     public record Input(List<Expression.Column> columns, List<Integer> fragmentIndexes) {}
 
@@ -95,16 +98,16 @@ public record RunQuery(
     /**
      * The measurements of one fragment.
      *
-     * @param backboneBytes the encoded cells that the merge hub pulled from other hubs
+     * @param backboneBytes the encoded aggregate rows that the merge hub pulled from other hubs
      * @param siteLinkBytes the bytes that had crossed site links for the fragment's cover when the fragment was read
      * @param chargedBytes one query's share of siteLinkBytes
      */
-    public record InputProfile(long cellCount, long backboneBytes, long siteLinkBytes, long chargedBytes) {
+    public record InputProfile(long aggregateRowCount, long backboneBytes, long siteLinkBytes, long chargedBytes) {
         public static final InputProfile ZERO = new InputProfile(0, 0, 0, 0);
 
         public InputProfile add(InputProfile other) {
             return new InputProfile(
-                    cellCount + other.cellCount,
+                    aggregateRowCount + other.aggregateRowCount,
                     backboneBytes + other.backboneBytes,
                     siteLinkBytes + other.siteLinkBytes,
                     chargedBytes + other.chargedBytes);

@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 final class FailureTest {
     @ParameterizedTest
     @EnumSource(names = {"INTERNAL_ERROR", "CHECK_VIOLATION", "INVALID_TEXT_REPRESENTATION", "SYNTAX_ERROR"})
-    void evaluationErrorOfSharedCoverKeepsOnlyItsCode(ErrorCode code) {
+    void evaluationErrorOfSharedAggregateKeepsOnlyItsCode(ErrorCode code) {
         Failure failure = Failure.of(code, "card_number = '4111'").withFragmentIndex(3);
 
         assertThat(failure.code()).isEqualTo(code);

@@ -1,7 +1,7 @@
 package dev.carpool.sql;
 
 import dev.carpool.core.IntRanges;
-import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Fragment;
 import dev.carpool.core.config.SiteLink;
 import dev.carpool.core.expression.Conditions;
@@ -26,9 +26,9 @@ final class SiteRestriction {
         }
         // The reference site holds no site table. It keeps the list from being empty.
         Expression condition = Conditions.createIn(
-                Cells.SITE,
+                AggregateRows.SITE,
                 sites.union(IntRanges.of(SiteLink.REFERENCE_SITE_ID)).stream()
-                        .mapToObj(siteId -> new Expression.Literal(Integer.toString(siteId), Cells.SITE.type()))
+                        .mapToObj(siteId -> new Expression.Literal(Integer.toString(siteId), AggregateRows.SITE.type()))
                         .toList());
         return query.withFragments(
                 query.fragments().stream()

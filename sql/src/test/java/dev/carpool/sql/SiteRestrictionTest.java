@@ -3,7 +3,7 @@ package dev.carpool.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.carpool.core.IntRanges;
-import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.SqlType;
@@ -41,7 +41,7 @@ class SiteRestrictionTest {
                 new SqlCompiler(CATALOG).compile(sql, new QueryContext(0, "UTC", List.of()).withNamespace(namespace));
 
         Expression expected = Conditions.createIn(
-                Cells.SITE,
+                AggregateRows.SITE,
                 Stream.of("0", "41")
                         .map(text -> new Expression.Literal(text, SqlType.INTEGER))
                         .toList());

@@ -7,7 +7,7 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.SqlText;
 import dev.carpool.core.aggregate.AggregateDefinition;
-import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.DateBound;
 import dev.carpool.core.aggregate.Fragment;
 import dev.carpool.core.aggregate.LookupJoins;
@@ -204,7 +204,7 @@ public final class TestingDatabases implements AutoCloseable {
         List<String> inputs = new ArrayList<>();
         for (PartitionedResidual.Input input : step.inputs()) {
             String keysSql = toKeysSql(query, input);
-            // Like a hub, it drops the cells whose key a required input lacks.
+            // Like a hub, it drops the aggregate rows whose key a required input lacks.
             String filterSql = step.inputs().stream()
                     .filter(other -> other.isRequired() && !keysSql.isEmpty())
                     .map(other -> " AND hash(%s) IN (SELECT hash(%s) FROM main.%s)"
@@ -225,8 +225,8 @@ public final class TestingDatabases implements AutoCloseable {
     }
 
     private static String toKeysSql(CompiledQuery query, PartitionedResidual.Input input) {
-        List<Column> columns =
-                Cells.getColumns(query.fragments().get(input.fragmentIndex()).definition());
+        List<Column> columns = AggregateRows.getColumns(
+                query.fragments().get(input.fragmentIndex()).definition());
         return input.keyIndexes().stream()
                 .map(index -> "CAST(" + columns.get(index).name() + " AS VARCHAR)")
                 .collect(Collectors.joining(", "));
@@ -260,13 +260,14 @@ public final class TestingDatabases implements AutoCloseable {
         try {
             for (int index = 0; index < query.fragments().size(); index++) {
                 Fragment fragment = query.fragments().get(index);
-                String cells = IntStream.rangeClosed(1, siteCount)
+                String aggregateRows = IntStream.rangeClosed(1, siteCount)
                         .mapToObj(site -> "(" + toSiteSql(fragment, site) + ")")
                         .collect(Collectors.joining(" UNION ALL "));
                 Database.execute(
                         duckDb,
                         "CREATE OR REPLACE TABLE %s AS SELECT * FROM (%s) WHERE row_count > 0"
-                                .formatted(SqlText.quoteIdentifier(CompiledQuery.getFragmentName(index)), cells));
+                                .formatted(
+                                        SqlText.quoteIdentifier(CompiledQuery.getFragmentName(index)), aggregateRows));
             }
             assertThat(query.referenceColumns().keySet())
                     .allMatch(table -> catalog.getTable(table).isReference());
@@ -301,8 +302,8 @@ public final class TestingDatabases implements AutoCloseable {
         LookupJoins joins = new LookupJoins(catalog, table -> toTableSql(table, site));
         String condition = joins.toConjunctionSql(fragment.siteFilter()) + " AND "
                 + !fragment.dates().isEmpty();
-        String labelled =
-                "(SELECT *, %d AS %s FROM %s)".formatted(site, SqlText.quoteIdentifier(Cells.SITE.name()), rows);
+        String labelled = "(SELECT *, %d AS %s FROM %s)"
+                .formatted(site, SqlText.quoteIdentifier(AggregateRows.SITE.name()), rows);
         String input = "(SELECT i.*" + joins.getFromSql(labelled) + " WHERE " + condition + ")";
         return Rollup.fromRows(definition, null).toSql(input, catalog, table -> toTableSql(table, site));
     }

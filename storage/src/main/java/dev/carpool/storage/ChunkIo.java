@@ -2,11 +2,11 @@ package dev.carpool.storage;
 
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.aggregate.AggregateDefinition;
-import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
-import dev.carpool.transport.codec.CellOrder;
+import dev.carpool.transport.codec.AggregateRowOrder;
 import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.Compression;
@@ -83,32 +83,35 @@ public final class ChunkIo {
         return rowCount;
     }
 
-    /** Encodes all cells of a transfer, in the row order that compresses best. */
-    public static void encodeCells(
-            ColumnBatch cells, AggregateDefinition definition, Compression compression, Consumer<byte[]> consumer) {
-        if (cells.rowCount() == 0) {
+    /** Encodes all aggregate rows of a transfer, in the row order that compresses best. */
+    public static void encodeAggregateRows(
+            ColumnBatch aggregateRows,
+            AggregateDefinition definition,
+            Compression compression,
+            Consumer<byte[]> consumer) {
+        if (aggregateRows.rowCount() == 0) {
             return;
         }
         List<Expression> keys = definition.keys();
-        int[] rows = CellOrder.sortRows(
-                cells, keys.size(), key -> keys.get(key).type().equals(SqlType.DATE));
+        int[] rows = AggregateRowOrder.sortRows(
+                aggregateRows, keys.size(), key -> keys.get(key).type().equals(SqlType.DATE));
         int chunkRows = Math.ceilDiv(rows.length, Math.max(1, Math.round((float) rows.length / CHUNK_ROWS)));
         for (int start = 0; start < rows.length; start += chunkRows) {
             consumer.accept(ChunkCodec.encode(
-                    cells.selectRows(Arrays.copyOfRange(rows, start, Math.min(rows.length, start + chunkRows))),
+                    aggregateRows.selectRows(Arrays.copyOfRange(rows, start, Math.min(rows.length, start + chunkRows))),
                     compression));
         }
     }
 
-    /** Exports a query with the columns of {@link Cells} in the row order that compresses best, for a site link. */
-    public static long exportCells(
+    /** Exports a query with the columns of {@link AggregateRows} in the row order that compresses best, for a site link. */
+    public static long exportAggregateRows(
             Connection connection,
             String selectSql,
             AggregateDefinition definition,
             Compression compression,
             Consumer<byte[]> consumer)
             throws SQLException {
-        List<SqlType> types = Cells.getTypes(definition);
+        List<SqlType> types = AggregateRows.getTypes(definition);
         int keyCount = definition.keys().size();
         IntPredicate isDate = key -> types.get(key).equals(SqlType.DATE);
         Queue<ColumnBatch> lastBatch = new ArrayDeque<>();
@@ -121,13 +124,14 @@ public final class ChunkIo {
         });
         if (unsorted.isEmpty()) {
             // Most transfers are one batch, which sorts in less time than DuckDB takes to plan a statement.
-            lastBatch.forEach(batch -> encodeCells(batch, definition, compression, consumer));
+            lastBatch.forEach(batch -> encodeAggregateRows(batch, definition, compression, consumer));
             return rowCount;
         }
         unsorted.add(ChunkCodec.encode(lastBatch.remove(), Compression.FAST));
-        List<Column> columns = Cells.getColumns(definition);
+        List<Column> columns = AggregateRows.getColumns(definition);
         String order =
-                CellOrder.chooseKeyOrder(countDistinctKeys(connection, columns, keyCount, unsorted), isDate).stream()
+                AggregateRowOrder.chooseKeyOrder(countDistinctKeys(connection, columns, keyCount, unsorted), isDate)
+                        .stream()
                         .map(index -> toSortKeySql(types, index))
                         .collect(Collectors.joining(", "));
         try (ChunkScan scan = ChunkScan.open(columns, unsorted)) {

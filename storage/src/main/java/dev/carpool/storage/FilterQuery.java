@@ -2,7 +2,7 @@ package dev.carpool.storage;
 
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.SqlText;
-import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.DateBound;
 import dev.carpool.core.aggregate.DateRanges;
 import dev.carpool.core.aggregate.LookupJoins;
@@ -54,7 +54,8 @@ public final class FilterQuery {
         LookupJoins joins = new LookupJoins(catalog, tableSql);
         String where = " WHERE " + joins.toConjunctionSql(filter.conjuncts());
         String sql = switch (filter.domain()) {
-            case SITES -> "SELECT " + joins.toSql(Cells.SITE) + joins.getFromSql(toCandidateSitesSql(sites)) + where;
+            case SITES ->
+                "SELECT " + joins.toSql(AggregateRows.SITE) + joins.getFromSql(toCandidateSitesSql(sites)) + where;
             case DATES -> {
                 Column date = filter.conjuncts().stream()
                         .flatMap(Expressions::streamColumns)
@@ -70,7 +71,7 @@ public final class FilterQuery {
 
     private static String toCandidateSitesSql(IntRanges sites) {
         return "(SELECT unnest(CAST(%s AS INTEGER[])) AS %s)"
-                .formatted(sites.stream().boxed().toList(), SqlText.quoteIdentifier(Cells.SITE.name()));
+                .formatted(sites.stream().boxed().toList(), SqlText.quoteIdentifier(AggregateRows.SITE.name()));
     }
 
     /** A date filter accepts only keys of the tables that it looks up by the date column. */

@@ -199,7 +199,7 @@ class ChunkIoTest {
     }
 
     @Test
-    void cellsOfOneBatchAndOfSeveralAreSortedAlike() throws SQLException {
+    void aggregateRowsOfOneBatchAndOfSeveralAreSortedAlike() throws SQLException {
         AggregateDefinition definition = new AggregateDefinition(
                 new Source.Table("t"),
                 List.of(),
@@ -208,7 +208,7 @@ class ChunkIoTest {
                 List.of());
         for (int rowCount : new int[] {900, 300_000}) {
             List<Long> rowNumbers = new ArrayList<>();
-            ChunkIo.exportCells(
+            ChunkIo.exportAggregateRows(
                     connection,
                     "SELECT i %% 3, i // 3, i FROM range(%d) r(i) ORDER BY hash(i)".formatted(rowCount),
                     definition,

@@ -72,11 +72,11 @@ public final class PlanningSimulation {
             maxCompilationMs = Math.max(maxCompilationMs, compilationMs);
             maxPlanningMs = Math.max(maxPlanningMs, planningMs);
             maxWindowMs = Math.max(maxWindowMs, compilationMs + planningMs);
-            for (WindowPlan.Cover cover : plan.covers()) {
-                hourlyBytes.merge(window.getFirst().timeMs() / HOUR_MS, cover.estimatedBytes(), Long::sum);
-                transferCount += cover.estimatedBytes() > 0 ? 1 : 0;
+            for (WindowPlan.SharedAggregate sharedAggregate : plan.sharedAggregates()) {
+                hourlyBytes.merge(window.getFirst().timeMs() / HOUR_MS, sharedAggregate.estimatedBytes(), Long::sum);
+                transferCount += sharedAggregate.estimatedBytes() > 0 ? 1 : 0;
                 // The transfer completes, and its size of 0 does not calibrate the model.
-                planner.observeTransfer(cover, 0);
+                planner.observeTransfer(sharedAggregate, 0);
             }
         }
         return new Report(

@@ -10,7 +10,7 @@ import dev.carpool.bench.workload.WorkloadSpec;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.SharingMode;
 import dev.carpool.core.SqlText;
-import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.DateRanges;
 import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.aggregate.Slice;
@@ -69,14 +69,14 @@ class CostModelAccuracyTest {
                             && !fragment.definition().keys().isEmpty())
                     .map(fragment -> new Slice(fragment.definition(), STORE, fragment.dates()))
                     .toList();
-            for (WindowPlan.Cover cover : planner.plan(
+            for (WindowPlan.SharedAggregate sharedAggregate : planner.plan(
                             List.of(new QueryDemand(1, fragments)), chain.getView(), Duration.ZERO)
-                    .covers()) {
-                long byteCount = countEncodedBytes(database, catalog, cover.slice());
-                totalEstimate += (double) cover.estimatedBytes();
+                    .sharedAggregates()) {
+                long byteCount = countEncodedBytes(database, catalog, sharedAggregate.slice());
+                totalEstimate += (double) sharedAggregate.estimatedBytes();
                 totalBytes += byteCount;
                 if (byteCount >= MIN_COMPARED_BYTES) {
-                    ratios.add((double) cover.estimatedBytes() / (double) byteCount);
+                    ratios.add((double) sharedAggregate.estimatedBytes() / (double) byteCount);
                 }
             }
         }
@@ -100,16 +100,17 @@ class CostModelAccuracyTest {
         }
     }
 
-    private static long countEncodedBytes(Database database, Catalog catalog, Slice cover) {
+    private static long countEncodedBytes(Database database, Catalog catalog, Slice sharedAggregate) {
         String rowsSql = "(SELECT *, 1 AS %s FROM sales WHERE %s)"
                 .formatted(
-                        SqlText.quoteIdentifier(Cells.SITE.name()),
+                        SqlText.quoteIdentifier(AggregateRows.SITE.name()),
                         DateRanges.toPredicateSql(
-                                catalog.getTable("sales").findDateColumn().orElseThrow(), cover.dates()));
-        String cellsSql = Rollup.fromRows(cover.definition(), null).toSql(rowsSql, catalog, SqlText::quoteIdentifier);
+                                catalog.getTable("sales").findDateColumn().orElseThrow(), sharedAggregate.dates()));
+        String aggregateRowsSql =
+                Rollup.fromRows(sharedAggregate.definition(), null).toSql(rowsSql, catalog, SqlText::quoteIdentifier);
         List<byte[]> chunks = new ArrayList<>();
-        database.run(connection ->
-                ChunkIo.exportCells(connection, cellsSql, cover.definition(), Compression.COMPACT, chunks::add));
+        database.run(connection -> ChunkIo.exportAggregateRows(
+                connection, aggregateRowsSql, sharedAggregate.definition(), Compression.COMPACT, chunks::add));
         return ChunkCodec.getByteCount(chunks);
     }
 }

@@ -8,8 +8,8 @@ import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.RestoreDetector;
 import dev.carpool.core.config.Topology;
+import dev.carpool.protocol.CommitIndexStore;
 import dev.carpool.protocol.CommitMark;
-import dev.carpool.protocol.HubWitness;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
@@ -206,13 +206,13 @@ public final class QueryLog implements AutoCloseable {
     }
 
     /** Returns the last entries that this node has applied. */
-    public HubWitness.Marks getCommitMarks() {
+    public CommitIndexStore.Marks getCommitMarks() {
         return raft.getCommitMarks();
     }
 
     /** Records an entry that a hub knows to be committed. Until it has caught up, this node elects no log without it. It may block. */
-    public void addCommitMark(String hubName, int hubCount, HubWitness.Marks marks, boolean isHubRestored) {
-        raft.getWitnesses().addMark(hubName, hubCount, marks, isHubRestored);
+    public void addCommitMark(String hubName, int hubCount, CommitIndexStore.Marks marks, boolean isHubRestored) {
+        raft.getRollbackDetector().addMark(hubName, hubCount, marks, isHubRestored);
         CommitMark mark = marks.lastEntry();
         if (findLeaderTerm().isPresent()
                 && mark.compareTo(getCommitMarks().lastEntry()) > 0
@@ -227,23 +227,23 @@ public final class QueryLog implements AutoCloseable {
 
     /** Records that a hub does not know this coordinator, which must therefore not found a log. */
     public void addRefusal() {
-        raft.getWitnesses().addRefusal();
+        raft.getRollbackDetector().addRefusal();
     }
 
     /** Returns whether this node has not joined the Raft group yet. */
-    public boolean isAwaitingWitnesses() {
+    public boolean isAwaitingReports() {
         return waitReason != null;
     }
 
     /** Returns whether the log does not start before {@link #acceptLoss}, since every replica lacks entries that a hub has seen. */
     public boolean isLost() {
-        return isAwaitingWitnesses() && raft.getWitnesses().needsAcceptance();
+        return isAwaitingReports() && raft.getRollbackDetector().needsAcceptance();
     }
 
     /** Gives up any entries that no coordinator has, and then behaves like {@link #awaitCatchUp}. */
     public void acceptLoss() {
         if (isLost()) {
-            raft.getWitnesses().acceptLoss();
+            raft.getRollbackDetector().acceptLoss();
         }
         awaitCatchUp();
     }
@@ -267,7 +267,7 @@ public final class QueryLog implements AutoCloseable {
         // A replica that replays old entries passes through the suspensions that have ended.
         return Optional.ofNullable(hasCaughtUp() ? table.getRestoreState().suspensionCause() : null)
                 .map(cause -> "The cluster serves nothing until its restore is confirmed: %s. %s"
-                        .formatted(cause, raft.getWitnesses().getAdvice()));
+                        .formatted(cause, raft.getRollbackDetector().getAdvice()));
     }
 
     /** Throws CANNOT_CONNECT_NOW with {@link #findRestoreReason}, if there is one. */
@@ -373,14 +373,16 @@ public final class QueryLog implements AutoCloseable {
 
     private void runMonitor() {
         try {
-            for (Optional<String> reason = raft.pollWitnesses(); reason.isPresent(); reason = raft.pollWitnesses()) {
+            for (Optional<String> reason = raft.pollPeerReports();
+                    reason.isPresent();
+                    reason = raft.pollPeerReports()) {
                 if (!reason.get().equals(waitReason)) {
                     LOG.info("{}", reason.get());
                 }
                 waitReason = reason.get();
                 Thread.sleep(POLL_INTERVAL);
             }
-            Optional<Command.ReportRestore> restore = raft.getWitnesses().findUnconfirmedRestore();
+            Optional<Command.ReportRestore> restore = raft.getRollbackDetector().findUnconfirmedRestore();
             if (restore.isPresent()) {
                 LOG.warn("No intact node confirms the query log. {}", RESTORE_ADVICE);
                 // The stamp keeps this fact through a crash until the log has it.
@@ -410,7 +412,7 @@ public final class QueryLog implements AutoCloseable {
             if (barrier.isCompletedExceptionally()) {
                 barrier = append(firstCommand);
             }
-            var _ = raft.pollWitnesses();
+            var _ = raft.pollPeerReports();
             raft.observeProgress();
             Thread.sleep(POLL_INTERVAL);
         }

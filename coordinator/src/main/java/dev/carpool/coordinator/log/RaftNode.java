@@ -9,8 +9,8 @@ import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
+import dev.carpool.protocol.CommitIndexStore;
 import dev.carpool.protocol.CommitMark;
-import dev.carpool.protocol.HubWitness;
 import dev.carpool.transport.rpc.MethodId;
 import dev.carpool.transport.rpc.Priority;
 import dev.carpool.transport.rpc.RpcMethod;
@@ -66,8 +66,8 @@ final class RaftNode implements AutoCloseable {
             RaftGroupId.valueOf(UUID.nameUUIDFromBytes("carpool-query-log".getBytes(StandardCharsets.UTF_8)));
     private static final RpcMethod<Payload, LogIndex> APPEND =
             new RpcMethod<>(MethodId.RAFT_FORWARD, Payload.class, LogIndex.class, Priority.DELTA);
-    private static final RpcMethod<StoredSnapshot, LogWitnesses.Report> GET_POSITION = new RpcMethod<>(
-            MethodId.RAFT_GET_POSITION, StoredSnapshot.class, LogWitnesses.Report.class, Priority.CONTROL);
+    private static final RpcMethod<StoredSnapshot, LogRollbackDetector.Report> GET_POSITION = new RpcMethod<>(
+            MethodId.RAFT_GET_POSITION, StoredSnapshot.class, LogRollbackDetector.Report.class, Priority.CONTROL);
     private static final Duration CANDIDACY_SUSPENSION = Duration.ofSeconds(5);
     private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
@@ -85,7 +85,7 @@ final class RaftNode implements AutoCloseable {
     private final RecoveryGate gate;
     private final RaftTransport transport;
     private final StoredLog stored;
-    private final LogWitnesses witnesses;
+    private final LogRollbackDetector rollbackDetector;
     private final boolean isNew;
     private final long restartMinQueryId = computeMinQueryId(Instant.now());
     private volatile @Nullable Running running;
@@ -138,14 +138,15 @@ final class RaftNode implements AutoCloseable {
         }
         gate = new RecoveryGate(peers::getPeerNames);
         transport = new RaftTransport(peers, gate, new InetSocketAddress(config.listenHost(), 0));
-        witnesses = new LogWitnesses(peers::getPeerNames, gate, getPosition(), isNew, isRestored, System::nanoTime);
+        rollbackDetector =
+                new LogRollbackDetector(peers::getPeerNames, gate, getPosition(), isNew, isRestored, System::nanoTime);
         peers.getHandlers()
                 .register(
                         GET_POSITION,
-                        (request, _) -> new LogWitnesses.Report(
+                        (request, _) -> new LogRollbackDetector.Report(
                                 getPosition(),
                                 hasCaughtUp,
-                                witnesses.isLossAccepted() && !hasCaughtUp,
+                                rollbackDetector.isLossAccepted() && !hasCaughtUp,
                                 getOwnMinQueryId(),
                                 contradictsSnapshot(request),
                                 isRestored && !hasCaughtUp,
@@ -159,17 +160,17 @@ final class RaftNode implements AutoCloseable {
         }
         // A sole voter would elect itself, although the cluster has grown since this log was copied.
         if (stored.damage() != null
-                || witnesses.isSnapshotContradicted()
-                || (stored.voterSets().equals(List.of(Set.of(config.name()))) && witnesses.isAnyPeerAhead())) {
+                || rollbackDetector.isSnapshotContradicted()
+                || (stored.voterSets().equals(List.of(Set.of(config.name()))) && rollbackDetector.isAnyPeerAhead())) {
             StoredLog.moveAside(getDirectory(config));
             isDiskOutdated = true;
         }
         // Nodes that were restored from different times go on without the newest copy, whose terms they must not use
         // again.
-        long clockTerm = isNew || witnesses.isAnyPeerRunning()
+        long clockTerm = isNew || rollbackDetector.isAnyPeerRunning()
                 ? 0
                 : CLOCK_EPOCH.until(Instant.now()).toSeconds();
-        stateMachine.setMinTerm(Math.max(clockTerm, witnesses.getMinTerm()));
+        stateMachine.setMinTerm(Math.max(clockTerm, rollbackDetector.getMinTerm()));
         RaftProperties properties =
                 createProperties(config, config.settings().get(ClusterSettings.RAFT_SNAPSHOT_ENTRIES));
         RaftServer server = RaftServer.newBuilder()
@@ -194,7 +195,7 @@ final class RaftNode implements AutoCloseable {
     }
 
     /** Asks the peers for their positions, if the node still needs them, and returns why it must not start yet. */
-    Optional<String> pollWitnesses() {
+    Optional<String> pollPeerReports() {
         if (running == null || !gate.hasEnoughPositions()) {
             for (String peerName : peers.getPeerNames()) {
                 var _ = peers.call(
@@ -207,15 +208,15 @@ final class RaftNode implements AutoCloseable {
                                 Duration.ofSeconds(1))
                         .whenComplete((report, error) -> {
                             if (report != null) {
-                                witnesses.addReport(peerName, report);
+                                rollbackDetector.addReport(peerName, report);
                                 gate.addPosition(peerName, report.position());
                             } else if (CarpoolException.from(error).getCode() == ErrorCode.INSUFFICIENT_PRIVILEGE) {
-                                witnesses.addRefusal();
+                                rollbackDetector.addRefusal();
                             }
                         });
             }
         }
-        return witnesses.findWaitReason();
+        return rollbackDetector.findWaitReason();
     }
 
     /**
@@ -229,13 +230,13 @@ final class RaftNode implements AutoCloseable {
                                 .setRequestorId(ByteString.copyFromUtf8("lost-log"))
                                 .setReplyId(ByteString.copyFromUtf8(config.name()))
                                 .setRaftGroupId(RaftGroupIdProto.newBuilder().setId(GROUP_ID.toByteString())))
-                        .setLeaderTerm(lostMark.term() + LogWitnesses.TERM_INCREMENT)
+                        .setLeaderTerm(lostMark.term() + LogRollbackDetector.TERM_INCREMENT)
                         .setLeaderCommit(RaftLog.INVALID_LOG_INDEX)
                         .build());
     }
 
-    LogWitnesses getWitnesses() {
-        return witnesses;
+    LogRollbackDetector getRollbackDetector() {
+        return rollbackDetector;
     }
 
     /**
@@ -243,7 +244,9 @@ final class RaftNode implements AutoCloseable {
      * tells which ids have been used.
      */
     long getMinQueryId() {
-        return running == null ? restartMinQueryId : Math.max(getOwnMinQueryId(), witnesses.getPeersMinQueryId());
+        return running == null
+                ? restartMinQueryId
+                : Math.max(getOwnMinQueryId(), rollbackDetector.getPeersMinQueryId());
     }
 
     boolean isDiskOutdated() {
@@ -323,10 +326,10 @@ final class RaftNode implements AutoCloseable {
         return requestTransfer(RaftPeerId.valueOf(peerName)).exceptionallyCompose(_ -> requestTransfer(null));
     }
 
-    HubWitness.Marks getCommitMarks() {
+    CommitIndexStore.Marks getCommitMarks() {
         TermIndex applied = stateMachine.getLastAppliedTermIndex();
         TermIndex changed = stateMachine.getLastChange();
-        return new HubWitness.Marks(
+        return new CommitIndexStore.Marks(
                 new CommitMark(applied.getTerm(), applied.getIndex()),
                 new CommitMark(changed.getTerm(), changed.getIndex()));
     }
@@ -374,7 +377,7 @@ final class RaftNode implements AutoCloseable {
     }
 
     private long getOwnMinQueryId() {
-        return isNew && !witnesses.isLossAccepted() ? 1 : restartMinQueryId;
+        return isNew && !rollbackDetector.isLossAccepted() ? 1 : restartMinQueryId;
     }
 
     private static long computeMinQueryId(Instant now) {

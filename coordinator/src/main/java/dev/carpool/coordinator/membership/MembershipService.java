@@ -13,8 +13,8 @@ import dev.carpool.core.config.Membership;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.Topology;
+import dev.carpool.protocol.CommitIndexStore;
 import dev.carpool.protocol.HubCaller;
-import dev.carpool.protocol.HubWitness;
 import dev.carpool.protocol.PublishTopology;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -77,9 +77,9 @@ public final class MembershipService implements AutoCloseable {
         return restores;
     }
 
-    public HubWitness.Request createHubRequest(HubWitness.Marks marks) {
+    public CommitIndexStore.Request createHubRequest(CommitIndexStore.Marks marks) {
         boolean isPublishing = log.findLeaderTerm().isPresent() && isLogCurrent();
-        return new HubWitness.Request(
+        return new CommitIndexStore.Request(
                 marks,
                 topology.getVersioned().version(),
                 catalog.getNewestVersion(),
@@ -87,7 +87,7 @@ public final class MembershipService implements AutoCloseable {
     }
 
     /** Records a hub's newer topology and catalog, and the changes that it and its sites have stored. */
-    public void addHubReply(String hubName, HubWitness.Reply reply) {
+    public void addHubReply(String hubName, CommitIndexStore.Reply reply) {
         Optional.ofNullable(reply.newerTopology()).ifPresent(topology::update);
         Optional.ofNullable(reply.newerCatalog()).ifPresent(catalog::addHubCatalog);
         evidence.addHubReply(hubName, reply);

@@ -5,7 +5,7 @@ import dev.carpool.coordinator.log.RestoreState;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.config.ChangeId;
 import dev.carpool.core.config.LiveTopology;
-import dev.carpool.protocol.HubWitness;
+import dev.carpool.protocol.CommitIndexStore;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 final class RestoreEvidence {
     private final String nodeName;
     private final LiveTopology topology;
-    private final Map<String, HubWitness.Reply> repliesByHub = new ConcurrentHashMap<>();
+    private final Map<String, CommitIndexStore.Reply> repliesByHub = new ConcurrentHashMap<>();
     private volatile boolean hasHubAwaitedSites;
 
     RestoreEvidence(String nodeName, LiveTopology topology) {
@@ -27,7 +27,7 @@ final class RestoreEvidence {
         this.topology = topology;
     }
 
-    void addHubReply(String hubName, HubWitness.Reply reply) {
+    void addHubReply(String hubName, CommitIndexStore.Reply reply) {
         repliesByHub.put(hubName, reply);
         if (!reply.isAwaitingSites()) {
             hasHubAwaitedSites = true;
@@ -62,7 +62,7 @@ final class RestoreEvidence {
     IntRanges getReportedSites(RestoreState state) {
         return repliesByHub.values().stream()
                 .filter(reply -> reply.change().equals(state.toLatestChange()))
-                .map(HubWitness.Reply::currentSites)
+                .map(CommitIndexStore.Reply::currentSites)
                 .reduce(IntRanges.EMPTY, IntRanges::union)
                 .intersect(state.unreportedSites());
     }
@@ -73,7 +73,7 @@ final class RestoreEvidence {
         boolean isLogCurrent = findLostChange(state).isEmpty();
         return repliesByHub.values().stream()
                 .filter(reply -> !reply.isRestored())
-                .map(HubWitness.Reply::change)
+                .map(CommitIndexStore.Reply::change)
                 .filter(change -> change.version() > 0
                         && change.version() == newestVersion
                         && (isLogCurrent || !state.coversChange(change)))
@@ -88,8 +88,8 @@ final class RestoreEvidence {
                 .orElseThrow();
     }
 
-    HubWitness.Publication createPublication(RestoreState state) {
-        return new HubWitness.Publication(
+    CommitIndexStore.Publication createPublication(RestoreState state) {
+        return new CommitIndexStore.Publication(
                 state.toLatestChange(),
                 streamChanges()
                         .map(Command.ReportChange::change)

@@ -76,8 +76,7 @@ public final class RestoreService {
 
     /** Starts an epoch with the nodes that an intact hub has, or throws OBJECT_NOT_IN_PREREQUISITE_STATE. */
     public void acceptHubConfiguration() {
-        if (!log.isLost()
-                && (log.isAwaitingWitnesses() || log.findRestoreReason().isEmpty())) {
+        if (!log.isLost() && (log.isAwaitingReports() || log.findRestoreReason().isEmpty())) {
             throw new CarpoolException(
                     ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
                     log.findUnavailableReason().orElse("The query log needs no recovery"));

@@ -3,7 +3,7 @@ package dev.carpool.coordinator.schedule;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.SharingMode;
-import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.WindowPlan;
@@ -36,10 +36,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A window while the hubs execute it. Each attempt starts once its own hubs have opened the window and ends on its
- * own. A fragment or a cover is released when its last attempt is.
+ * own. A fragment or a shared aggregate is released when its last attempt is.
  *
- * <p>A failed hub does not end an attempt. Its sites go to other hubs, which compute the parts that it had not delivered,
- * and the residuals that it was to merge start again elsewhere, on the same plan and version.
+ * <p>A failed hub does not end an attempt. Its sites go to other hubs, which compute the partial results that it had
+ * not delivered, and the residuals that it was to merge start again elsewhere, on the same plan and version.
  */
 final class DispatchedWindow implements Attempt.Execution {
     /** A query whose inputs arrive with an older snapshot runs again at a newer version. */
@@ -73,12 +73,12 @@ final class DispatchedWindow implements Attempt.Execution {
     private final Set<String> informedHubs = new HashSet<>();
 
     private final int[] fragmentUserCounts;
-    private final int[] coverUserCounts;
-    /** The covers with an attempt that did not complete. Their byte counts say nothing about their size. */
-    private final BitSet incompleteCovers = new BitSet();
+    private final int[] sharedAggregateUserCounts;
+    /** The shared aggregates with an attempt that did not complete. Their byte counts say nothing about their size. */
+    private final BitSet incompleteSharedAggregates = new BitSet();
 
     private final List<Integer> releasedFragments = new ArrayList<>();
-    private final List<Integer> releasedCovers = new ArrayList<>();
+    private final List<Integer> releasedSharedAggregates = new ArrayList<>();
     private EventLoop.@Nullable Timer releaseTimer;
     private int pendingReassignmentCount;
 
@@ -127,7 +127,7 @@ final class DispatchedWindow implements Attempt.Execution {
         openRequest = placed.createOpenRequest(context.term);
         siteAssignment = new TreeMap<>(placed.plan.siteAssignment());
         fragmentUserCounts = new int[placed.plan.fragments().size()];
-        coverUserCounts = new int[placed.plan.covers().size()];
+        sharedAggregateUserCounts = new int[placed.plan.sharedAggregates().size()];
     }
 
     void start(List<Attempt> attempts) {
@@ -151,7 +151,7 @@ final class DispatchedWindow implements Attempt.Execution {
         return !hasReplaced(hub) || pendingReassignmentCount > 0 || !informedHubs.containsAll(openedHubs);
     }
 
-    /** Returns the started attempts in which a hub takes part, each with whether it is their merge hub. */
+    /** Returns the started attempts in which a hub takes partial result, each with whether it is their merge hub. */
     Map<Attempt, Boolean> getAttemptsAt(String hub) {
         Map<Attempt, Boolean> isMergedByAttempt = new LinkedHashMap<>();
         runs.forEach((attempt, run) -> {
@@ -214,15 +214,15 @@ final class DispatchedWindow implements Attempt.Execution {
             return;
         }
         for (int fragmentIndex : run.plan.getFragmentIndexes()) {
-            int coverIndex = placed.getCoverIndex(fragmentIndex);
+            int sharedAggregateIndex = placed.getSharedAggregateIndex(fragmentIndex);
             if (attempt.result == null) {
-                incompleteCovers.set(coverIndex);
+                incompleteSharedAggregates.set(sharedAggregateIndex);
             }
             if (--fragmentUserCounts[fragmentIndex] == 0) {
                 releasedFragments.add(fragmentIndex);
             }
-            if (--coverUserCounts[coverIndex] == 0) {
-                releasedCovers.add(coverIndex);
+            if (--sharedAggregateUserCounts[sharedAggregateIndex] == 0) {
+                releasedSharedAggregates.add(sharedAggregateIndex);
             }
         }
         if (runs.isEmpty() || releaseTimer == null) {
@@ -240,9 +240,9 @@ final class DispatchedWindow implements Attempt.Execution {
             List<Integer> fragmentIndexes = Attempt.readsData(slice) ? inputs.next() : List.of();
             for (int fragmentIndex : fragmentIndexes) {
                 fragmentUserCounts[fragmentIndex]++;
-                coverUserCounts[placed.getCoverIndex(fragmentIndex)]++;
+                sharedAggregateUserCounts[placed.getSharedAggregateIndex(fragmentIndex)]++;
             }
-            run.inputs.add(new RunQuery.Input(Cells.getColumns(slice.definition()), fragmentIndexes));
+            run.inputs.add(new RunQuery.Input(AggregateRows.getColumns(slice.definition()), fragmentIndexes));
         }
         runs.put(attempt, run);
         attempt.execution = this;
@@ -304,7 +304,7 @@ final class DispatchedWindow implements Attempt.Execution {
         }
     }
 
-    /** A hub learns of a replacement only once the window is open there, because it requests parts from it at once. */
+    /** A hub learns of a replacement only once the window is open there, because it requests partial results from it at once. */
     private void sendReplacements() {
         if (replacements.isEmpty() || !openingHubs.isEmpty()) {
             return;
@@ -371,14 +371,14 @@ final class DispatchedWindow implements Attempt.Execution {
                 failure -> handleCallFailure(run.mergeHub, failure, run::equals));
     }
 
-    /** The merge hub decides from the actual cells. A query with small estimates saves sending the steps. */
+    /** The merge hub decides from the actual aggregate rows. A query with small estimates saves sending the steps. */
     private RunQuery.@Nullable Partitioning findPartitioning(CompiledQuery compiled, Run run) {
-        long minCellCount = context.options.minPartitionedCells();
+        long minAggregateRowCount = context.options.minPartitionedAggregateRows();
         return compiled.partitioning() == null
                         || (run.hubs.size() < 2 && !compiled.partitioning().gainsOnOneHub())
-                        || run.plan.unsharedBytes() < minCellCount / 4
+                        || run.plan.unsharedBytes() < minAggregateRowCount / 4
                 ? null
-                : new RunQuery.Partitioning(compiled.partitioning(), minCellCount);
+                : new RunQuery.Partitioning(compiled.partitioning(), minAggregateRowCount);
     }
 
     private void failRuns(Predicate<Run> isAffected, Failure failure) {
@@ -395,10 +395,10 @@ final class DispatchedWindow implements Attempt.Execution {
         ReleaseWindow request = new ReleaseWindow(
                 context.term,
                 placed.windowId,
-                List.copyOf(releasedCovers),
+                List.copyOf(releasedSharedAggregates),
                 List.copyOf(releasedFragments),
                 runs.isEmpty());
-        releasedCovers.clear();
+        releasedSharedAggregates.clear();
         releasedFragments.clear();
         Set<String> awaitedHubs = new HashSet<>(openedHubs);
         if (awaitedHubs.isEmpty()) {
@@ -413,20 +413,22 @@ final class DispatchedWindow implements Attempt.Execution {
                 }
             };
             context.calls.send(hub, HubMethods.RELEASE_WINDOW, request, CONTROL_TIMEOUT, onReply, _ -> {
-                request.coverIndexes().forEach(incompleteCovers::set);
+                request.sharedAggregateIndexes().forEach(incompleteSharedAggregates::set);
                 onReply.accept(new ReleaseWindow.Reply(Map.of()));
             });
         }
     }
 
     private void finishRelease(ReleaseWindow request) {
-        for (int coverIndex : request.coverIndexes()) {
-            WindowPlan.Cover cover = placed.plan.covers().get(coverIndex);
-            if (!incompleteCovers.get(coverIndex)
-                    && openedHubs.containsAll(placed.assignSites(cover.slice()).keySet())) {
-                context.planner.observeTransfer(cover, placed.getActualBytes(coverIndex));
+        for (int sharedAggregateIndex : request.sharedAggregateIndexes()) {
+            WindowPlan.SharedAggregate sharedAggregate =
+                    placed.plan.sharedAggregates().get(sharedAggregateIndex);
+            if (!incompleteSharedAggregates.get(sharedAggregateIndex)
+                    && openedHubs.containsAll(
+                            placed.assignSites(sharedAggregate.slice()).keySet())) {
+                context.planner.observeTransfer(sharedAggregate, placed.getActualBytes(sharedAggregateIndex));
             } else {
-                context.planner.forgetCover(cover);
+                context.planner.forgetSharedAggregate(sharedAggregate);
             }
         }
         if (request.isLast()) {

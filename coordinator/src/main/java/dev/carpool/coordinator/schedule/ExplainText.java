@@ -107,7 +107,7 @@ final class ExplainText {
         return lines;
     }
 
-    /** The merge hub decides on the partitioned steps from the actual cells, so only ANALYZE shows them. */
+    /** The merge hub decides on the partitioned steps from the actual aggregate rows, so only ANALYZE shows them. */
     private static List<String> formatSteps(Attempt attempt, RunQuery.@Nullable Completed completed) {
         PartitionedResidual residual = attempt.key.compiled().partitioning();
         if (residual == null || completed == null) {
@@ -121,7 +121,7 @@ final class ExplainText {
                         residual.steps().get(index - attempt.slices.size()).inputs().stream()
                                 .map(PartitionedResidual.Input::fragmentIndex)
                                 .toList(),
-                        profiles.get(index).cellCount()))
+                        profiles.get(index).aggregateRowCount()))
                 .toList();
     }
 
@@ -137,11 +137,14 @@ final class ExplainText {
         List<String> transferLines = new ArrayList<>();
         for (int partIndex : partIndexes) {
             WindowDetail.RollUp part = WindowDetail.describeFragment(window, partIndex);
-            Set<String> coverJoins = findJoinedTables(
-                    window.plan.covers().get(part.transferIndex()).slice().definition());
+            Set<String> sharedAggregateJoins = findJoinedTables(window.plan
+                    .sharedAggregates()
+                    .get(part.transferIndex())
+                    .slice()
+                    .definition());
             Set<String> siteJoins = new TreeSet<>();
             findJoinedTables(slice.definition())
-                    .forEach(table -> (coverJoins.contains(table) ? siteJoins : hubJoins).add(table));
+                    .forEach(table -> (sharedAggregateJoins.contains(table) ? siteJoins : hubJoins).add(table));
             hubs.addAll(part.hubs());
             // The profile is that of all parts together, and is shown with the first.
             transferLines.addAll(formatTransfer(
@@ -162,7 +165,7 @@ final class ExplainText {
                         : String.format(
                                 Locale.ROOT,
                                 " (cells=%d, backbone_bytes=%d)",
-                                profile.cellCount(),
+                                profile.aggregateRowCount(),
                                 profile.backboneBytes())));
         lines.add("       " + SliceText.formatDefinition(slice.definition()));
         lines.add("       Sites: %s; dates: %s"

@@ -13,8 +13,8 @@ final class PendingQuery {
     final QueryStages stages;
     final RetryPolicy retries;
 
-    /** In their order. {@link CrashSuspects} maintains them. */
-    final List<CrashSuspects.Loss> hubLosses = new ArrayList<>();
+    /** In their order. {@link PoisonQueryDetector} maintains them. */
+    final List<PoisonQueryDetector.Loss> hubLosses = new ArrayList<>();
 
     /** The sites that the latest attempt was known to need. */
     volatile IntRanges requiredSites = IntRanges.EMPTY;

@@ -1,11 +1,12 @@
 package dev.carpool.coordinator.schedule;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.query.WindowPlan;
-import dev.carpool.core.query.WindowPlan.Cover;
 import dev.carpool.core.query.WindowPlan.QueryPlan;
+import dev.carpool.core.query.WindowPlan.SharedAggregate;
 import dev.carpool.protocol.OpenWindow;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -35,12 +36,12 @@ final class PlacedWindow {
     private final Map<Long, QueryPlan> queryPlans = new HashMap<>();
     private final Map<Long, List<Long>> memberIds = new HashMap<>();
     private final AtomicLongArray actualBytes;
-    private final BitSet claimedCovers = new BitSet();
+    private final BitSet claimedSharedAggregates = new BitSet();
 
     /**
      * An entry of {@code GET /v1/windows}.
      *
-     * @param transferCount the covers that cross site links; the hubs already hold the others
+     * @param transferCount the shared aggregates that cross site links; the hubs already hold the others
      * @param estimatedUnsharedBytes the transfers if each planned query ran alone, without queries that reused a result
      */
     record Summary(
@@ -50,7 +51,7 @@ final class PlacedWindow {
             int queryCount,
             int distinctQueryCount,
             int fragmentCount,
-            int coverCount,
+            @JsonProperty("cover_count") int sharedAggregateCount,
             long transferCount,
             double planningMs,
             long estimatedBytes,
@@ -66,7 +67,7 @@ final class PlacedWindow {
         planningMs = TimeUnit.NANOSECONDS.toMicros(loop.getNanos() - window.closedAtNanos()) / 1000.0;
         closedAtMs = loop.getEpochMicros() / 1000 - (long) planningMs;
         siteAssignment = new TreeMap<>(plan.siteAssignment());
-        actualBytes = new AtomicLongArray(plan.covers().size());
+        actualBytes = new AtomicLongArray(plan.sharedAggregates().size());
         plan.queries().forEach(query -> queryPlans.put(query.queryId(), query));
         for (Attempt attempt : window.attempts()) {
             memberIds.put(
@@ -91,8 +92,8 @@ final class PlacedWindow {
                 .toList();
     }
 
-    int getCoverIndex(int fragmentIndex) {
-        return plan.fragments().get(fragmentIndex).coverIndex();
+    int getSharedAggregateIndex(int fragmentIndex) {
+        return plan.fragments().get(fragmentIndex).sharedAggregateIndex();
     }
 
     /** Returns the sites of a slice that each hub reads, omitting the hubs that read none. */
@@ -108,8 +109,11 @@ final class PlacedWindow {
     }
 
     OpenWindow createOpenRequest(long term) {
-        List<Cover> covers = plan.covers().stream()
-                .map(cover -> new Cover(cover.slice(), expandQueryIds(cover.queryIds()), cover.estimatedBytes()))
+        List<SharedAggregate> sharedAggregates = plan.sharedAggregates().stream()
+                .map(sharedAggregate -> new SharedAggregate(
+                        sharedAggregate.slice(),
+                        expandQueryIds(sharedAggregate.queryIds()),
+                        sharedAggregate.estimatedBytes()))
                 .toList();
         return new OpenWindow(
                 term,
@@ -117,47 +121,49 @@ final class PlacedWindow {
                 version,
                 isBurst,
                 siteAssignment,
-                new OpenWindow.Plan(covers, plan.fragments(), getQueryIdsByFragment()).encode());
+                new OpenWindow.Plan(sharedAggregates, plan.fragments(), getQueryIdsByFragment()).encode());
     }
 
     private Map<Integer, List<Long>> getQueryIdsByFragment() {
-        BitSet unevenCovers = new BitSet();
+        BitSet unevenSharedAggregates = new BitSet();
         plan.fragments().stream()
                 .filter(fragment -> !fragment.slice()
                         .sites()
-                        .containsAll(
-                                plan.covers().get(fragment.coverIndex()).slice().sites()))
-                .forEach(fragment -> unevenCovers.set(fragment.coverIndex()));
+                        .containsAll(plan.sharedAggregates()
+                                .get(fragment.sharedAggregateIndex())
+                                .slice()
+                                .sites()))
+                .forEach(fragment -> unevenSharedAggregates.set(fragment.sharedAggregateIndex()));
         Map<Integer, List<Long>> queryIds = new HashMap<>();
         for (QueryPlan query : plan.queries()) {
             query.getFragmentIndexes().stream()
-                    .filter(index -> unevenCovers.get(getCoverIndex(index)))
+                    .filter(index -> unevenSharedAggregates.get(getSharedAggregateIndex(index)))
                     .forEach(index -> queryIds.computeIfAbsent(index, _ -> new ArrayList<>())
                             .addAll(expandQueryIds(List.of(query.queryId()))));
         }
         return queryIds;
     }
 
-    /** Returns the estimates of a query's covers that no earlier call has returned. Only the event loop calls it. */
+    /** Returns the estimates of a query's shared aggregates that no earlier call has returned. Only the event loop calls it. */
     long claimEstimatedBytes(long queryId) {
         long byteCount = 0;
         for (int fragmentIndex : getQueryPlan(queryId).getFragmentIndexes()) {
-            int coverIndex = getCoverIndex(fragmentIndex);
-            byteCount += claimedCovers.get(coverIndex)
+            int sharedAggregateIndex = getSharedAggregateIndex(fragmentIndex);
+            byteCount += claimedSharedAggregates.get(sharedAggregateIndex)
                     ? 0
-                    : plan.covers().get(coverIndex).estimatedBytes();
-            claimedCovers.set(coverIndex);
+                    : plan.sharedAggregates().get(sharedAggregateIndex).estimatedBytes();
+            claimedSharedAggregates.set(sharedAggregateIndex);
         }
         return byteCount;
     }
 
-    void addActualBytes(int coverIndex, long byteCount) {
-        actualBytes.addAndGet(coverIndex, byteCount);
+    void addActualBytes(int sharedAggregateIndex, long byteCount) {
+        actualBytes.addAndGet(sharedAggregateIndex, byteCount);
     }
 
-    /** Returns the bytes that crossed site links for a cover. They are known once the cover is released. */
-    long getActualBytes(int coverIndex) {
-        return actualBytes.get(coverIndex);
+    /** Returns the bytes that crossed site links for a shared aggregate. They are known once the shared aggregate is released. */
+    long getActualBytes(int sharedAggregateIndex) {
+        return actualBytes.get(sharedAggregateIndex);
     }
 
     Summary summarize() {
@@ -168,12 +174,15 @@ final class PlacedWindow {
                 queryCount,
                 plan.queries().size(),
                 plan.fragments().size(),
-                plan.covers().size(),
+                plan.sharedAggregates().size(),
                 IntStream.range(0, actualBytes.length())
-                        .filter(index -> plan.covers().get(index).estimatedBytes() > 0 || actualBytes.get(index) > 0)
+                        .filter(index ->
+                                plan.sharedAggregates().get(index).estimatedBytes() > 0 || actualBytes.get(index) > 0)
                         .count(),
                 planningMs,
-                plan.covers().stream().mapToLong(Cover::estimatedBytes).sum(),
+                plan.sharedAggregates().stream()
+                        .mapToLong(SharedAggregate::estimatedBytes)
+                        .sum(),
                 IntStream.range(0, actualBytes.length())
                         .mapToLong(actualBytes::get)
                         .sum(),

@@ -68,16 +68,16 @@ final class PlannerQueue {
                 }));
     }
 
-    void observeTransfer(WindowPlan.Cover cover, long actualBytes) {
-        executor.execute(() -> planner.observeTransfer(cover, actualBytes));
+    void observeTransfer(WindowPlan.SharedAggregate sharedAggregate, long actualBytes) {
+        executor.execute(() -> planner.observeTransfer(sharedAggregate, actualBytes));
     }
 
     void recordOutcome(ReductionAdvisor.Choice choice, boolean isRestricted) {
         executor.execute(() -> advisor.recordOutcome(choice, isRestricted));
     }
 
-    void forgetCover(WindowPlan.Cover cover) {
-        executor.execute(() -> planner.forgetCover(cover));
+    void forgetSharedAggregate(WindowPlan.SharedAggregate sharedAggregate) {
+        executor.execute(() -> planner.forgetSharedAggregate(sharedAggregate));
     }
 
     void rejectDeterminedKeys(AggregateDefinition definition) {

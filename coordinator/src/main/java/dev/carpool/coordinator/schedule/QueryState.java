@@ -22,7 +22,7 @@ sealed interface QueryState {
     /** It needs sites that are unreachable. */
     record WaitingForSites(IntRanges sites) implements QueryState {}
 
-    /** Several hubs have ended while they ran it, so it waits for its turn among the {@link CrashSuspects}. */
+    /** Several hubs have ended while they ran it, so it waits for its turn among the {@link PoisonQueryDetector}. */
     record Suspected() implements QueryState {}
 
     /** It waits for the delay after a failed attempt. */

@@ -32,15 +32,15 @@ final class QueryTracker {
     private final EventLoop loop;
     private final HubMonitor monitor;
     private final VersionSequence versions;
-    private final WindowGatherer gatherer;
+    private final QueryBatcher batcher;
     private final KeyReader keyReader;
-    private final RunTakeover takeover;
+    private final ExecutionRecovery executionRecovery;
     private final CopyBarriers copyBarriers;
     private final MeterRegistry metrics;
     private final RetryPolicy.Context retryContext;
     private final AttemptTable attempts;
     private final RawRowQuota rawRowQuota;
-    private final CrashSuspects suspects;
+    private final PoisonQueryDetector poisonQueryDetector;
     private final LargeResultSlots largeResultSlots = new LargeResultSlots();
     private final AtomicLong answerCount = new AtomicLong();
     private final AtomicLong unsharedBytes = new AtomicLong();
@@ -50,24 +50,24 @@ final class QueryTracker {
             RetryPolicy.Context context,
             Membership membership,
             HubMonitor monitor,
-            WindowGatherer gatherer,
+            QueryBatcher batcher,
             KeyReader keyReader,
-            RunTakeover takeover,
+            ExecutionRecovery executionRecovery,
             CopyBarriers copyBarriers,
             MeterRegistry metrics) {
         this.metrics = metrics;
         this.membership = membership;
         this.monitor = monitor;
-        this.gatherer = gatherer;
+        this.batcher = batcher;
         this.keyReader = keyReader;
-        this.takeover = takeover;
+        this.executionRecovery = executionRecovery;
         this.copyBarriers = copyBarriers;
         retryContext = context;
         loop = context.loop();
         versions = context.versions();
         attempts = new AttemptTable(loop, context.sharing(), versions);
         rawRowQuota = new RawRowQuota(loop);
-        suspects = new CrashSuspects(loop, monitor);
+        poisonQueryDetector = new PoisonQueryDetector(loop, monitor);
     }
 
     void submit(PendingQuery query) {
@@ -112,17 +112,17 @@ final class QueryTracker {
     /** An earlier leader's runs start again, because this leader does not have their plans. */
     void handleHubFailure(String hub) {
         attempts.forgetResults(hub);
-        takeover.getAttempts().forEach(this::restartAttempt);
+        executionRecovery.getAttempts().forEach(this::restartAttempt);
     }
 
     /** Starts the attempts again that a lost hub makes suspects. The map tells which of them the hub was to merge. */
     void recordHubLoss(String hub, Map<Attempt, Boolean> isMergedByAttempt) {
-        suspects.recordLoss(hub, isMergedByAttempt).forEach(this::restartAttempt);
+        poisonQueryDetector.recordLoss(hub, isMergedByAttempt).forEach(this::restartAttempt);
     }
 
     /** The owner calls it periodically. */
     void releaseSuspects() {
-        suspects.releaseQueries(this::gatherQuery, (query, error) -> {
+        poisonQueryDetector.releaseQueries(this::gatherQuery, (query, error) -> {
             LOG.warn("A query has ended several hubs: query_id={}", query.request.queryId());
             finishQuery(query);
             query.outcome.completeExceptionally(error);
@@ -138,7 +138,8 @@ final class QueryTracker {
                 query.stages.discardKeys();
             }
             // An EXPLAIN starts again, because its stage ends with a plan, which an inherited run lacks.
-            takeover.takeRun(query.request.queryId(), membership)
+            executionRecovery
+                    .takeRun(query.request.queryId(), membership)
                     .filter(_ -> query.stages.getCurrent().purpose() instanceof Stage.Answer)
                     .ifPresentOrElse(run -> awaitEarlierRun(query, run), () -> planned.add(query));
         }
@@ -267,11 +268,11 @@ final class QueryTracker {
         query.stages.addSlotWait();
     }
 
-    private void awaitEarlierRun(PendingQuery query, RunTakeover.HubRun found) {
+    private void awaitEarlierRun(PendingQuery query, ExecutionRecovery.HubRun found) {
         Attempt attempt = attempts.add(createKey(query, found.run().version()), query.request.queryId(), membership);
         attempt.members.add(query);
         query.transitionTo(new QueryState.Running(attempt));
-        takeover.awaitRun(
+        executionRecovery.awaitRun(
                 attempt,
                 found,
                 (_, completed, resultId, sentAtNanos) -> {
@@ -329,7 +330,7 @@ final class QueryTracker {
             }
             query.stages.finishCurrent();
         }
-        if (suspects.holdIfSuspect(query)) {
+        if (poisonQueryDetector.holdIfSuspect(query)) {
             query.transitionTo(new QueryState.Suspected());
         } else {
             gatherQuery(query);
@@ -338,7 +339,7 @@ final class QueryTracker {
 
     private void gatherQuery(PendingQuery query) {
         query.transitionTo(new QueryState.Gathering());
-        gatherer.add(query);
+        batcher.add(query);
     }
 
     private void completeStage(PendingQuery query, Attempt attempt, ResultHandle result) {
@@ -424,9 +425,9 @@ final class QueryTracker {
             return;
         }
         query.transitionTo(new QueryState.Finished());
-        gatherer.remove(query);
+        batcher.remove(query);
         rawRowQuota.removeQuery(query);
-        suspects.removeQuery(query);
+        poisonQueryDetector.removeQuery(query);
         largeResultSlots.release(query).ifPresent(this::startStage);
         if (state instanceof QueryState.Running(Attempt attempt)
                 && attempt.members.remove(query)

@@ -25,7 +25,7 @@ record SchedulerOptions(
         Duration maxSiteClockSkew,
 
         long minReductionBytes,
-        long minPartitionedCells,
+        long minPartitionedAggregateRows,
         TransferLimit transferLimit) {
     static SchedulerOptions from(Settings settings) {
         SharingMode sharing = settings.get(ClusterSettings.SHARING);
@@ -40,7 +40,7 @@ record SchedulerOptions(
                 settings.get(ClusterSettings.QUERY_MAX_CLOCK_SKEW),
                 settings.get(ClusterSettings.SITE_MAX_CLOCK_SKEW),
                 settings.get(ClusterSettings.PLANNER_MIN_REDUCTION_BYTES),
-                settings.get(ClusterSettings.HUB_MIN_PARTITIONED_CELLS),
+                settings.get(ClusterSettings.HUB_MIN_PARTITIONED_AGGREGATE_ROWS),
                 TransferLimit.from(settings));
     }
 }

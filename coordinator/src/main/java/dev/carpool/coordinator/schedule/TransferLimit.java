@@ -3,7 +3,7 @@ package dev.carpool.coordinator.schedule;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.SqlText;
 import dev.carpool.core.aggregate.AggregateDefinition;
-import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Fragment;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.aggregate.Source;
@@ -84,7 +84,7 @@ record TransferLimit(long maxSiteMib, long maxFragmentMib, long maxResultMib) {
         String sql = """
                 SELECT CASE WHEN sum(%1$s) > %2$d THEN error('%3$s: The result would have ' || sum(%1$s) \
                 || ' rows, and exceed result.max_mib=%4$d; add a filter, an aggregate or a LIMIT') ELSE '' END FROM %5$s""".formatted(
-                        Cells.ROW_COUNT.name(),
+                        AggregateRows.ROW_COUNT.name(),
                         (maxResultMib << 20)
                                 / ResultPage.VALUE_OVERHEAD_BYTES
                                 / query.columns().size(),

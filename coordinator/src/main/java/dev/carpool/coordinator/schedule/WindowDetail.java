@@ -16,7 +16,7 @@ record WindowDetail(
         List<RollUp> fragments,
         List<Query> queries,
         List<String> reusedQueryIds) {
-    /** A cover, which each of its sites scans, aggregates and sends to one of {@code hubs}. */
+    /** A shared aggregate, which each of its sites scans, aggregates and sends to one of {@code hubs}. */
     record Transfer(
             int index,
             String definition,
@@ -37,7 +37,7 @@ record WindowDetail(
         WindowPlan plan = window.plan;
         return new WindowDetail(
                 window.summarize(),
-                IntStream.range(0, plan.covers().size())
+                IntStream.range(0, plan.sharedAggregates().size())
                         .mapToObj(index -> describeTransfer(window, index))
                         .toList(),
                 IntStream.range(0, plan.fragments().size())
@@ -53,25 +53,26 @@ record WindowDetail(
                 window.reusedQueryIds.stream().map(String::valueOf).toList());
     }
 
-    static Transfer describeTransfer(PlacedWindow window, int coverIndex) {
-        WindowPlan.Cover cover = window.plan.covers().get(coverIndex);
-        Slice slice = cover.slice();
+    static Transfer describeTransfer(PlacedWindow window, int sharedAggregateIndex) {
+        WindowPlan.SharedAggregate sharedAggregate =
+                window.plan.sharedAggregates().get(sharedAggregateIndex);
+        Slice slice = sharedAggregate.slice();
         return new Transfer(
-                coverIndex,
+                sharedAggregateIndex,
                 SliceText.formatDefinition(slice.definition()),
                 SliceText.formatSites(slice.sites()),
                 SliceText.formatDates(slice, window.catalog),
                 List.copyOf(window.assignSites(slice).keySet()),
-                formatQueryIds(window, cover.queryIds()),
-                cover.estimatedBytes(),
-                window.getActualBytes(coverIndex));
+                formatQueryIds(window, sharedAggregate.queryIds()),
+                sharedAggregate.estimatedBytes(),
+                window.getActualBytes(sharedAggregateIndex));
     }
 
     static RollUp describeFragment(PlacedWindow window, int fragmentIndex) {
         Slice slice = window.plan.fragments().get(fragmentIndex).slice();
         return new RollUp(
                 fragmentIndex,
-                window.getCoverIndex(fragmentIndex),
+                window.getSharedAggregateIndex(fragmentIndex),
                 SliceText.formatDefinition(slice.definition()),
                 SliceText.formatSites(slice.sites()),
                 SliceText.formatDates(slice, window.catalog),

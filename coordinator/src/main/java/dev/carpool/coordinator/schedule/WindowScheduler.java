@@ -47,10 +47,10 @@ final class WindowScheduler implements QueryScheduler {
     private final HubMonitor monitor;
     private final VersionSequence versions;
     private final CopyBarriers copyBarriers;
-    private final WindowGatherer gatherer;
+    private final QueryBatcher batcher;
     private final QueryTracker tracker;
     private final UserLoads loads;
-    private final RunTakeover takeover;
+    private final ExecutionRecovery executionRecovery;
     private final VersionAnnouncer announcer;
     private final SliceResolver resolver;
     private final Catalog catalog;
@@ -101,17 +101,17 @@ final class WindowScheduler implements QueryScheduler {
         versions.observeCommit(membership.getSitesVersion());
         copyBarriers = new CopyBarriers(loop, calls, monitor, versions, environment.copyLog);
         loads = new UserLoads(options.maxRunningQueries());
-        gatherer = new WindowGatherer(loop, options, loads, this::closeWindowIfDue);
+        batcher = new QueryBatcher(loop, options, loads, this::closeWindowIfDue);
         catalog = planner.getCatalog();
         this.planner = new PlannerQueue(loop, environment.plannerExecutor, planner, options);
-        takeover = new RunTakeover(term, loop, calls);
+        executionRecovery = new ExecutionRecovery(term, loop, calls);
         tracker = new QueryTracker(
                 new RetryPolicy.Context(loop, monitor.getOutages(), versions, options.sharing()),
                 membership,
                 monitor,
-                gatherer,
+                batcher,
                 new KeyReader(calls, this.planner),
-                takeover,
+                executionRecovery,
                 copyBarriers,
                 environment.metrics);
         resolver = new SliceResolver(loop, calls, monitor, versions, tracker::getMembership, this::recordHubLoss);
@@ -124,7 +124,7 @@ final class WindowScheduler implements QueryScheduler {
         nextWindowId = loop.getEpochMicros();
         loop.execute(() -> {
             monitor.start();
-            takeover.listRuns(topology);
+            executionRecovery.listRuns(topology);
             runTick();
         });
     }
@@ -144,7 +144,7 @@ final class WindowScheduler implements QueryScheduler {
 
     @Override
     public void expectRecoveredQueries() {
-        loop.execute(gatherer::shortenNextWindow);
+        loop.execute(batcher::shortenNextWindow);
     }
 
     @Override
@@ -229,15 +229,15 @@ final class WindowScheduler implements QueryScheduler {
 
     /** A due window keeps gathering while the planner is busy, no hub is live or too many attempts are running. */
     private void closeWindowIfDue() {
-        if (gatherer.isEmpty() || !monitor.isReady() || !takeover.isReady()) {
+        if (batcher.isEmpty() || !monitor.isReady() || !executionRecovery.isReady()) {
             return;
         }
-        startWindows(gatherer.takeQueriesWithoutFragments(tracker.getRunningAttemptCount()));
+        startWindows(batcher.takeQueriesWithoutFragments(tracker.getRunningAttemptCount()));
         if (!planner.isBusy() && !monitor.awaitStatistics()) {
-            startWindows(gatherer.takeDueQueries(false, tracker.getRunningAttemptCount()));
-            startWindows(gatherer.takeDueQueries(true, tracker.getRunningAttemptCount()));
+            startWindows(batcher.takeDueQueries(false, tracker.getRunningAttemptCount()));
+            startWindows(batcher.takeDueQueries(true, tracker.getRunningAttemptCount()));
             startWindows(
-                    gatherer.takeEarly(tracker.getRawRowQuota().getAwaitedQueries(), tracker.getRunningAttemptCount()));
+                    batcher.takeEarly(tracker.getRawRowQuota().getAwaitedQueries(), tracker.getRunningAttemptCount()));
         }
     }
 
@@ -310,7 +310,7 @@ final class WindowScheduler implements QueryScheduler {
                 result -> {
                     result.decisions().forEach(tracker::applyDecision);
                     result.plan().ifPresent(plan -> {
-                        gatherer.observePlan(plan);
+                        batcher.observePlan(plan);
                         dispatchWindow(
                                 window.withAttempts(window.attempts().stream()
                                         .filter(attempt -> !result.decisions().containsKey(attempt))
@@ -379,8 +379,8 @@ final class WindowScheduler implements QueryScheduler {
     private void failRun(PlacedWindow placed, Attempt attempt, Failure failure) {
         if (failure.code() == ErrorCode.CHECK_VIOLATION && failure.fragmentIndex() != Failure.NO_FRAGMENT) {
             planner.rejectDeterminedKeys(placed.plan
-                    .covers()
-                    .get(placed.getCoverIndex(failure.fragmentIndex()))
+                    .sharedAggregates()
+                    .get(placed.getSharedAggregateIndex(failure.fragmentIndex()))
                     .slice()
                     .definition());
         }
@@ -395,7 +395,8 @@ final class WindowScheduler implements QueryScheduler {
                     .map(window -> window.placed.windowId);
             return new Heartbeat(
                     term,
-                    Stream.concat(windowIds, takeover.streamWindowIds()).toList(),
+                    Stream.concat(windowIds, executionRecovery.streamWindowIds())
+                            .toList(),
                     nextWindowId,
                     announcer.getAnnouncedVersion(),
                     announcer.getSites(hub),

@@ -11,7 +11,7 @@ import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.Role;
 import dev.carpool.core.config.Settings;
 import dev.carpool.core.config.Topology;
-import dev.carpool.protocol.HubWitness;
+import dev.carpool.protocol.CommitIndexStore;
 import dev.carpool.transport.security.CertificateAuthority;
 import java.io.File;
 import java.io.IOException;
@@ -50,7 +50,7 @@ class QueryLogTest {
         };
         NodeConfig config = createConfig();
         try (QueryLog log = QueryLog.start(config, new LiveTopology(config), listener)) {
-            log.addCommitMark("hub-1", 1, HubWitness.Marks.NONE, false);
+            log.addCommitMark("hub-1", 1, CommitIndexStore.Marks.NONE, false);
             while (!snapshotFiles.isDone()) {
                 var _ = log.append(new Command.Barrier());
                 Thread.sleep(20);

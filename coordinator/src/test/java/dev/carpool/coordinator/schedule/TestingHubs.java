@@ -20,7 +20,7 @@ import dev.carpool.protocol.HubCaller;
 import dev.carpool.protocol.LinkTraffic;
 import dev.carpool.protocol.ListRuns;
 import dev.carpool.protocol.OpenWindow;
-import dev.carpool.protocol.Part;
+import dev.carpool.protocol.PartialResult;
 import dev.carpool.protocol.ProbeSite;
 import dev.carpool.protocol.ReassignSites;
 import dev.carpool.protocol.ReleaseWindow;
@@ -134,7 +134,7 @@ final class TestingHubs implements HubCaller {
         final OpenWindow request;
         final OpenWindow.Plan plan;
         final long openedAtNanos;
-        final Set<Integer> releasedCovers = new HashSet<>();
+        final Set<Integer> releasedSharedAggregates = new HashSet<>();
         final Set<Integer> releasedFragments = new HashSet<>();
         final Map<String, Map<String, IntRanges>> replacements = new HashMap<>();
         final Map<String, Run> runs = new TreeMap<>();
@@ -145,10 +145,10 @@ final class TestingHubs implements HubCaller {
             plan = request.decodePlan();
         }
 
-        List<Part> getParts(RunQuery.Input input) {
+        List<PartialResult> getParts(RunQuery.Input input) {
             return input.fragmentIndexes().stream()
                     .flatMap(index -> splitPart(
-                            new Part(
+                            new PartialResult(
                                     "",
                                     index,
                                     plan.fragments().get(index).slice().sites(),
@@ -157,7 +157,7 @@ final class TestingHubs implements HubCaller {
                     .toList();
         }
 
-        private Stream<Part> splitPart(Part whole, Map<String, IntRanges> assignment) {
+        private Stream<PartialResult> splitPart(PartialResult whole, Map<String, IntRanges> assignment) {
             return whole.splitAmong(assignment).stream()
                     .flatMap(part -> replacements.containsKey(part.hub())
                             ? splitPart(part, replacements.get(part.hub()))
@@ -386,7 +386,7 @@ final class TestingHubs implements HubCaller {
             case ReleaseWindow release -> {
                 checkTerm(hub, release.term());
                 HubWindow window = getWindow(hub, release.term(), release.windowId());
-                window.releasedCovers.addAll(release.coverIndexes());
+                window.releasedSharedAggregates.addAll(release.sharedAggregateIndexes());
                 window.releasedFragments.addAll(release.fragmentIndexes());
                 if (release.isLast()) {
                     hub.windows.remove(release.windowId());
@@ -502,7 +502,7 @@ final class TestingHubs implements HubCaller {
                     .toList();
             List<String> sources = request.inputs().stream()
                     .flatMap(input -> window.getParts(input).stream())
-                    .map(Part::hub)
+                    .map(PartialResult::hub)
                     .toList();
             boolean isPaused = Stream.concat(
                                     sources.stream(),
@@ -537,19 +537,20 @@ final class TestingHubs implements HubCaller {
         for (RunQuery.Input input : run.inputs()) {
             List<Integer> sites = new ArrayList<>();
             Map<Integer, IntRanges> datesBySite = new HashMap<>();
-            for (Part part : mergeWindow.getParts(input)) {
+            for (PartialResult part : mergeWindow.getParts(input)) {
                 HubWindow window = getWindow(hubs.get(part.hub()), run.term(), run.windowId());
                 WindowPlan.FragmentPlan fragment = window.plan.fragments().get(part.fragmentIndex());
-                WindowPlan.Cover cover = window.plan.covers().get(fragment.coverIndex());
+                WindowPlan.SharedAggregate sharedAggregate =
+                        window.plan.sharedAggregates().get(fragment.sharedAggregateIndex());
                 if (window.releasedFragments.contains(part.fragmentIndex())
-                        || window.releasedCovers.contains(fragment.coverIndex())) {
+                        || window.releasedSharedAggregates.contains(fragment.sharedAggregateIndex())) {
                     // A running attempt that sees this reports an error that the simulation does not accept.
                     throw new CarpoolException(ErrorCode.INTERNAL_ERROR, "Fragment or cover was released");
                 }
                 if (version < hubs.get(part.hub()).referenceBaseVersion) {
                     throw new CarpoolException(ErrorCode.SNAPSHOT_TOO_OLD, "Reference tables lack version=" + version);
                 }
-                if (!cover.slice().definition().determinedKeys().isEmpty()) {
+                if (!sharedAggregate.slice().definition().determinedKeys().isEmpty()) {
                     violationCount++;
                     return new RunQuery.Failed(
                             Failure.of(ErrorCode.CHECK_VIOLATION, "violation").withFragmentIndex(part.fragmentIndex()));

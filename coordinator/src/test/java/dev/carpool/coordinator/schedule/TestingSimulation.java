@@ -8,7 +8,7 @@ import dev.carpool.coordinator.schedule.QueryScheduler.ScheduledQuery;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
-import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Fragment;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
@@ -133,7 +133,8 @@ final class TestingSimulation {
     static CompiledQuery createQuery(String residualSql, Sites sites, String key) {
         AggregateDefinition definition = new AggregateDefinition(
                 new Source.Table("facts"), List.of(), List.of(new Column(key, SqlType.INTEGER)), List.of());
-        Expression filter = Expressions.isNotNull(new Lookup("stores", "region", List.of(Cells.SITE), SqlType.INTEGER));
+        Expression filter =
+                Expressions.isNotNull(new Lookup("stores", "region", List.of(AggregateRows.SITE), SqlType.INTEGER));
         Fragment fragment = new Fragment(
                 definition,
                 sites == Sites.FILTERED ? List.of(filter) : List.of(),

@@ -261,7 +261,7 @@ class WindowSchedulerTest {
         assertThat(oversized.getError().getCode()).isEqualTo(ErrorCode.PROGRAM_LIMIT_EXCEEDED);
         assertThat(other.outcome).isCompleted();
         assertThat(limited.scheduler.getWindows(0))
-                .allSatisfy(window -> assertThat(window.coverCount()).isZero());
+                .allSatisfy(window -> assertThat(window.sharedAggregateCount()).isZero());
     }
 
     @Test

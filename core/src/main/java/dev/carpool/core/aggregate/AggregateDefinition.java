@@ -14,9 +14,9 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * {@code SELECT keys, count(*), measures FROM source WHERE predicate GROUP BY keys}, without a cell for an empty group.
+ * {@code SELECT keys, count(*), measures FROM source WHERE predicate GROUP BY keys}, without an aggregate row for an empty group.
  * No expression in it can fail, so one query's error never reaches another that shares the scan. The lists are distinct
- * and in canonical order, so equal definitions are {@code equals}. {@link Cells} names the output columns.
+ * and in canonical order, so equal definitions are {@code equals}. {@link AggregateRows} names the output columns.
  *
  * @param predicate conjuncts
  * @param determinedKeys the keys that the arguments of each COUNT_DISTINCT measure determine within a site, so that the
@@ -63,7 +63,7 @@ public record AggregateDefinition(
                         .apply(table.name())
                         .addAll(streamExpressions()
                                 .flatMap(Expressions::streamColumns)
-                                .filter(column -> !column.equals(Cells.SITE))
+                                .filter(column -> !column.equals(AggregateRows.SITE))
                                 .map(Expression.Column::name)
                                 .toList());
             case Source.Derived derived ->

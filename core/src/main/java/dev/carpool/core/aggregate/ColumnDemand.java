@@ -20,7 +20,7 @@ import java.util.stream.Collectors;
  * The columns of site tables from which a hub can compute a definition without the site.
  *
  * @param tables empty if a hub cannot compute the definition from columns
- * @param isSeparableByDate whether the cells of disjoint dates add up, so that columns may supply some dates only
+ * @param isSeparableByDate whether the aggregate rows of disjoint dates add up, so that columns may supply some dates only
  */
 public record ColumnDemand(List<TableDemand> tables, boolean isSeparableByDate) {
     /**

@@ -9,7 +9,7 @@ import java.util.List;
  * The part of a query that reads site tables. It becomes a {@link Slice} once its filters are evaluated on the
  * reference tables of a snapshot.
  *
- * @param siteFilter conjuncts over {@link Cells#SITE} and reference tables only
+ * @param siteFilter conjuncts over {@link AggregateRows#SITE} and reference tables only
  * @param dates the range given by constant bounds on the source table's date column
  * @param dateFilter conjuncts over the date column and reference tables only. If any is not a {@link DateBound}, then
  *     one of them rejects every date

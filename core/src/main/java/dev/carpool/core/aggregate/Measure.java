@@ -8,7 +8,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
- * A partial aggregate. The row count is part of every cell, and is not a measure.
+ * A partial aggregate. The row count is part of every aggregate row, and is not a measure.
  *
  * @param arguments one expression; none for COUNT; one or more for COUNT_DISTINCT
  * @param filter conjuncts that select the rows, as in a FILTER clause
@@ -47,7 +47,7 @@ public record Measure(Kind kind, List<Expression> arguments, List<Expression> fi
         };
     }
 
-    /** Returns whether signed cells maintain this measure under inserts and deletes. */
+    /** Returns whether signed aggregate rows maintain this measure under inserts and deletes. */
     public boolean isAdditive() {
         return kind == Kind.SUM || kind == Kind.COUNT;
     }

@@ -15,8 +15,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The computation of a target aggregate from an input: source rows, signed source rows, or the cells of a covering
- * aggregate. The expressions are over the input's columns, {@link Cells#SITE} and lookups. The caller restricts the
+ * The computation of a target aggregate from an input: source rows, signed source rows, or the aggregate rows of a covering
+ * aggregate. The expressions are over the input's columns, {@link AggregateRows#SITE} and lookups. The caller restricts the
  * input to the target's sites and dates.
  *
  * @param weight the number of source rows that an input row stands for; null for 1
@@ -48,23 +48,24 @@ public record Rollup(
         return new Rollup(target, target.predicate(), target.keys(), weight, terms);
     }
 
-    /** Returns the computation of target from the cells of cover, if cover holds enough information. */
-    public static Optional<Rollup> fromCells(AggregateDefinition cover, AggregateDefinition target, Catalog catalog) {
-        return new CoverMatcher(cover, target, catalog).match();
+    /** Returns the computation of target from the rows of sharedAggregate, if that holds enough information. */
+    public static Optional<Rollup> fromAggregateRows(
+            AggregateDefinition sharedAggregate, AggregateDefinition target, Catalog catalog) {
+        return new SharedAggregateMatcher(sharedAggregate, target, catalog).match();
     }
 
-    /** Combines the cells of a definition that have equal keys. It adds their distinct counts. */
-    public static Rollup fromOwnCells(AggregateDefinition definition) {
+    /** Combines the aggregate rows of a definition that have equal keys. It adds their distinct counts. */
+    public static Rollup fromOwnAggregateRows(AggregateDefinition definition) {
         return new Rollup(
                 definition,
                 List.of(),
-                List.copyOf(Cells.getColumns(definition)
+                List.copyOf(AggregateRows.getColumns(definition)
                         .subList(0, definition.keys().size())),
-                Cells.ROW_COUNT,
+                AggregateRows.ROW_COUNT,
                 IntStream.range(0, definition.measures().size())
                         .mapToObj(index -> new Term(
                                 definition.measures().get(index).kind(),
-                                Cells.getMeasureColumn(definition, index),
+                                AggregateRows.getMeasureColumn(definition, index),
                                 List.of(),
                                 List.of()))
                         .toList());
@@ -77,14 +78,14 @@ public record Rollup(
                 terms.stream().flatMap(term -> Stream.concat(term.arguments().stream(), term.filter().stream())));
     }
 
-    /** Returns whether a hub can evaluate an expression on cells with these keys. */
+    /** Returns whether a hub can evaluate an expression on aggregate rows with these keys. */
     public static boolean isComputable(Expression expression, Collection<Expression> keys, Catalog catalog) {
-        return CoverMatcher.isComputable(expression, keys, catalog);
+        return SharedAggregateMatcher.isComputable(expression, keys, catalog);
     }
 
     /**
-     * Returns a SELECT with the columns of {@link Cells}. The result is right for signed input only if the target is
-     * additive. It can contain cells with a row count of 0, which a delta keeps and an answer drops.
+     * Returns a SELECT with the columns of {@link AggregateRows}. The result is right for signed input only if the target is
+     * additive. It can contain aggregate rows with a row count of 0, which a delta keeps and an answer drops.
      *
      * @param inputSql a relation that is valid after FROM
      * @param tableSql maps a looked-up table to its relation at the snapshot
@@ -96,9 +97,9 @@ public record Rollup(
             outputs.add(joins.toSql(keys.get(index)) + " AS k" + index);
         }
         Term rowCount = new Term(Measure.Kind.COUNT, null, List.of(), List.of());
-        outputs.add(toTermSql(rowCount, Cells.ROW_COUNT, joins));
+        outputs.add(toTermSql(rowCount, AggregateRows.ROW_COUNT, joins));
         for (int index = 0; index < terms.size(); index++) {
-            outputs.add(toTermSql(terms.get(index), Cells.getMeasureColumn(target, index), joins));
+            outputs.add(toTermSql(terms.get(index), AggregateRows.getMeasureColumn(target, index), joins));
         }
         String where = " WHERE " + joins.toConjunctionSql(predicate);
         String groupBy = keys.isEmpty()
@@ -138,8 +139,8 @@ public record Rollup(
                 }
                 function = "count(DISTINCT ";
                 arguments.forEach(argument -> filter.add(Expressions.isNotNull(argument)));
-                // Source rows belong to one site; cells may belong to several.
-                yield Stream.concat(Stream.ofNullable(weight == null ? null : Cells.SITE), arguments.stream())
+                // Source rows belong to one site; aggregate rows may belong to several.
+                yield Stream.concat(Stream.ofNullable(weight == null ? null : AggregateRows.SITE), arguments.stream())
                         .map(joins::toSql)
                         .collect(Collectors.joining(", ", "(", ")"));
             }

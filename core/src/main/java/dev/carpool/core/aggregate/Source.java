@@ -25,7 +25,7 @@ public sealed interface Source {
         };
     }
 
-    /** Returns the column by which a definition must group, so that its cells can be selected by date. */
+    /** Returns the column by which a definition must group, so that its aggregate rows can be selected by date. */
     default Optional<Column> findDateColumn(Catalog catalog) {
         boolean hasDate = !(this instanceof Derived derived)
                 || (derived.datedInput() != null
@@ -52,7 +52,8 @@ public sealed interface Source {
     }
 
     /**
-     * A site-local query as {@code SELECT outputs FROM cells WHERE conjuncts}, over one site's cells of a definition.
+     * A site-local query as {@code SELECT outputs FROM aggregate rows WHERE conjuncts}, over one site's aggregate rows
+     * of a definition.
      *
      * @param definition reads a {@link Table}
      */
@@ -70,7 +71,7 @@ public sealed interface Source {
         public static final Structure UNKNOWN = new Structure(null, List.of());
     }
 
-    /** A site table. Its columns keep their names, except that the site column is {@link Cells#SITE}. */
+    /** A site table. Its columns keep their names, except that the site column is {@link AggregateRows#SITE}. */
     record Table(String name) implements Source {}
 
     /**
@@ -78,7 +79,7 @@ public sealed interface Source {
      * cannot fail.
      *
      * @param sql a DuckDB SELECT without top-level WITH that reads site and reference tables by their quoted names
-     * @param columns names for the output of {@code sql}, by position; {@link Cells#SITE} is available in addition
+     * @param columns names for the output of {@code sql}, by position; {@link AggregateRows#SITE} is available in addition
      * @param inputs the columns that {@code sql} reads, by table name
      * @param datedInput null if the dates of a slice do not apply
      * @param maxRowCount the most rows that sql returns at one site, for estimates; Long.MAX_VALUE if it has no limit

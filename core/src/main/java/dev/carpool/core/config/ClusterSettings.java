@@ -117,7 +117,7 @@ public final class ClusterSettings {
     public static final Setting<Long> HUB_POOL_MIB =
             define("hub.pool_mib", ofMebibytes(1), "half the heap", _ -> getHeapMib() / 2);
     public static final Setting<Long> HUB_MAX_FRAGMENT_MIB = define("hub.max_fragment_mib", ofMebibytes(0), "512");
-    public static final Setting<Integer> HUB_MIN_PARTITIONED_CELLS =
+    public static final Setting<Integer> HUB_MIN_PARTITIONED_AGGREGATE_ROWS =
             define("hub.min_partitioned_cells", ofInteger(0), "2000000");
     public static final Setting<Duration> HUB_HIGH_WATER_INTERVAL =
             define("hub.high_water_interval_s", ofSeconds(1), "20");

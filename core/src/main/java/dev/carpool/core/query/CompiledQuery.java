@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * A query as fragments and a residual query over their outputs.
  *
  * <p>The residual is DuckDB SQL: a SELECT that may be preceded by a WITH clause of the executor's. It reads reference
- * tables by their quoted names, and fragment {@code i} as {@link #getFragmentName}, with the columns of {@link Cells}.
+ * tables by their quoted names, and fragment {@code i} as {@link #getFragmentName}, with the columns of {@link AggregateRows}.
  * A fragment's rows are partial: several rows may have the same keys, and each has a positive row count.
  *
  * @param residualSql returns one VARCHAR per column, in PostgreSQL's text format and in the answer's order

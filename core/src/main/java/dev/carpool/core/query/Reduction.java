@@ -1,7 +1,7 @@
 package dev.carpool.core.query;
 
 import dev.carpool.core.aggregate.AggregateDefinition;
-import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Fragment;
 import dev.carpool.core.expression.Expression;
 import java.util.ArrayList;
@@ -73,7 +73,7 @@ public record Reduction(
                     fragment.dates().intersect(keys.toDates()),
                     fragment.dateFilter());
         }
-        if (key.equals(Cells.SITE)) {
+        if (key.equals(AggregateRows.SITE)) {
             return new Fragment(
                     definition,
                     append(fragment.siteFilter(), keys.toConjunct(key, Integer.MAX_VALUE)),

@@ -6,13 +6,14 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The placed global plan of one window. Sites scan, filter and aggregate the covers. Each site's hub rolls the covers
- * up into fragments. A query's merge hub gathers the fragments' cells and runs the residual.
+ * The placed global plan of one window. Sites scan, filter and aggregate the shared aggregates. Each site's hub rolls
+ * the shared aggregates up into fragments. A query's merge hub gathers the fragments' aggregate rows and runs the
+ * residual.
  *
  * @param siteAssignment the sites that each hub reads, by hub name
  */
 public record WindowPlan(
-        List<Cover> covers,
+        List<SharedAggregate> sharedAggregates,
         List<FragmentPlan> fragments,
         List<QueryPlan> queries,
         Map<String, IntRanges> siteAssignment) {
@@ -24,23 +25,23 @@ public record WindowPlan(
      * @param queryIds the queries that it serves
      * @param estimatedBytes the compressed bytes, over all sites, that the hubs do not hold yet
      */
-    public record Cover(Slice slice, List<Long> queryIds, long estimatedBytes) {}
+    public record SharedAggregate(Slice slice, List<Long> queryIds, long estimatedBytes) {}
 
     /**
-     * A distinct fragment, or those of its sites and dates that one cover serves. Lookups that are not keys of the cover
-     * are joined at the hubs.
+     * A distinct fragment, or those of its sites and dates that one shared aggregate serves. Lookups that are not keys
+     * of the shared aggregate are joined at the hubs.
      *
      * @param queryCount the number of queries that read it
      * @param unsharedBytesPerSite the estimated bytes that one of them would transfer from a site without sharing
      */
-    public record FragmentPlan(Slice slice, int coverIndex, int queryCount, long unsharedBytesPerSite) {
-        public FragmentPlan(Slice slice, int coverIndex) {
-            this(slice, coverIndex, 1, 0);
+    public record FragmentPlan(Slice slice, int sharedAggregateIndex, int queryCount, long unsharedBytesPerSite) {
+        public FragmentPlan(Slice slice, int sharedAggregateIndex) {
+            this(slice, sharedAggregateIndex, 1, 0);
         }
 
         /** Returns this fragment on other sites or dates. */
         public FragmentPlan withSlice(Slice newSlice) {
-            return new FragmentPlan(newSlice, coverIndex, queryCount, unsharedBytesPerSite);
+            return new FragmentPlan(newSlice, sharedAggregateIndex, queryCount, unsharedBytesPerSite);
         }
     }
 

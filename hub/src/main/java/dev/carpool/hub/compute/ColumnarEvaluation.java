@@ -15,7 +15,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Evaluates one request in the columnar engine: tasks scan groups of sites, and then their cells are merged. */
+/** Evaluates one request in the columnar engine: tasks scan groups of sites, and then their aggregate rows are merged. */
 final class ColumnarEvaluation {
     /** The engine scans about this many rows in the time that DuckDB takes for one, which is the workers' unit of cost. */
     private static final int ROWS_PER_COST_UNIT = 20;
@@ -30,10 +30,10 @@ final class ColumnarEvaluation {
 
     private record SiteScan(FragmentScan scan, SiteBlocks blocks, long cost) {}
 
-    /** The partial cells that remain to be merged, and the final chunks. */
+    /** The partial aggregate rows that remain to be merged, and the final chunks. */
     private static final class TaskResult {
-        final List<ColumnBlock> cells = new ArrayList<>();
-        final List<ColumnBlock> signedCells = new ArrayList<>();
+        final List<ColumnBlock> aggregateRows = new ArrayList<>();
+        final List<ColumnBlock> signedAggregateRows = new ArrayList<>();
         final List<byte[]> chunks = new ArrayList<>();
     }
 
@@ -68,9 +68,9 @@ final class ColumnarEvaluation {
     }
 
     /**
-     * Returns chunks of cells, whose keys may repeat, or throws {@link UnsupportedAggregationException}.
+     * Returns chunks of aggregate rows, whose keys may repeat, or throws {@link UnsupportedAggregationException}.
      *
-     * @param encoder converts a batch of cells to a chunk
+     * @param encoder converts a batch of aggregate rows to a chunk
      */
     List<byte[]> run(Function<ColumnBatch, byte[]> encoder) {
         if (sites.isEmpty()) {
@@ -79,15 +79,16 @@ final class ColumnarEvaluation {
         long cost = sites.stream().mapToLong(SiteScan::cost).sum();
         try (MemoryPool.Reservation reservation = memory.reserve(MemoryPool.Purpose.SCAN, 0)) {
             List<List<SiteScan>> groups = groupSites(cost);
-            CellMerge merge = new CellMerge(sites.getFirst().scan(), tasks, sizes.partitionCells(), encoder);
+            AggregateRowMerge merge =
+                    new AggregateRowMerge(sites.getFirst().scan(), tasks, sizes.partitionAggregateRows(), encoder);
             TaskResult total = new TaskResult();
             for (TaskResult result :
                     tasks.runStage(groups, cost / ROWS_PER_COST_UNIT, group -> scanSites(group, reservation, merge))) {
-                total.cells.addAll(result.cells);
-                total.signedCells.addAll(result.signedCells);
+                total.aggregateRows.addAll(result.aggregateRows);
+                total.signedAggregateRows.addAll(result.signedAggregateRows);
                 total.chunks.addAll(result.chunks);
             }
-            total.chunks.addAll(merge.mergeOnWorkers(total.cells, total.signedCells));
+            total.chunks.addAll(merge.mergeOnWorkers(total.aggregateRows, total.signedAggregateRows));
             return total.chunks;
         }
     }
@@ -121,38 +122,40 @@ final class ColumnarEvaluation {
         return groups;
     }
 
-    /** The only task of a request also merges its cells, if they are few. */
-    private TaskResult scanSites(List<SiteScan> group, MemoryPool.Reservation reservation, CellMerge merge) {
+    /** The only task of a request also merges its aggregate rows, if they are few. */
+    private TaskResult scanSites(List<SiteScan> group, MemoryPool.Reservation reservation, AggregateRowMerge merge) {
         TaskResult result = new TaskResult();
-        PartialCells cells = new PartialCells(
+        PartialAggregateRows aggregateRows = new PartialAggregateRows(
                 Math.min(sizes.maxFlushBytes(), maxAggregationBytes / 4),
                 sizes.maxSharedBytes(),
                 tasks::throwIfStopped,
                 (block, isSigned) -> {
                     reserveBytes(block.getByteCount(), reservation);
-                    (isSigned ? result.signedCells : result.cells).add(block);
+                    (isSigned ? result.signedAggregateRows : result.aggregateRows).add(block);
                 });
         for (SiteScan site : group) {
             ProjectedChunks projection = site.scan().projection;
             if (projection != null) {
                 projection.collectChunks(site.blocks(), tasks, result.chunks);
-            } else if (!site.scan().scanSite(site.blocks(), cells)) {
+            } else if (!site.scan().scanSite(site.blocks(), aggregateRows)) {
                 skippedSiteIds.add(site.blocks().siteId);
             }
         }
-        cells.finish();
-        List<ColumnBlock> allCells = CellMerge.concatenateLists(result.cells, result.signedCells);
-        if (group.size() == sites.size() && CellMerge.countCells(allCells) <= sizes.partitionCells()) {
-            result.chunks.addAll(merge.mergeBlocks(allCells));
-            result.cells.clear();
-            result.signedCells.clear();
+        aggregateRows.finish();
+        List<ColumnBlock> allAggregateRows =
+                AggregateRowMerge.concatenateLists(result.aggregateRows, result.signedAggregateRows);
+        if (group.size() == sites.size()
+                && AggregateRowMerge.countAggregateRows(allAggregateRows) <= sizes.partitionAggregateRows()) {
+            result.chunks.addAll(merge.mergeBlocks(allAggregateRows));
+            result.aggregateRows.clear();
+            result.signedAggregateRows.clear();
         }
         return result;
     }
 
     /**
      * A worker cannot wait for memory, so a request that outgrows the pool is left to DuckDB, which spills. Partitioning
-     * copies the cells, so they count twice.
+     * copies the aggregate rows, so they count twice.
      */
     private void reserveBytes(long byteCount, MemoryPool.Reservation reservation) {
         long totalBytes = partialBytes.addAndGet(2 * byteCount);

@@ -4,7 +4,7 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.Json;
 import dev.carpool.core.SharingMode;
 import dev.carpool.core.aggregate.AggregateDefinition;
-import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Computes the cells of fragments from column segments and from retained cells. It is thread-safe. */
+/** Computes the aggregate rows of fragments from column segments and from retained aggregate rows. It is thread-safe. */
 public final class FragmentEvaluator implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(FragmentEvaluator.class);
 
@@ -62,19 +62,19 @@ public final class FragmentEvaluator implements AutoCloseable {
         }
     }
 
-    /** One site's cells of the request's cover. */
-    public record CellInput(int siteId, SiteRows cells) {}
+    /** One site's rows of the request's shared aggregate. */
+    public record AggregateRowInput(int siteId, SiteRows aggregateRows) {}
 
     /**
-     * A site may occur in both lists, with disjoint dates, only if the fragment's cells of disjoint dates add up.
+     * A site may occur in both lists, with disjoint dates, only if the fragment's aggregate rows of disjoint dates add up.
      *
      * @param references null only if no reference table is looked up
      */
     public record Request(
             AggregateDefinition fragment,
             List<RowInput> rows,
-            AggregateDefinition cover,
-            List<CellInput> cells,
+            AggregateDefinition sharedAggregate,
+            List<AggregateRowInput> aggregateRows,
 
             @Nullable ReferenceSnapshot references) {}
 
@@ -103,7 +103,7 @@ public final class FragmentEvaluator implements AutoCloseable {
     }
 
     /**
-     * Returns FAST chunks with the columns of {@link Cells}. Keys may repeat, and row counts are positive. It blocks, so
+     * Returns FAST chunks with the columns of {@link AggregateRows}. Keys may repeat, and row counts are positive. It blocks, so
      * call it on a virtual thread. It throws CancellationException once isCancelled is true.
      */
     public List<byte[]> evaluate(Request request, BooleanSupplier isCancelled) {
@@ -114,7 +114,7 @@ public final class FragmentEvaluator implements AutoCloseable {
         } catch (UnsupportedAggregationException e) {
             LOG.debug("A fragment runs in DuckDB: {}", e.getMessage());
             tasks.restart();
-            chunks = evaluateInSql(request, request.rows(), request.cells(), tasks);
+            chunks = evaluateInSql(request, request.rows(), request.aggregateRows(), tasks);
         }
         if (LOG.isDebugEnabled()) {
             LOG.debug(
@@ -126,7 +126,10 @@ public final class FragmentEvaluator implements AutoCloseable {
         return chunks;
     }
 
-    /** Returns the signed cells of an additive definition over a table, from signed rows on some dates. It runs on the calling thread. */
+    /**
+     * Returns the signed aggregate rows of an additive definition over a table, from signed rows on some dates. It runs
+     * on the calling thread.
+     */
     public List<ColumnBatch> aggregateChanges(
             AggregateDefinition definition,
             int siteId,
@@ -144,17 +147,17 @@ public final class FragmentEvaluator implements AutoCloseable {
     }
 
     /**
-     * Returns one cell for each key. For an additive definition that is the sum, unless it is all 0. Otherwise later
-     * segments replace cells, and a row count of 0 removes one. It runs on the calling thread.
+     * Returns one aggregate row for each key. For an additive definition that is the sum, unless it is all 0. Otherwise later
+     * segments replace aggregate rows, and a row count of 0 removes one. It runs on the calling thread.
      */
-    public List<ColumnBatch> mergeCells(AggregateDefinition definition, List<Segment> segments) {
-        List<Column> columns = Cells.getColumns(definition);
+    public List<ColumnBatch> mergeAggregateRows(AggregateDefinition definition, List<Segment> segments) {
+        List<Column> columns = AggregateRows.getColumns(definition);
         if (definition.isAdditive()) {
             ComputeContext context = new ComputeContext(catalog, aggregator, caches, null);
             return aggregateSegments(
                     context,
-                    new ScanSource.CoverCells(context, definition, null)::planMerge,
-                    Rollup.fromOwnCells(definition),
+                    new ScanSource.SharedAggregateRows(context, definition, null)::planMerge,
+                    Rollup.fromOwnAggregateRows(definition),
                     0,
                     new SiteRows(segments, null, IntRanges.ALL));
         }
@@ -163,8 +166,8 @@ public final class FragmentEvaluator implements AutoCloseable {
                 .flatMap(segment -> PatchedRows.readRows(segment, names, IntRanges.ALL).stream())
                 .toList());
         int keyCount = definition.keys().size();
-        int[] firstRows =
-                new RowIndex(Cells.getTypes(definition).subList(0, keyCount), newestFirst).findRows(newestFirst);
+        int[] firstRows = new RowIndex(AggregateRows.getTypes(definition).subList(0, keyCount), newestFirst)
+                .findRows(newestFirst);
         int[] currentRows = IntStream.range(0, firstRows.length)
                 .filter(row -> firstRows[row] == row
                         && ((ColumnVector.Longs) newestFirst.columns().get(keyCount)).get(row) != 0)
@@ -192,12 +195,13 @@ public final class FragmentEvaluator implements AutoCloseable {
         ComputeContext context = new ComputeContext(catalog, aggregator, caches, request.references());
         AggregateDefinition fragment = request.fragment();
         ColumnarEvaluation evaluation = new ColumnarEvaluation(tasks, sizes, memory, maxAggregationBytes);
-        if (!request.cells().isEmpty()) {
-            ScanSource source = new ScanSource.CoverCells(context, request.cover());
+        if (!request.aggregateRows().isEmpty()) {
+            ScanSource source = new ScanSource.SharedAggregateRows(context, request.sharedAggregate());
             evaluation.addSites(
                     source,
                     fragment,
-                    request.cells().stream().map(input -> source.listBlocks(input.siteId(), input.cells())));
+                    request.aggregateRows().stream()
+                            .map(input -> source.listBlocks(input.siteId(), input.aggregateRows())));
         }
         List<byte[]> chunks = new ArrayList<>();
         if (!request.rows().isEmpty()) {
@@ -222,8 +226,8 @@ public final class FragmentEvaluator implements AutoCloseable {
                 source.rewriteFragment(request.fragment(), derived.columns(), grouping);
         ColumnarEvaluation evaluation = new ColumnarEvaluation(tasks, sizes, memory, maxAggregationBytes);
         addRows(evaluation, source, rewritten.definition(), request);
-        List<byte[]> chunks =
-                new ArrayList<>(evaluation.run(cells -> tasks.encodeChunk(rewritten.restoreColumnOrder(cells))));
+        List<byte[]> chunks = new ArrayList<>(
+                evaluation.run(aggregateRows -> tasks.encodeChunk(rewritten.restoreColumnOrder(aggregateRows))));
         List<RowInput> skipped = request.rows().stream()
                 .filter(input -> evaluation.getSkippedSiteIds().contains(input.siteId()))
                 .toList();
@@ -241,22 +245,22 @@ public final class FragmentEvaluator implements AutoCloseable {
     }
 
     private List<byte[]> evaluateInSql(
-            Request request, List<RowInput> rows, List<CellInput> cells, RequestTasks tasks) {
+            Request request, List<RowInput> rows, List<AggregateRowInput> aggregateRows, RequestTasks tasks) {
         SqlEvaluator sql = new SqlEvaluator(
                 database, new ComputeContext(catalog, aggregator, caches, request.references()), tasks::throwIfStopped);
         List<Consumer<Consumer<ColumnBatch>>> statements = new ArrayList<>();
         Preaggregation preaggregation = rows.isEmpty() ? null : Preaggregation.find(sql.context(), request.fragment());
         rows.forEach(input ->
                 statements.add(output -> sql.aggregateRows(request.fragment(), input, preaggregation, output)));
-        if (!cells.isEmpty()) {
-            Rollup rollup = Rollup.fromCells(request.cover(), request.fragment(), catalog)
+        if (!aggregateRows.isEmpty()) {
+            Rollup rollup = Rollup.fromAggregateRows(request.sharedAggregate(), request.fragment(), catalog)
                     .orElseThrow();
-            cells.forEach(
-                    input -> statements.add(output -> sql.aggregateCells(request.cover(), rollup, input, output)));
+            aggregateRows.forEach(input -> statements.add(
+                    output -> sql.computeAggregateRows(request.sharedAggregate(), rollup, input, output)));
         }
         long rowCount = Stream.concat(
                         rows.stream().flatMap(input -> input.tables().values().stream()),
-                        cells.stream().map(CellInput::cells))
+                        aggregateRows.stream().map(AggregateRowInput::aggregateRows))
                 .mapToLong(SiteRows::countRows)
                 .sum();
         return tasks
@@ -287,7 +291,7 @@ public final class FragmentEvaluator implements AutoCloseable {
             }
             return aggregation.finish();
         } catch (UnsupportedAggregationException e) {
-            List<ColumnBatch> cells = new ArrayList<>();
+            List<ColumnBatch> aggregateRows = new ArrayList<>();
             new SqlEvaluator(database, context, () -> {})
                     .aggregateSegments(
                             rollup,
@@ -295,8 +299,8 @@ public final class FragmentEvaluator implements AutoCloseable {
                             input.segments(),
                             input.segments().getFirst().getColumns(),
                             input.dates(),
-                            cells::add);
-            return cells;
+                            aggregateRows::add);
+            return aggregateRows;
         }
     }
 }

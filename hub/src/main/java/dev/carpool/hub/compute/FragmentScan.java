@@ -25,17 +25,17 @@ final class FragmentScan {
     /** The cost of finding and starting to read a summary, in scanned rows. */
     private static final int SPLIT_COST = 2000;
 
-    /** The cost of a row with hashed keys, including its share of merging and encoding the many cells. */
+    /** The cost of a row with hashed keys, including its share of merging and encoding the many aggregate rows. */
     private static final int HASHED_ROW_COST = 24;
 
-    /** The same where only a part of the rows is hashed, or none is but each becomes a cell. */
+    /** The same where only a part of the rows is hashed, or none is but each becomes an aggregate row. */
     private static final int PARTLY_HASHED_ROW_COST = 2;
 
-    private static final double MAX_PREFERRED_CELLS_PER_ROW = 0.05;
+    private static final double MAX_PREFERRED_AGGREGATE_ROWS_PER_ROW = 0.05;
 
     final AggregateDefinition fragment;
 
-    /** Null unless each row is a cell of its own, so that merging cells would gain nothing. */
+    /** Null unless each row is an aggregate row of its own, so that merging aggregate rows would gain nothing. */
     final @Nullable ProjectedChunks projection;
 
     private final ScanSource source;
@@ -66,10 +66,11 @@ final class FragmentScan {
         distinctCounts = fragment.measures().stream()
                 .filter(measure -> measure.kind() == Measure.Kind.COUNT_DISTINCT)
                 .toList();
-        // Whether the distinct counts of a cover add up follows from its definition, which the direct plan has used.
+        // Whether the distinct counts of a shared aggregate add up follows from its definition, which the direct plan
+        // has used.
         boolean usesViews = caches.isRetaining
                 && !hasUniqueKeys
-                && (distinctCounts.isEmpty() || !(source instanceof ScanSource.CoverCells));
+                && (distinctCounts.isEmpty() || !(source instanceof ScanSource.SharedAggregateRows));
         fragmentViews = usesViews ? new FragmentViews(source, fragment, sites) : null;
     }
 
@@ -77,7 +78,7 @@ final class FragmentScan {
     AggregationPlan planMerge() {
         return source.context()
                 .aggregator()
-                .plan(Rollup.fromOwnCells(fragment), directPlan.getUndatedOutputLayout(), null);
+                .plan(Rollup.fromOwnAggregateRows(fragment), directPlan.getUndatedOutputLayout(), null);
     }
 
     /** Records that {@link #scanSite} will read some sites. Returns the estimated cost of each, in rows. It loads nothing. */
@@ -95,8 +96,8 @@ final class FragmentScan {
                 .toArray();
     }
 
-    /** Adds one site to the output. Returns false, without adding anything, if only DuckDB can compute its cells. */
-    boolean scanSite(SiteBlocks site, PartialCells output) {
+    /** Adds one site to the output. Returns false, without adding anything, if only DuckDB can compute its aggregate rows. */
+    boolean scanSite(SiteBlocks site, PartialAggregateRows output) {
         List<Split> splits = changesPlan != null ? site.getBaseSplits() : source.findPatchedSplits(site);
         if (splits == null) {
             return false;
@@ -137,7 +138,8 @@ final class FragmentScan {
     /** A small shared view is preferred to the fragment's own, since its corrections are shared too. */
     private static List<View> insertOwnView(View own, List<View> shared) {
         Map<Boolean, List<View>> byIsSmall = shared.stream()
-                .collect(Collectors.partitioningBy(view -> view.getCellsPerRow() < MAX_PREFERRED_CELLS_PER_ROW));
+                .collect(Collectors.partitioningBy(
+                        view -> view.getAggregateRowsPerRow() < MAX_PREFERRED_AGGREGATE_ROWS_PER_ROW));
         return Stream.of(
                         byIsSmall.getOrDefault(true, List.of()), List.of(own), byIsSmall.getOrDefault(false, List.of()))
                 .flatMap(List::stream)
@@ -150,8 +152,9 @@ final class FragmentScan {
             summary = views.get(index).findSummary(caches, split);
         }
         int sourceRowCount = split.block().get().getDateRuns().countRows(split.dates());
-        int readRowCount =
-                summary == null ? sourceRowCount : summary.cells().getDateRuns().countRows(split.dates());
+        int readRowCount = summary == null
+                ? sourceRowCount
+                : summary.aggregateRows().getDateRuns().countRows(split.dates());
         View proposal = fragmentViews == null ? null : fragmentViews.proposal;
         if (proposal != null && (summary == null || readRowCount >= SPLIT_COST)) {
             getMissCosts(split).addRead(split, proposal, sourceRowCount, readRowCount);
@@ -159,20 +162,23 @@ final class FragmentScan {
         return readRowCount;
     }
 
-    private void scanSplits(List<Split> splits, View own, List<View> shared, PartialCells output) {
+    private void scanSplits(List<Split> splits, View own, List<View> shared, PartialAggregateRows output) {
         List<View> views = insertOwnView(own, shared);
         for (Split split : splits) {
             View view = own;
-            List<ColumnBlock> cells = List.of();
-            for (int index = 0; cells.isEmpty() && index < views.size(); index++) {
+            List<ColumnBlock> aggregateRows = List.of();
+            for (int index = 0; aggregateRows.isEmpty() && index < views.size(); index++) {
                 view = views.get(index);
-                cells = findCells(view, split);
+                aggregateRows = findAggregateRows(view, split);
             }
-            if (cells.isEmpty() && !shared.isEmpty() && !(split.blockId() instanceof CachedBlock.SegmentBlockId)) {
+            if (aggregateRows.isEmpty()
+                    && !shared.isEmpty()
+                    && !(split.blockId() instanceof CachedBlock.SegmentBlockId)) {
                 // A patched date was not known when the read was queued.
                 announceRead(split, List.of());
             }
-            boolean isCheap = !cells.isEmpty() && cells.getFirst().getRowCount() < SPLIT_COST;
+            boolean isCheap =
+                    !aggregateRows.isEmpty() && aggregateRows.getFirst().getRowCount() < SPLIT_COST;
             View due = (shared.isEmpty() || isCheap)
                     ? null
                     : getMissCosts(split)
@@ -184,12 +190,12 @@ final class FragmentScan {
             if (due != null && buildSharedView(due, split, output)) {
                 continue;
             }
-            if (!cells.isEmpty()) {
-                addCells(view, cells, split, output);
+            if (!aggregateRows.isEmpty()) {
+                addAggregateRows(view, aggregateRows, split, output);
             } else if (own.isCompact() || !distinctCounts.isEmpty()) {
-                addCells(
+                addAggregateRows(
                         own,
-                        List.of(getViewScan(own).reader().computeCells(split, own.getDates(split))),
+                        List.of(getViewScan(own).reader().computeAggregateRows(split, own.getDates(split))),
                         split,
                         output);
             } else {
@@ -199,27 +205,27 @@ final class FragmentScan {
     }
 
     /** Another fragment's sum may overflow, which must not send this one to DuckDB. */
-    private boolean buildSharedView(View view, Split split, PartialCells output) {
-        ColumnBlock cells;
+    private boolean buildSharedView(View view, Split split, PartialAggregateRows output) {
+        ColumnBlock aggregateRows;
         try {
-            cells = getViewScan(view)
+            aggregateRows = getViewScan(view)
                     .reader()
-                    .computeCells(split, view.getSharedKey(split).dates());
+                    .computeAggregateRows(split, view.getSharedKey(split).dates());
         } catch (UnsupportedAggregationException e) {
             return false;
         }
-        addCells(view, List.of(cells), split, output);
+        addAggregateRows(view, List.of(aggregateRows), split, output);
         return true;
     }
 
     /** A summary that cannot be corrected for the reference tables is built again. */
-    private List<ColumnBlock> findCells(View view, Split split) {
+    private List<ColumnBlock> findAggregateRows(View view, Split split) {
         Summary summary = view.findSummary(caches, split);
         return summary == null
                 ? List.of()
                 : getViewScan(view)
                         .reader()
-                        .readCells(
+                        .readAggregateRows(
                                 summary, split, getViewScan(view).rollupPlan().getRollup());
     }
 
@@ -228,14 +234,15 @@ final class FragmentScan {
                 caches.summaries, new MissCosts.Key(split.blockId()), MissCosts.class, MissCosts::new);
     }
 
-    private void addCells(View view, List<ColumnBlock> cells, Split split, PartialCells output) {
-        for (ColumnBlock block : cells) {
-            ComputeMetrics.SUMMARY_CELLS.increment(block.getRowCount());
+    private void addAggregateRows(
+            View view, List<ColumnBlock> aggregateRows, Split split, PartialAggregateRows output) {
+        for (ColumnBlock block : aggregateRows) {
+            ComputeMetrics.SUMMARY_AGGREGATE_ROWS.increment(block.getRowCount());
         }
-        output.addBlocks(getViewScan(view).rollupPlan(), cells, split.dates());
+        output.addBlocks(getViewScan(view).rollupPlan(), aggregateRows, split.dates());
     }
 
-    private void scanDirectly(Split split, PartialCells output) {
+    private void scanDirectly(Split split, PartialAggregateRows output) {
         Block block = split.block().get();
         ComputeMetrics.SCANNED_ROWS.increment(block.getDateRuns().countRows(split.dates()));
         output.addBlocks(directPlan, List.of(block), split.dates());

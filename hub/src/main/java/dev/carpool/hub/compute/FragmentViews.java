@@ -78,7 +78,7 @@ final class FragmentViews {
     Optional<Rollup> findRollup(View view) {
         return rollups.computeIfAbsent(
                 view,
-                _ -> Rollup.fromCells(
+                _ -> Rollup.fromAggregateRows(
                                 view.definition, fragment, source.context().catalog())
                         .filter(_ ->
                                 source instanceof GroupedRows || (isCovered.test(view.definition) && canLookUp(view))));

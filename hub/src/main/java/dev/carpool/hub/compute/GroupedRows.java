@@ -1,7 +1,7 @@
 package dev.carpool.hub.compute;
 
 import dev.carpool.core.aggregate.AggregateDefinition;
-import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.aggregate.Source;
@@ -50,29 +50,29 @@ final class GroupedRows implements ScanSource {
     /**
      * A fragment of the derived source, over the columns of this source's blocks.
      *
-     * @param columnIndexes for each column of the original fragment's cells, its index in those of the definition
+     * @param columnIndexes for each column of the original fragment's aggregate rows, its index in those of the definition
      */
     record RewrittenFragment(AggregateDefinition definition, List<Integer> columnIndexes) {
-        ColumnBatch restoreColumnOrder(ColumnBatch cells) {
+        ColumnBatch restoreColumnOrder(ColumnBatch aggregateRows) {
             return new ColumnBatch(
-                    cells.rowCount(),
-                    columnIndexes.stream().map(cells.columns()::get).toList());
+                    aggregateRows.rowCount(),
+                    columnIndexes.stream().map(aggregateRows.columns()::get).toList());
         }
     }
 
     RewrittenFragment rewriteFragment(AggregateDefinition fragment, List<Column> sourceColumns, Source.Grouping query) {
-        List<Column> cellColumns = Cells.getColumns(grouping);
-        UnaryOperator<Expression> fromCells = expression ->
-                Expressions.replaceColumns(expression, cell -> rewriteCellColumn(cellColumns.indexOf(cell)));
+        List<Column> aggregateRowColumns = AggregateRows.getColumns(grouping);
+        UnaryOperator<Expression> fromAggregateRows = expression -> Expressions.replaceColumns(
+                expression, aggregateRow -> rewriteAggregateRowColumn(aggregateRowColumns.indexOf(aggregateRow)));
         UnaryOperator<List<Expression>> fromSource = expressions -> expressions.stream()
                 .map(expression -> Expressions.replaceColumns(
                         expression,
-                        column -> column.equals(Cells.SITE)
+                        column -> column.equals(AggregateRows.SITE)
                                 ? column
-                                : fromCells.apply(query.outputs().get(sourceColumns.indexOf(column)))))
+                                : fromAggregateRows.apply(query.outputs().get(sourceColumns.indexOf(column)))))
                 .toList();
         List<Expression> predicate = new ArrayList<>(fromSource.apply(fragment.predicate()));
-        query.conjuncts().stream().map(fromCells).forEach(predicate::add);
+        query.conjuncts().stream().map(fromAggregateRows).forEach(predicate::add);
         grouping.predicate().stream()
                 .filter(definitions::isConstant)
                 .map(this::rewriteKey)
@@ -120,7 +120,7 @@ final class GroupedRows implements ScanSource {
                 ? splits.stream()
                         .map(split -> new Split(
                                 new GroupsId(split.blockId(), groups.view.id, groups.getReferences()),
-                                () -> groups.getCells(split),
+                                () -> groups.getAggregateRows(split),
                                 split.dates(),
                                 split.summaryDates(),
                                 split.summaryDates()))
@@ -133,23 +133,25 @@ final class GroupedRows implements ScanSource {
         return null;
     }
 
-    private Expression rewriteCellColumn(int index) {
+    private Expression rewriteAggregateRowColumn(int index) {
         int keyCount = grouping.keys().size();
         if (index <= keyCount) {
             return index == keyCount
-                    ? Cells.ROW_COUNT
+                    ? AggregateRows.ROW_COUNT
                     : rewriteKey(grouping.keys().get(index));
         }
         Measure measure = grouping.measures().get(index - keyCount - 1);
         AggregateDefinition view = groups.view.definition;
         return isConstant(measure)
                 ? rewriteKey(measure.arguments().getFirst())
-                : Cells.getMeasureColumn(view, view.measures().indexOf(measure));
+                : AggregateRows.getMeasureColumn(view, view.measures().indexOf(measure));
     }
 
     private Expression rewriteKey(Expression key) {
         int index = groups.view.definition.keys().indexOf(key);
-        return index >= 0 ? Cells.getKeyColumn(groups.view.definition, index) : key.mapChildren(this::rewriteKey);
+        return index >= 0
+                ? AggregateRows.getKeyColumn(groups.view.definition, index)
+                : key.mapChildren(this::rewriteKey);
     }
 
     private boolean isConstant(Measure measure) {

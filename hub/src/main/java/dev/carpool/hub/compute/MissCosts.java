@@ -21,9 +21,9 @@ final class MissCosts implements Sized {
     private static final double BUILD_COST_PER_ROW = 4;
 
     /** This includes the summaries that a large one displaces from the cache. */
-    private static final double BUILD_COST_PER_CELL = 100;
+    private static final double BUILD_COST_PER_AGGREGATE_ROW = 100;
 
-    private static final double READ_COST_PER_CELL = 1.5;
+    private static final double READ_COST_PER_AGGREGATE_ROW = 1.5;
 
     /** In the order of their last reads. */
     @GuardedBy("this")
@@ -32,7 +32,7 @@ final class MissCosts implements Sized {
     /** The key of a block's instance. */
     record Key(Object blockId) {}
 
-    /** The reads that proposed one view: the rows on their dates, and the rows or cells that they had to read. */
+    /** The reads that proposed one view: the rows on their dates, and the rows or aggregate rows that they had to read. */
     private record Reads(View proposal, long sourceRowCount, long readRowCount) {}
 
     /** Records a read when it is queued, so that the first scan of a burst already knows of the others. */
@@ -59,16 +59,16 @@ final class MissCosts implements Sized {
         View best = null;
         double bestSurplus = 0;
         for (View view : candidates) {
-            double cellsPerRow = view.getCellsPerRow();
-            double surplus = -(BUILD_COST_PER_ROW + BUILD_COST_PER_CELL * cellsPerRow)
+            double aggregateRowsPerRow = view.getAggregateRowsPerRow();
+            double surplus = -(BUILD_COST_PER_ROW + BUILD_COST_PER_AGGREGATE_ROW * aggregateRowsPerRow)
                     * runs.countRows(view.getSharedKey(split).dates());
             for (Map.Entry<Summary.Key, Reads> entry : readsByProposal.entrySet()) {
                 if (serves(view, split, entry)) {
                     surplus += Math.max(
                             0,
                             (double) entry.getValue().readRowCount()
-                                    - READ_COST_PER_CELL
-                                            * cellsPerRow
+                                    - READ_COST_PER_AGGREGATE_ROW
+                                            * aggregateRowsPerRow
                                             * (double) entry.getValue().sourceRowCount());
                 }
             }

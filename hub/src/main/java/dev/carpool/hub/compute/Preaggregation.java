@@ -2,7 +2,7 @@ package dev.carpool.hub.compute;
 
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
-import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.aggregate.Source;
@@ -20,25 +20,25 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Shrinks the input of a fragment that only DuckDB can finish. The columnar engine groups a site's rows by the operands of
- * what it cannot evaluate, so DuckDB reads a cell for each product, say, instead of every sale.
+ * what it cannot evaluate, so DuckDB reads an aggregate row for each product, say, instead of every sale.
  */
 final class Preaggregation {
-    /** More cells than this are no gain over streaming the rows. */
+    /** More aggregate rows than this are no gain over streaming the rows. */
     private static final long MAX_BYTES = 16 << 20;
 
     /** The columns replace more operands, such as those of a long list of row values, since matching them is quadratic. */
     private static final int MAX_OPERAND_COUNT = 64;
 
-    final AggregateDefinition cover;
+    final AggregateDefinition sharedAggregate;
 
-    /** Computes the fragment from the cover's cells. */
+    /** Computes the fragment from the shared aggregate's rows. */
     final Rollup rollup;
 
     private final ScanSource.StoredRows table;
 
-    private Preaggregation(ScanSource.StoredRows table, AggregateDefinition cover, Rollup rollup) {
+    private Preaggregation(ScanSource.StoredRows table, AggregateDefinition sharedAggregate, Rollup rollup) {
         this.table = table;
-        this.cover = cover;
+        this.sharedAggregate = sharedAggregate;
         this.rollup = rollup;
     }
 
@@ -62,31 +62,34 @@ final class Preaggregation {
                 .filter(measure -> !measures.contains(measure))
                 .flatMap(Measure::streamExpressions)
                 .forEach(remaining::add);
-        AggregateDefinition cover = new AggregateDefinition(source, conjuncts, findKeys(table, remaining), measures);
-        // The site's own tables are at hand, so a cell can look them up like reference tables.
+        AggregateDefinition sharedAggregate =
+                new AggregateDefinition(source, conjuncts, findKeys(table, remaining), measures);
+        // The site's own tables are at hand, so an aggregate row can look them up like reference tables.
         Catalog lookupCatalog = Catalog.of(fragment.getReadColumns().keySet().stream()
                 .map(name -> new TableSchema(name, List.of(), List.of(), null))
                 .toList());
-        return Rollup.fromCells(cover, fragment, lookupCatalog)
-                .map(rollup -> new Preaggregation(table, cover, rollup))
+        return Rollup.fromAggregateRows(sharedAggregate, fragment, lookupCatalog)
+                .map(rollup -> new Preaggregation(table, sharedAggregate, rollup))
                 .orElse(null);
     }
 
-    /** Returns one site's cells of the cover, or null if they are too many. */
+    /** Returns one site's rows of the shared aggregate, or null if they are too many. */
     @Nullable
-    List<ColumnBatch> findCells(FragmentEvaluator.RowInput input, Runnable cancellationCheck) {
+    List<ColumnBatch> findAggregateRows(FragmentEvaluator.RowInput input, Runnable cancellationCheck) {
         try {
             SiteBlocks site = table.listBlocks(input.siteId(), input.getRows(table.table()));
-            FragmentScan scan = new FragmentScan(table, cover, List.of(site));
+            FragmentScan scan = new FragmentScan(table, sharedAggregate, List.of(site));
             Aggregation merge = scan.planMerge().start();
-            PartialCells cells = new PartialCells(MAX_BYTES, MAX_BYTES, cancellationCheck, (block, _) -> {
-                merge.add(block, IntRanges.ALL);
-                if (merge.getByteCount() > MAX_BYTES) {
-                    throw new UnsupportedAggregationException("Too many cells: byteCount=" + merge.getByteCount());
-                }
-            });
-            scan.scanSite(site, cells);
-            cells.finish();
+            PartialAggregateRows aggregateRows =
+                    new PartialAggregateRows(MAX_BYTES, MAX_BYTES, cancellationCheck, (block, _) -> {
+                        merge.add(block, IntRanges.ALL);
+                        if (merge.getByteCount() > MAX_BYTES) {
+                            throw new UnsupportedAggregationException(
+                                    "Too many cells: byteCount=" + merge.getByteCount());
+                        }
+                    });
+            scan.scanSite(site, aggregateRows);
+            aggregateRows.finish();
             return merge.finish();
         } catch (UnsupportedAggregationException e) {
             return null;
@@ -103,12 +106,12 @@ final class Preaggregation {
                 ? operands
                 : expressions.stream()
                         .<Expression>flatMap(Expressions::streamColumns)
-                        .filter(column -> !column.equals(Cells.SITE))
+                        .filter(column -> !column.equals(AggregateRows.SITE))
                         .toList();
     }
 
     private static Stream<Expression> streamOperands(ScanSource.StoredRows table, Expression expression) {
-        if (Expressions.streamColumns(expression).allMatch(Cells.SITE::equals)) {
+        if (Expressions.streamColumns(expression).allMatch(AggregateRows.SITE::equals)) {
             return Stream.empty();
         }
         return isSupported(table, List.of(expression), List.of())

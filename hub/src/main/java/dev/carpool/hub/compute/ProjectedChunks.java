@@ -9,7 +9,7 @@ import dev.carpool.transport.codec.ColumnBatch;
 import java.util.List;
 import java.util.Objects;
 
-/** Encodes a fragment in which each row is a cell of its own, and caches the chunk of each split. It is thread-safe. */
+/** Encodes a fragment in which each row is an aggregate row of its own, and caches the chunk of each split. It is thread-safe. */
 final class ProjectedChunks {
 
     private final ScanSource source;
@@ -54,7 +54,7 @@ final class ProjectedChunks {
     private List<byte[]> encodeSplit(Split split) {
         Block block = split.block().get();
         ComputeMetrics.SCANNED_ROWS.increment(block.getDateRuns().countRows(split.dates()));
-        ColumnBatch cells = plan.projectRows(block, split.dates());
-        return cells.rowCount() == 0 ? List.of() : ChunkCodec.encodeFast(List.of(cells));
+        ColumnBatch aggregateRows = plan.projectRows(block, split.dates());
+        return aggregateRows.rowCount() == 0 ? List.of() : ChunkCodec.encodeFast(List.of(aggregateRows));
     }
 }

@@ -2,7 +2,7 @@ package dev.carpool.hub.compute;
 
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
-import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
@@ -73,16 +73,17 @@ final class ReferenceCorrection {
         isSupported = earlier.incarnation() == later.incarnation()
                 && countedValues.size() <= 1
                 && countedValues.stream()
-                        .allMatch(value ->
-                                value instanceof Column && value.type().isInteger() && !value.equals(Cells.SITE))
+                        .allMatch(value -> value instanceof Column
+                                && value.type().isInteger()
+                                && !value.equals(AggregateRows.SITE))
                 && findChanges(later);
     }
 
     /**
-     * Returns the signed cells that correct a summary. It returns null if the split must be scanned again, which is also
+     * Returns the signed aggregate rows that correct a summary. It returns null if the split must be scanned again, which is also
      * the case once its corrections have cost as much as that.
      */
-    ViewReader.@Nullable SignedCells findSignedCells(Summary summary, Split split) {
+    ViewReader.@Nullable SignedAggregateRows findSignedAggregateRows(Summary summary, Split split) {
         if (!isSupported || !(split.block().get() instanceof CachedBlock block)) {
             return null;
         }
@@ -94,7 +95,7 @@ final class ReferenceCorrection {
         CachedBlock affected = getAffectedRows(block, clusterName);
         int rowCount = affected.getDateRuns().countRows(dates);
         if (rowCount == 0) {
-            return new ViewReader.SignedCells(List.of(), true);
+            return new ViewReader.SignedAggregateRows(List.of(), true);
         }
         if (COST_PER_ROW * summary.correctedRowCount().addAndGet(rowCount)
                 > block.getDateRuns().countRows(dates)) {
@@ -106,17 +107,17 @@ final class ReferenceCorrection {
             earlierPlan = subtracted;
             ColumnBlock removed = subtracted.aggregateBlock(affected, dates).finishBlock(-1);
             ColumnBlock added = plan.aggregateBlock(affected, dates).finishBlock(1);
-            return new ViewReader.SignedCells(
+            return new ViewReader.SignedAggregateRows(
                     Stream.of(removed, added)
-                            .filter(cells -> cells.getRowCount() > 0)
+                            .filter(aggregateRows -> aggregateRows.getRowCount() > 0)
                             .toList(),
-                    keepsExtremes(summary.cells(), removed));
+                    keepsExtremes(summary.aggregateRows(), removed));
         } catch (UnsupportedAggregationException e) {
             return null;
         }
     }
 
-    private boolean keepsExtremes(ColumnBlock cells, ColumnBlock removed) {
+    private boolean keepsExtremes(ColumnBlock aggregateRows, ColumnBlock removed) {
         AggregateDefinition definition = view.definition;
         int[] extremeColumns = IntStream.range(0, definition.measures().size())
                 .filter(index -> Set.of(Measure.Kind.MIN, Measure.Kind.MAX)
@@ -126,18 +127,20 @@ final class ReferenceCorrection {
         if (extremeColumns.length == 0 || removed.getRowCount() == 0) {
             return true;
         }
-        ColumnBatch allCells = cells.toBatch();
-        ColumnBatch removedCells = removed.toBatch();
+        ColumnBatch allAggregateRows = aggregateRows.toBatch();
+        ColumnBatch removedAggregateRows = removed.toBatch();
         int[] matches = new RowIndex(
-                        Cells.getTypes(definition).subList(0, definition.keys().size()), allCells)
-                .findRows(removedCells);
+                        AggregateRows.getTypes(definition)
+                                .subList(0, definition.keys().size()),
+                        allAggregateRows)
+                .findRows(removedAggregateRows);
         return Arrays.stream(extremeColumns)
                 .allMatch(column -> IntStream.range(0, matches.length).allMatch(row -> {
                     String extreme =
-                            ColumnBatches.getText(removedCells.columns().get(column), row);
+                            ColumnBatches.getText(removedAggregateRows.columns().get(column), row);
                     return extreme == null
-                            || !extreme.equals(
-                                    ColumnBatches.getText(allCells.columns().get(column), matches[row]));
+                            || !extreme.equals(ColumnBatches.getText(
+                                    allAggregateRows.columns().get(column), matches[row]));
                 }));
     }
 

@@ -73,8 +73,8 @@ final class RequestTasks {
     }
 
     /** Returns a chunk of the result. */
-    byte[] encodeChunk(ColumnBatch cells) {
-        return accountChunk(ChunkCodec.encode(cells, Compression.FAST));
+    byte[] encodeChunk(ColumnBatch aggregateRows) {
+        return accountChunk(ChunkCodec.encode(aggregateRows, Compression.FAST));
     }
 
     /** Returns its argument. Throws PROGRAM_LIMIT_EXCEEDED once the chunks of the result exceed their limit. */

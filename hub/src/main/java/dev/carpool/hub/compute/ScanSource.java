@@ -1,7 +1,7 @@
 package dev.carpool.hub.compute;
 
 import dev.carpool.core.aggregate.AggregateDefinition;
-import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.TableSchema;
@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A kind of blocks from which definitions can be computed. An instance serves one request, and is thread-safe. */
-sealed interface ScanSource permits ScanSource.StoredRows, ScanSource.CoverCells, GroupedRows {
+sealed interface ScanSource permits ScanSource.StoredRows, ScanSource.SharedAggregateRows, GroupedRows {
     ComputeContext context();
 
     /** Returns the date column under the name that definitions use, or null if the blocks have no dates. */
@@ -69,7 +69,7 @@ sealed interface ScanSource permits ScanSource.StoredRows, ScanSource.CoverCells
         return definition -> definition
                 .streamExpressions()
                 .flatMap(Expressions::streamColumns)
-                .allMatch(column -> column.equals(Cells.SITE)
+                .allMatch(column -> column.equals(AggregateRows.SITE)
                         || columnLists.stream().allMatch(columns -> columns.contains(column)));
     }
 
@@ -101,7 +101,8 @@ sealed interface ScanSource permits ScanSource.StoredRows, ScanSource.CoverCells
         @Override
         public boolean hasUniqueKeys(AggregateDefinition definition) {
             TableSchema schema = context.catalog().getTable(table);
-            // Where a key such as the date and the product recurs at every site, merging the sites' cells does gain.
+            // Where a key such as the date and the product recurs at every site, merging the sites' aggregate rows does
+            // gain.
             return !schema.primaryKey().isEmpty()
                     && date != null
                     && !schema.primaryKey().contains(date.name())
@@ -123,7 +124,7 @@ sealed interface ScanSource permits ScanSource.StoredRows, ScanSource.CoverCells
             List<Column> columns = Stream.concat(
                             rollup.streamExpressions().flatMap(Expressions::streamColumns),
                             Stream.ofNullable(rollup.weight()))
-                    .filter(column -> !column.equals(Cells.SITE))
+                    .filter(column -> !column.equals(AggregateRows.SITE))
                     .distinct()
                     .toList();
             return context.aggregator()
@@ -145,36 +146,37 @@ sealed interface ScanSource permits ScanSource.StoredRows, ScanSource.CoverCells
         }
     }
 
-    /** The cells of a cover. */
-    record CoverCells(
+    /** The rows of a shared aggregate. */
+    record SharedAggregateRows(
             ComputeContext context,
-            AggregateDefinition cover,
+            AggregateDefinition sharedAggregate,
             @Nullable Column date) implements ScanSource {
-        CoverCells(ComputeContext context, AggregateDefinition cover) {
+        SharedAggregateRows(ComputeContext context, AggregateDefinition sharedAggregate) {
             this(
                     context,
-                    cover,
-                    cover.source()
+                    sharedAggregate,
+                    sharedAggregate
+                            .source()
                             .findDateColumn(context.catalog())
-                            .filter(cover.keys()::contains)
+                            .filter(sharedAggregate.keys()::contains)
                             .orElse(null));
         }
 
         @Override
         public Object getId() {
-            return cover;
+            return sharedAggregate;
         }
 
         @Override
         public Predicate<AggregateDefinition> createCoverageTest(List<SiteBlocks> sites) {
-            return definition ->
-                    Rollup.fromCells(cover, definition, context.catalog()).isPresent();
+            return definition -> Rollup.fromAggregateRows(sharedAggregate, definition, context.catalog())
+                    .isPresent();
         }
 
         @Override
         public AggregationPlan plan(AggregateDefinition definition, @Nullable LookupTables tables) {
             return plan(
-                    Rollup.fromCells(cover, definition, context.catalog())
+                    Rollup.fromAggregateRows(sharedAggregate, definition, context.catalog())
                             .orElseThrow(
                                     () -> new UnsupportedAggregationException("The cover does not determine a view")),
                     tables);
@@ -182,15 +184,15 @@ sealed interface ScanSource permits ScanSource.StoredRows, ScanSource.CoverCells
 
         /** A key that is a column of the table shares that column's dictionary. */
         private AggregationPlan plan(Rollup rollup, @Nullable LookupTables tables) {
-            List<Column> columns = Cells.getColumns(cover);
+            List<Column> columns = AggregateRows.getColumns(sharedAggregate);
             String dateName = date == null
                     ? null
-                    : columns.get(cover.keys().indexOf(date)).name();
+                    : columns.get(sharedAggregate.keys().indexOf(date)).name();
             BlockLayout layout = context.aggregator().createLayout(columns, dateName, column -> {
                 int index = columns.indexOf(column);
-                Expression key = (index < 0 || index >= cover.keys().size())
+                Expression key = (index < 0 || index >= sharedAggregate.keys().size())
                         ? column
-                        : cover.keys().get(index);
+                        : sharedAggregate.keys().get(index);
                 return key instanceof Column original ? original : new Column(Expressions.toSql(key), key.type());
             });
             return context.aggregator().plan(rollup, layout, tables);
@@ -201,9 +203,9 @@ sealed interface ScanSource permits ScanSource.StoredRows, ScanSource.CoverCells
             return site.getPatchedSplits(context.aggregator(), this::planMerge);
         }
 
-        /** Returns the plan that adds up cells with equal keys. */
+        /** Returns the plan that adds up aggregate rows with equal keys. */
         AggregationPlan planMerge() {
-            return plan(Rollup.fromOwnCells(cover), null);
+            return plan(Rollup.fromOwnAggregateRows(sharedAggregate), null);
         }
 
         @Override

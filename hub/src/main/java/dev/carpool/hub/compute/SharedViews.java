@@ -24,7 +24,7 @@ final class SharedViews implements Sized {
     /** A view that has never been built is a candidate for fragments with other keys once this many fragments have proposed it. */
     private static final int MIN_PROPOSAL_COUNT = 5;
 
-    /** A rarely proposed view has been built for few blocks, so it ranks as if it had more cells for each row. */
+    /** A rarely proposed view has been built for few blocks, so it ranks as if it had more aggregate rows for each row. */
     private static final double POPULARITY_WEIGHT = 0.5;
 
     /** In the order of their last proposals. */
@@ -65,7 +65,9 @@ final class SharedViews implements Sized {
         for (Entry entry : entriesByViewId.values()) {
             if (entry.view().mayCover(proposal)
                     && entry.proposalCount() >= (entry.view().isMeasured() ? 1 : MIN_PROPOSAL_COUNT)) {
-                ranks.put(entry.view(), entry.view().getCellsPerRow() + POPULARITY_WEIGHT / entry.proposalCount());
+                ranks.put(
+                        entry.view(),
+                        entry.view().getAggregateRowsPerRow() + POPULARITY_WEIGHT / entry.proposalCount());
             }
         }
         ranks.put(proposal, 0.0);

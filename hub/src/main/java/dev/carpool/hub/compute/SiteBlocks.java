@@ -87,9 +87,9 @@ final class SiteBlocks {
     /**
      * Returns the rows after the changes. Each date with changes is a block of its own.
      *
-     * @param cellMerge adds up cells with equal keys; null if the blocks have the rows of a table
+     * @param aggregateRowMerge adds up aggregate rows with equal keys; null if the blocks have the rows of a table
      */
-    List<Split> getPatchedSplits(ColumnAggregator aggregator, @Nullable Supplier<AggregationPlan> cellMerge) {
+    List<Split> getPatchedSplits(ColumnAggregator aggregator, @Nullable Supplier<AggregationPlan> aggregateRowMerge) {
         Segment changeSegment = rows.changes();
         if (changeSegment == null || changes.isEmpty()) {
             return getBaseSplits();
@@ -114,10 +114,15 @@ final class SiteBlocks {
                         dateBases.stream().map(base -> base.id).toList(),
                         digests.values().get(run));
                 splits.add(
-                        cellMerge == null
+                        aggregateRowMerge == null
                                 ? Split.of(
                                         patchRows(id, dateBases, changeSegment, run, aggregator), date, IntRanges.EMPTY)
-                                : new Split(id, () -> patchCells(id, dateBases, date, cellMerge), date, date, date));
+                                : new Split(
+                                        id,
+                                        () -> patchAggregateRows(id, dateBases, date, aggregateRowMerge),
+                                        date,
+                                        date,
+                                        date));
                 patchedDates = patchedDates.union(date);
             }
         }
@@ -189,10 +194,10 @@ final class SiteBlocks {
                 id, Stream.concat(dateBases.stream(), Stream.of(dateChanges)).toList(), patched);
     }
 
-    private ColumnBlock patchCells(
-            PatchId id, List<CachedBlock> dateBases, IntRanges date, Supplier<AggregationPlan> cellMerge) {
+    private ColumnBlock patchAggregateRows(
+            PatchId id, List<CachedBlock> dateBases, IntRanges date, Supplier<AggregationPlan> aggregateRowMerge) {
         return ComputeCaches.getOrCompute(caches.temporary, id, ColumnBlock.class, () -> {
-            Aggregation aggregation = cellMerge.get().start();
+            Aggregation aggregation = aggregateRowMerge.get().start();
             dateBases.forEach(base -> aggregation.add(base, date));
             aggregation.add(changes.getFirst(), date);
             return aggregation.finishBlock(1);

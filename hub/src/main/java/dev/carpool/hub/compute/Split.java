@@ -1,7 +1,7 @@
 package dev.carpool.hub.compute;
 
 import dev.carpool.core.IntRanges;
-import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.storage.columnar.Block;
@@ -48,7 +48,7 @@ record Split(Object blockId, Supplier<Block> block, IntRanges dates, IntRanges s
 
     private static boolean areValuesLocal(
             List<Split> splits, Column column, @Nullable Column date, boolean includesNull) {
-        if (!ValueDictionary.isOrderedInteger(column.type()) || column.equals(Cells.SITE)) {
+        if (!ValueDictionary.isOrderedInteger(column.type()) || column.equals(AggregateRows.SITE)) {
             return false;
         }
         List<ValueRanges.Range> ranges = new ArrayList<>();

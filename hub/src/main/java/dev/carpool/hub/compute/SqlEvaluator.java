@@ -4,14 +4,14 @@ import static dev.carpool.core.SqlText.quoteIdentifier;
 
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
-import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expressions;
-import dev.carpool.hub.compute.FragmentEvaluator.CellInput;
+import dev.carpool.hub.compute.FragmentEvaluator.AggregateRowInput;
 import dev.carpool.hub.compute.FragmentEvaluator.RowInput;
 import dev.carpool.storage.CancellationScope;
 import dev.carpool.storage.ChunkIo;
@@ -33,8 +33,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Computes cells in DuckDB, which supports every fragment and spills. It streams the segments one block at a time. Each
- * method runs one statement on the calling thread, and omits the cells whose counts and sums are all 0.
+ * Computes aggregate rows in DuckDB, which supports every fragment and spills. It streams the segments one block at a time. Each
+ * method runs one statement on the calling thread, and omits the aggregate rows whose counts and sums are all 0.
  *
  * @param cancellationCheck runs before each block, and stops the statement by throwing
  */
@@ -45,7 +45,8 @@ record SqlEvaluator(Database database, ComputeContext context, Runnable cancella
             RowInput input,
             @Nullable Preaggregation preaggregation,
             Consumer<ColumnBatch> output) {
-        List<ColumnBatch> cells = preaggregation == null ? null : preaggregation.findCells(input, cancellationCheck);
+        List<ColumnBatch> aggregateRows =
+                preaggregation == null ? null : preaggregation.findAggregateRows(input, cancellationCheck);
         try (OpenScans scans = new OpenScans(cancellationCheck)) {
             Map<String, String> siteTables = new HashMap<>();
             fragment.getReadColumns().forEach((name, columns) -> {
@@ -54,7 +55,7 @@ record SqlEvaluator(Database database, ComputeContext context, Runnable cancella
                     boolean isLookedUp = fragment.streamExpressions()
                             .flatMap(Expressions::streamLookups)
                             .anyMatch(lookup -> lookup.table().equals(name));
-                    if (cells != null && !isLookedUp) {
+                    if (aggregateRows != null && !isLookedUp) {
                         return;
                     }
                     Set<String> names = new TreeSet<>(columns);
@@ -69,13 +70,17 @@ record SqlEvaluator(Database database, ComputeContext context, Runnable cancella
                                     isLookedUp ? null : TransactionFilter.find(context, fragment, table)));
                 }
             });
-            if (preaggregation != null && cells != null) {
-                List<LazyBatch> batches = cells.stream()
+            if (preaggregation != null && aggregateRows != null) {
+                List<LazyBatch> batches = aggregateRows.stream()
                         .map(batch -> new LazyBatch(List.of(), batch.rowCount(), () -> batch))
                         .toList();
-                exportCells(
+                exportAggregateRows(
                         preaggregation.rollup,
-                        scans.open(Cells.SITE, input.siteId(), Cells.getColumns(preaggregation.cover), batches),
+                        scans.open(
+                                AggregateRows.SITE,
+                                input.siteId(),
+                                AggregateRows.getColumns(preaggregation.sharedAggregate),
+                                batches),
                         siteTables,
                         output);
                 return;
@@ -85,27 +90,31 @@ record SqlEvaluator(Database database, ComputeContext context, Runnable cancella
                 case Source.Derived derived -> derived.toSql(table -> getTableSql(siteTables, table));
             };
             String inputSql = "(SELECT *, CAST(%d AS INTEGER) AS %s FROM %s AS r)"
-                    .formatted(input.siteId(), quoteIdentifier(Cells.SITE.name()), sourceSql);
-            exportCells(Rollup.fromRows(fragment, null), inputSql, siteTables, output);
+                    .formatted(input.siteId(), quoteIdentifier(AggregateRows.SITE.name()), sourceSql);
+            exportAggregateRows(Rollup.fromRows(fragment, null), inputSql, siteTables, output);
         }
     }
 
-    /** Rolls up one site's cells of a cover. */
-    void aggregateCells(AggregateDefinition cover, Rollup rollup, CellInput input, Consumer<ColumnBatch> output) {
-        SiteRows cells = input.cells();
+    /** Rolls up one site's rows of a shared aggregate. */
+    void computeAggregateRows(
+            AggregateDefinition sharedAggregate, Rollup rollup, AggregateRowInput input, Consumer<ColumnBatch> output) {
+        SiteRows aggregateRows = input.aggregateRows();
         try (OpenScans scans = new OpenScans(cancellationCheck)) {
-            List<Segment> segments = Stream.concat(cells.segments().stream(), Stream.ofNullable(cells.changes()))
+            List<Segment> segments = Stream.concat(
+                            aggregateRows.segments().stream(), Stream.ofNullable(aggregateRows.changes()))
                     .toList();
-            String inputSql = openSegments(scans, input.siteId(), segments, Cells.getColumns(cover), cells.dates());
-            if (cells.changes() != null && !rollup.target().isAdditive()) {
+            String inputSql = openSegments(
+                    scans, input.siteId(), segments, AggregateRows.getColumns(sharedAggregate), aggregateRows.dates());
+            if (aggregateRows.changes() != null && !rollup.target().isAdditive()) {
                 // A key that the changes remove must not reach a minimum or a distinct count.
                 inputSql = "(SELECT *, CAST(%d AS INTEGER) AS %s FROM (%s) WHERE row_count > 0)"
                         .formatted(
                                 input.siteId(),
-                                quoteIdentifier(Cells.SITE.name()),
-                                Rollup.fromOwnCells(cover).toSql(inputSql, context.catalog(), table -> table));
+                                quoteIdentifier(AggregateRows.SITE.name()),
+                                Rollup.fromOwnAggregateRows(sharedAggregate)
+                                        .toSql(inputSql, context.catalog(), table -> table));
             }
-            exportCells(rollup, inputSql, Map.of(), output);
+            exportAggregateRows(rollup, inputSql, Map.of(), output);
         }
     }
 
@@ -118,14 +127,14 @@ record SqlEvaluator(Database database, ComputeContext context, Runnable cancella
             IntRanges dates,
             Consumer<ColumnBatch> output) {
         try (OpenScans scans = new OpenScans(cancellationCheck)) {
-            exportCells(rollup, openSegments(scans, siteId, segments, columns, dates), Map.of(), output);
+            exportAggregateRows(rollup, openSegments(scans, siteId, segments, columns, dates), Map.of(), output);
         }
     }
 
     private static String openSegments(
             OpenScans scans, int siteId, List<Segment> segments, List<Column> columns, IntRanges dates) {
         return scans.open(
-                Cells.SITE,
+                AggregateRows.SITE,
                 siteId,
                 columns,
                 segments.stream()
@@ -163,7 +172,7 @@ record SqlEvaluator(Database database, ComputeContext context, Runnable cancella
                         .getRelationSql(table);
     }
 
-    private void exportCells(
+    private void exportAggregateRows(
             Rollup rollup, String inputSql, Map<String, String> siteTables, Consumer<ColumnBatch> output) {
         ComputeMetrics.SQL_SCANS.increment();
         AggregateDefinition target = rollup.target();
@@ -172,12 +181,13 @@ record SqlEvaluator(Database database, ComputeContext context, Runnable cancella
         for (int index = 0; index < target.measures().size(); index++) {
             if (target.measures().get(index).isAdditive()) {
                 sql.append(" OR %s <> 0"
-                        .formatted(Cells.getMeasureColumn(target, index).name()));
+                        .formatted(AggregateRows.getMeasureColumn(target, index).name()));
             }
         }
         CancellationScope.callDatabase(
                 database,
-                connection -> ChunkIo.exportBatches(connection, sql.toString(), Cells.getTypes(target), output));
+                connection ->
+                        ChunkIo.exportBatches(connection, sql.toString(), AggregateRows.getTypes(target), output));
     }
 
     /** The relations of one statement. */

@@ -1,7 +1,7 @@
 package dev.carpool.hub.compute;
 
 import dev.carpool.core.aggregate.AggregateDefinition;
-import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.expression.Expression.Column;
@@ -94,8 +94,8 @@ final class TransactionFilter {
         SemiJoin transactions = new SemiJoin();
         for (int index = 0; index < splits.size() && transactions.getValueCount() <= MAX_TRANSACTION_COUNT; index++) {
             transactions.addValues(
-                    reader.getCells(splits.get(index)),
-                    Cells.getKeyColumn(keyQuery, 0).name());
+                    reader.getAggregateRows(splits.get(index)),
+                    AggregateRows.getKeyColumn(keyQuery, 0).name());
         }
         return transactions;
     }

@@ -11,16 +11,16 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 
-/** A definition whose cells are cached for each block. It is thread-safe. */
+/** A definition whose aggregate rows are cached for each block. It is thread-safe. */
 final class View implements Sized {
     private static final AtomicLong NEXT_ID = new AtomicLong();
     private static final int BLOCK_HASH_BITS = 13;
 
-    /** With fewer rows for each cell, reading a summary saves too little to pay for its memory. */
-    private static final int MIN_ROWS_PER_CELL = 5;
+    /** With fewer rows for each aggregate row, reading a summary saves too little to pay for its memory. */
+    private static final int MIN_ROWS_PER_AGGREGATE_ROW = 5;
 
     /** A summary of this size costs no more than its cache entry. */
-    private static final int NEGLIGIBLE_CELL_COUNT = 256;
+    private static final int NEGLIGIBLE_AGGREGATE_ROW_COUNT = 256;
 
     final long id = NEXT_ID.incrementAndGet();
     final AggregateDefinition definition;
@@ -35,13 +35,13 @@ final class View implements Sized {
     /** A Bloom filter of the blocks that have been summarized. A read tries many views, and this is cheaper than a cache miss. */
     private final AtomicLongArray blockBits = new AtomicLongArray((1 << BLOCK_HASH_BITS) / Long.SIZE);
 
-    private volatile double cellsPerRow;
+    private volatile double aggregateRowsPerRow;
 
     @GuardedBy("this")
     private long scannedRowCount;
 
     @GuardedBy("this")
-    private long cellCount;
+    private long aggregateRowCount;
 
     View(AggregateDefinition definition, @Nullable Column date) {
         this.definition = definition;
@@ -82,15 +82,15 @@ final class View implements Sized {
     }
 
     /** Records the size of a new summary, and returns whether to cache it. */
-    boolean recordSummary(int rowCount, int summaryCellCount) {
-        // Every view has nearly a cell for each row of a tiny block, which says nothing about the others.
-        long chargedRowCount = Math.max(rowCount, NEGLIGIBLE_CELL_COUNT * MIN_ROWS_PER_CELL);
+    boolean recordSummary(int rowCount, int summaryAggregateRowCount) {
+        // Every view has nearly an aggregate row for each row of a tiny block, which says nothing about the others.
+        long chargedRowCount = Math.max(rowCount, NEGLIGIBLE_AGGREGATE_ROW_COUNT * MIN_ROWS_PER_AGGREGATE_ROW);
         synchronized (this) {
             scannedRowCount += chargedRowCount;
-            cellCount += summaryCellCount;
-            cellsPerRow = (cellCount + 1.0) / scannedRowCount;
+            aggregateRowCount += summaryAggregateRowCount;
+            aggregateRowsPerRow = (aggregateRowCount + 1.0) / scannedRowCount;
         }
-        return (long) summaryCellCount * MIN_ROWS_PER_CELL <= chargedRowCount;
+        return (long) summaryAggregateRowCount * MIN_ROWS_PER_AGGREGATE_ROW <= chargedRowCount;
     }
 
     /** Returns true if this view has the keys and measures of another, and rarely otherwise. Distinct counts do not roll up. */
@@ -101,16 +101,16 @@ final class View implements Sized {
     }
 
     boolean isMeasured() {
-        return cellsPerRow > 0;
+        return aggregateRowsPerRow > 0;
     }
 
     /** Returns whether the summaries so far were small enough to cache. */
     boolean isCompact() {
-        return getCellsPerRow() * MIN_ROWS_PER_CELL <= 1;
+        return getAggregateRowsPerRow() * MIN_ROWS_PER_AGGREGATE_ROW <= 1;
     }
 
-    double getCellsPerRow() {
-        return cellsPerRow;
+    double getAggregateRowsPerRow() {
+        return aggregateRowsPerRow;
     }
 
     @Override

@@ -1,7 +1,7 @@
 package dev.carpool.hub.compute;
 
 import dev.carpool.core.aggregate.AggregateDefinition;
-import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Call;
@@ -114,7 +114,7 @@ record ViewDefinitions(@Nullable Column date) {
     /** Returns whether an expression has one value for each site and date. */
     boolean isConstant(Expression expression) {
         return Expressions.streamColumns(expression)
-                .allMatch(column -> column.equals(Cells.SITE) || column.equals(date));
+                .allMatch(column -> column.equals(AggregateRows.SITE) || column.equals(date));
     }
 
     List<Expression> selectVariable(List<Expression> expressions) {

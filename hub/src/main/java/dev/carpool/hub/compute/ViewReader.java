@@ -14,7 +14,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Returns the cells of one view for each split, at one request's reference tables. It is thread-safe. */
+/** Returns the aggregate rows of one view for each split, at one request's reference tables. It is thread-safe. */
 final class ViewReader {
     final View view;
 
@@ -26,8 +26,8 @@ final class ViewReader {
 
     private record CorrectionKey(Summary.Key summary, ReferenceVersions earlier, ReferenceVersions later) {}
 
-    /** {@code keepsExtremes} tells whether no subtracted row has the minimum or maximum of its cell. */
-    record SignedCells(List<ColumnBlock> blocks, boolean keepsExtremes) implements Sized {
+    /** {@code keepsExtremes} tells whether no subtracted row has the minimum or maximum of its aggregate row. */
+    record SignedAggregateRows(List<ColumnBlock> blocks, boolean keepsExtremes) implements Sized {
         @Override
         public long getByteCount() {
             return blocks.stream().mapToLong(ColumnBlock::getByteCount).sum();
@@ -52,56 +52,56 @@ final class ViewReader {
     }
 
     /**
-     * Returns blocks whose sum is a summary's cells at this request's reference tables. It scans the split again unless
-     * signed cells can correct the summary.
+     * Returns blocks whose sum is a summary's aggregate rows at this request's reference tables. It scans the split again unless
+     * signed aggregate rows can correct the summary.
      *
-     * @param rollup the reader of the cells; null to get one block
+     * @param rollup the reader of the aggregate rows; null to get one block
      */
-    List<ColumnBlock> readCells(Summary summary, Split split, @Nullable Rollup rollup) {
+    List<ColumnBlock> readAggregateRows(Summary summary, Split split, @Nullable Rollup rollup) {
         if (summary.references().equals(references)) {
-            return List.of(summary.cells());
+            return List.of(summary.aggregateRows());
         }
         CorrectionKey key = new CorrectionKey(summary.key(), summary.references(), references);
-        SignedCells signed = (SignedCells) caches.temporary.getIfPresent(key);
+        SignedAggregateRows signed = (SignedAggregateRows) caches.temporary.getIfPresent(key);
         if (signed == null) {
             signed = corrections
                     .computeIfAbsent(
                             summary.references(),
                             earlier -> new ReferenceCorrection(source, view, plan, earlier, references))
-                    .findSignedCells(summary, split);
+                    .findSignedAggregateRows(summary, split);
             if (signed != null) {
                 caches.temporary.put(key, signed);
             }
         }
         return (signed != null
                         && (signed.blocks().isEmpty() || (rollup != null && canCancel(rollup, signed.keepsExtremes()))))
-                ? Stream.concat(Stream.of(summary.cells()), signed.blocks().stream())
+                ? Stream.concat(Stream.of(summary.aggregateRows()), signed.blocks().stream())
                         .toList()
-                : List.of(computeCells(split, summary.key().dates()));
+                : List.of(computeAggregateRows(split, summary.key().dates()));
     }
 
-    /** Returns cells that include those of a split's dates, from the cache if possible. */
-    ColumnBlock getCells(Split split) {
+    /** Returns aggregate rows that include those of a split's dates, from the cache if possible. */
+    ColumnBlock getAggregateRows(Split split) {
         Summary summary = view.findSummary(caches, split);
         return summary == null
-                ? computeCells(split, view.getDates(split))
-                : readCells(summary, split, null).getFirst();
+                ? computeAggregateRows(split, view.getDates(split))
+                : readAggregateRows(summary, split, null).getFirst();
     }
 
     /** Scans some dates of a split's block, and caches their summary if that is small. */
-    ColumnBlock computeCells(Split split, IntRanges dates) {
+    ColumnBlock computeAggregateRows(Split split, IntRanges dates) {
         Block block = split.block().get();
         int rowCount = block.getDateRuns().countRows(dates);
         ComputeMetrics.SCANNED_ROWS.increment(rowCount);
-        ColumnBlock cells = plan.aggregateBlock(block, dates).finishBlock(1);
-        if (view.recordSummary(rowCount, cells.getRowCount())) {
+        ColumnBlock aggregateRows = plan.aggregateBlock(block, dates).finishBlock(1);
+        if (view.recordSummary(rowCount, aggregateRows.getRowCount())) {
             Summary.Key key = new Summary.Key(split.blockId(), view.id, dates);
-            view.putSummary(caches, new Summary(key, cells, references, new AtomicLong()));
+            view.putSummary(caches, new Summary(key, aggregateRows, references, new AtomicLong()));
         }
-        return cells;
+        return aggregateRows;
     }
 
-    /** A key whose cells cancel would still reach a minimum or a distinct count of the keys. */
+    /** A key whose aggregate rows cancel would still reach a minimum or a distinct count of the keys. */
     private static boolean canCancel(Rollup rollup, boolean keepsExtremes) {
         return rollup.terms().stream().allMatch(term -> switch (term.kind()) {
             case SUM, COUNT -> true;

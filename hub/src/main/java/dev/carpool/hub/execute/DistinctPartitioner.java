@@ -1,7 +1,7 @@
 package dev.carpool.hub.execute;
 
 import dev.carpool.core.catalog.SqlType;
-import dev.carpool.protocol.Part;
+import dev.carpool.protocol.PartialResult;
 import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.ColumnVector;
@@ -11,8 +11,8 @@ import java.util.BitSet;
 import java.util.List;
 
 /**
- * Divides cells by an integer column, for a {@link DistinctCounter}. It sends each value once, with the groups in which it
- * occurs. A partition has no chunks or these three:
+ * Divides aggregate rows by an integer column, for a {@link DistinctCounter}. It sends each value once, with the groups
+ * in which it occurs. A partition has no chunks or these three:
  *
  * <ol>
  *   <li>The groups, including those whose values are all NULL.
@@ -36,7 +36,7 @@ final class DistinctPartitioner {
 
     private final BitSet groupsWithNull = new BitSet();
 
-    /** The id and the group of each cell of one partition, which is small enough to be sorted in a core's cache. */
+    /** The id and the group of each aggregate row of one partition, which is small enough to be sorted in a core's cache. */
     private static final class Pairs {
         long[] ids;
         long[] groups;
@@ -57,19 +57,20 @@ final class DistinctPartitioner {
         }
     }
 
-    private DistinctPartitioner(List<SqlType> groupTypes, int partitionCount, long cellCount) {
+    private DistinctPartitioner(List<SqlType> groupTypes, int partitionCount, long aggregateRowCount) {
         groups = new GroupDictionary(groupTypes);
         partitions = new Pairs[partitionCount];
-        Arrays.setAll(partitions, _ -> new Pairs(Math.toIntExact(cellCount * 9 / 8 / partitionCount)));
+        Arrays.setAll(partitions, _ -> new Pairs(Math.toIntExact(aggregateRowCount * 9 / 8 / partitionCount)));
     }
 
     /**
      * Returns the chunks of each partition.
      *
-     * @param types those of the cells' columns
+     * @param types those of the aggregate rows' columns
      * @param partition its only key is the counted column, and its other read columns are the groups
      */
-    static List<List<byte[]>> partitionChunks(List<byte[]> chunks, List<SqlType> types, Part.Partition partition) {
+    static List<List<byte[]>> partitionChunks(
+            List<byte[]> chunks, List<SqlType> types, PartialResult.Partition partition) {
         int valueIndex = partition.keyIndexes().getFirst();
         List<Integer> groupIndexes = partition.readIndexes().stream()
                 .filter(index -> index != valueIndex)
@@ -77,17 +78,19 @@ final class DistinctPartitioner {
         DistinctPartitioner partitioner = new DistinctPartitioner(
                 groupIndexes.stream().map(types::get).toList(), partition.count(), ChunkCodec.getRowCount(chunks));
         for (byte[] chunk : chunks) {
-            ColumnBatch cells = ChunkCodec.decode(chunk);
-            partitioner.addCells(
-                    (ColumnVector.Longs) cells.columns().get(valueIndex),
+            ColumnBatch aggregateRows = ChunkCodec.decode(chunk);
+            partitioner.addAggregateRows(
+                    (ColumnVector.Longs) aggregateRows.columns().get(valueIndex),
                     new ColumnBatch(
-                            cells.rowCount(),
-                            groupIndexes.stream().map(cells.columns()::get).toList()));
+                            aggregateRows.rowCount(),
+                            groupIndexes.stream()
+                                    .map(aggregateRows.columns()::get)
+                                    .toList()));
         }
         return partitioner.encodePartitions();
     }
 
-    private void addCells(ColumnVector.Longs values, ColumnBatch groupColumns) {
+    private void addAggregateRows(ColumnVector.Longs values, ColumnBatch groupColumns) {
         int[] rowGroups = groups.encodeRows(groupColumns);
         int partitionCount = partitions.length;
         for (int row = 0; row < rowGroups.length; row++) {

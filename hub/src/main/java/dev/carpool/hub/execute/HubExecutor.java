@@ -93,7 +93,7 @@ public final class HubExecutor implements AutoCloseable {
     /**
      * What a hub computes with.
      *
-     * @param serial holds the reference tables and the cells. Each statement runs on its caller's thread, which makes a
+     * @param serial holds the reference tables and the aggregate rows. Each statement runs on its caller's thread, which makes a
      *     small one several times cheaper.
      * @param parallel holds nothing, and runs large residuals on several threads
      */
@@ -126,7 +126,12 @@ public final class HubExecutor implements AutoCloseable {
                 InstantSource.system());
         replicator = new ResultReplicator(config.name(), resultLog, peers, repairer);
         windowServices = new HubWindow.Services(
-                config.name(), sources.store, gateway, peers, resources, PartCache.createSharedCache(resources.memory));
+                config.name(),
+                sources.store,
+                gateway,
+                peers,
+                resources,
+                PartialResultCache.createSharedCache(resources.memory));
         ResidualRunner runner = new ResidualRunner(
                 config.catalog(),
                 resources.serial,
@@ -182,15 +187,15 @@ public final class HubExecutor implements AutoCloseable {
         forCoordinators.register(HubMethods.READ_PAGE, (key, _) -> resultLog.readPage(key));
         RpcHandlers forHubs = handlers.restrictTo(topology::isHub);
         forHubs.register(
-                HubMethods.FETCH_PARTS,
+                HubMethods.FETCH_PARTIAL_RESULTS,
                 (request, _) -> windows.getWindow(request.term(), request.windowId())
                         .sender
-                        .fetchParts(request, nanoClock.getAsLong()));
+                        .fetchPartialResults(request, nanoClock.getAsLong()));
         forHubs.register(
-                HubMethods.READ_PART,
+                HubMethods.READ_PARTIAL_RESULT,
                 (request, _) -> windows.getWindow(request.term(), request.windowId())
                         .sender
-                        .readPart(request, nanoClock.getAsLong()));
+                        .readPartialResult(request, nanoClock.getAsLong()));
         forHubs.registerAsync(
                 HubMethods.STORE_PAGE,
                 (page, call) -> replicator.storeCopy(page, call.getPeerName()).thenApply(_ -> Empty.INSTANCE));
@@ -290,7 +295,7 @@ public final class HubExecutor implements AutoCloseable {
 
     private ReleaseWindow.Reply releaseWindow(ReleaseWindow request) {
         Map<Integer, Long> transferredBytes = windows.getWindowOfLeader(request.term(), request.windowId())
-                .release(request.coverIndexes(), request.fragmentIndexes());
+                .release(request.sharedAggregateIndexes(), request.fragmentIndexes());
         if (request.isLast()) {
             windows.closeWindow(request.term(), request.windowId());
         }

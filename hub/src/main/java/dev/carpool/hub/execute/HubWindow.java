@@ -7,7 +7,7 @@ import dev.carpool.hub.store.AggregateStore;
 import dev.carpool.protocol.HubCaller;
 import dev.carpool.protocol.ListRuns;
 import dev.carpool.protocol.OpenWindow;
-import dev.carpool.protocol.Part;
+import dev.carpool.protocol.PartialResult;
 import dev.carpool.protocol.RunQuery;
 import java.util.Collection;
 import java.util.List;
@@ -20,17 +20,17 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** An open window at one hub: its parts, and the work that ends with it. It is thread-safe. */
+/** An open window at one hub: its partial results, and the work that ends with it. It is thread-safe. */
 final class HubWindow {
     final OpenWindow request;
     final long openedAtNanos;
     final HubFailover failover = new HubFailover();
-    final PartFetcher fetcher;
-    final PartSender sender;
+    final PartialResultFetcher fetcher;
+    final PartialResultSender sender;
 
     private final OpenWindow.Plan plan;
-    private final PartCache cache;
-    private final PartReader reader;
+    private final PartialResultCache cache;
+    private final PartialResultReader reader;
 
     /** By result id. A finished one stays, since its leader may fail before it commits the outcome. */
     private final Map<String, QueryExecution> executions = new ConcurrentHashMap<>();
@@ -45,42 +45,42 @@ final class HubWindow {
             SiteGateway gateway,
             HubCaller peers,
             HubExecutor.Resources resources,
-            Cache<PartCache.Key, List<PartCells>> parts) {}
+            Cache<PartialResultCache.Key, List<PartialResultData>> partialResults) {}
 
     HubWindow(OpenWindow request, Services services) {
         this.request = request;
         openedAtNanos = services.resources().nanoClock().getAsLong();
         plan = request.decodePlan();
-        cache = new PartCache(services.parts());
-        reader = new PartReader(request, plan, services, cache, this::fetchKeyHashes);
-        fetcher = new PartFetcher(request, services, reader, cache, failover);
-        sender = new PartSender(reader, services.resources().memory());
+        cache = new PartialResultCache(services.partialResults());
+        reader = new PartialResultReader(request, plan, services, cache, this::fetchKeyHashes);
+        fetcher = new PartialResultFetcher(request, services, reader, cache, failover);
+        sender = new PartialResultSender(reader, services.resources().memory());
     }
 
-    /** Returns an input's parts under the window's first site assignment. */
-    List<Part> getParts(RunQuery.Input input) {
-        return getFragmentParts(input.fragmentIndexes());
+    /** Returns an input's partial results under the window's first site assignment. */
+    List<PartialResult> getPartialResults(RunQuery.Input input) {
+        return getFragmentPartialResults(input.fragmentIndexes());
     }
 
-    List<RunQuery.InputProfile> summarizeInputs(List<List<PartCells>> inputs) {
-        return TransferCharges.summarizeInputs(plan, inputs);
+    List<RunQuery.InputProfile> summarizeInputs(List<List<PartialResultData>> inputs) {
+        return TransferAccounting.summarizeInputs(plan, inputs);
     }
 
     /** The sets of hashes have a small fixed size, so they need no reserved memory. */
-    private CompletableFuture<List<byte[]>> fetchKeyHashes(Part.KeySource source) {
-        Part.Partition hashes =
-                new Part.Partition(Part.Format.KEY_HASHES, source.keyIndexes(), source.keyIndexes(), null, 0, 1);
-        List<Part> parts = getFragmentParts(source.fragmentIndexes()).stream()
-                .map(part -> part.withPartition(hashes))
+    private CompletableFuture<List<byte[]>> fetchKeyHashes(PartialResult.KeySource source) {
+        PartialResult.Partition hashes = new PartialResult.Partition(
+                PartialResult.Format.KEY_HASHES, source.keyIndexes(), source.keyIndexes(), null, 0, 1);
+        List<PartialResult> partialResults = getFragmentPartialResults(source.fragmentIndexes()).stream()
+                .map(partialResult -> partialResult.withPartition(hashes))
                 .toList();
-        return fetcher.awaitParts(List.of(parts))
+        return fetcher.awaitPartialResults(List.of(partialResults))
                 .thenCompose(fetcher::loadChunks)
                 .thenApply(List::getFirst);
     }
 
-    private List<Part> getFragmentParts(List<Integer> fragmentIndexes) {
+    private List<PartialResult> getFragmentPartialResults(List<Integer> fragmentIndexes) {
         return fragmentIndexes.stream()
-                .flatMap(index -> new Part(
+                .flatMap(index -> new PartialResult(
                                 "", index, plan.fragments().get(index).slice().sites(), null)
                         .splitAmong(request.siteAssignment()).stream())
                 .toList();
@@ -109,17 +109,17 @@ final class HubWindow {
         return executions.values().stream().flatMap(execution -> execution.describeRun().stream());
     }
 
-    /** Returns the bytes that crossed site links for each released cover. */
-    Map<Integer, Long> release(Collection<Integer> coverIndexes, Collection<Integer> fragmentIndexes) {
+    /** Returns the bytes that crossed site links for each released shared aggregate. */
+    Map<Integer, Long> release(Collection<Integer> sharedAggregateIndexes, Collection<Integer> fragmentIndexes) {
         cache.releaseFragments(fragmentIndexes);
-        return reader.releaseCovers(coverIndexes);
+        return reader.releaseSharedAggregates(sharedAggregateIndexes);
     }
 
     void close() {
         isClosed = true;
         tasks.forEach(task -> task.result.completeExceptionally(Replies.createReleasedError()));
         release(
-                IntStream.range(0, plan.covers().size()).boxed().toList(),
+                IntStream.range(0, plan.sharedAggregates().size()).boxed().toList(),
                 IntStream.range(0, plan.fragments().size()).boxed().toList());
         sender.close();
     }

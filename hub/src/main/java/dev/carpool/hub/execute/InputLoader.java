@@ -6,18 +6,21 @@ import dev.carpool.transport.codec.ChunkCodec;
 import java.util.List;
 import java.util.function.Function;
 
-/** Runs SQL on announced parts, once the memory for the large ones is reserved. */
+/** Runs SQL on announced partial results, once the memory for the large ones is reserved. */
 record InputLoader(MemoryPool memory, WorkerPool workers) {
     /** The output is assumed to be as large as the input. */
     private static final int MEMORY_PER_INPUT_BYTE = 2;
 
     /** Blocks until {@code statement} has run, on a worker, on the chunks of each input. */
     <T> T runOnChunks(
-            HubWindow window, Task<?> task, List<List<PartCells>> inputs, Function<List<List<byte[]>>, T> statement) {
+            HubWindow window,
+            Task<?> task,
+            List<List<PartialResultData>> inputs,
+            Function<List<List<byte[]>>, T> statement) {
         long largeBytes = inputs.stream()
                 .flatMap(List::stream)
-                .filter(PartCells::isLarge)
-                .mapToLong(PartCells::byteCount)
+                .filter(PartialResultData::isLarge)
+                .mapToLong(PartialResultData::byteCount)
                 .sum();
         try (MemoryPool.Reservation _ = largeBytes == 0
                 ? null

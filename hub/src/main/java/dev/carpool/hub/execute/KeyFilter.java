@@ -11,8 +11,9 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * Drops cells that cannot match another input of a join, before they are partitioned and sent. It has a Bloom filter with
- * one hash function for each key column, since one column of a composite key has far fewer values than the whole key.
+ * Drops aggregate rows that cannot match another input of a join, before they are partitioned and sent. It has a Bloom
+ * filter with one hash function for each key column, since one column of a composite key has far fewer values than the
+ * whole key.
  */
 final class KeyFilter {
     private static final int HASH_BITS = 19;
@@ -40,13 +41,13 @@ final class KeyFilter {
                 .toList();
     }
 
-    /** Returns a chunk with the bits of a Bloom filter for each key column of some cells. */
+    /** Returns a chunk with the bits of a Bloom filter for each key column of some aggregate rows. */
     static byte[] encodeHashes(List<byte[]> chunks, List<Integer> keyIndexes) {
         long[][] words = new long[keyIndexes.size()][WORD_COUNT];
         for (byte[] chunk : chunks) {
-            ColumnBatch cells = ChunkCodec.decode(chunk);
+            ColumnBatch aggregateRows = ChunkCodec.decode(chunk);
             for (int index = 0; index < words.length; index++) {
-                for (long hash : ChunkPartitioner.computeHashes(cells, List.of(keyIndexes.get(index)))) {
+                for (long hash : ChunkPartitioner.computeHashes(aggregateRows, List.of(keyIndexes.get(index)))) {
                     words[index][toBitIndex(hash) / Long.SIZE] |= 1L << toBitIndex(hash);
                 }
             }
@@ -60,9 +61,9 @@ final class KeyFilter {
                 Compression.FAST);
     }
 
-    /** Returns a superset of the cells whose keys the other input has. */
-    ColumnBatch filterRows(ColumnBatch cells) {
-        ColumnBatch kept = cells;
+    /** Returns a superset of the aggregate rows whose keys the other input has. */
+    ColumnBatch filterRows(ColumnBatch aggregateRows) {
+        ColumnBatch kept = aggregateRows;
         for (ColumnFilter column : columns) {
             long[] hashes = ChunkPartitioner.computeHashes(kept, List.of(column.columnIndex()));
             int[] rows = new int[hashes.length];

@@ -4,7 +4,7 @@ import dev.carpool.core.query.PartitionedResidual;
 import dev.carpool.hub.link.ReferenceStore;
 import dev.carpool.hub.link.ReferenceStore.ReferenceSnapshot;
 import dev.carpool.protocol.HubCaller;
-import dev.carpool.protocol.Part;
+import dev.carpool.protocol.PartialResult;
 import dev.carpool.protocol.RunPartition;
 import dev.carpool.protocol.RunQuery;
 import java.util.Comparator;
@@ -15,12 +15,12 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Both ends of running a step of a {@link PartitionedResidual}. Each hub that holds cells of the step pulls some
+ * Both ends of running a step of a {@link PartitionedResidual}. Each hub that holds aggregate rows of the step pulls some
  * partitions of them from all the others, so no hub receives or hashes more than its share.
  */
 final class PartitionedMerge {
     /** A partition of this size runs on one thread for about 0.2 s. */
-    private static final long PARTITION_CELLS = 1_000_000;
+    private static final long PARTITION_AGGREGATE_ROWS = 1_000_000;
 
     private static final int MAX_PARTITIONS_PER_HUB = 8;
 
@@ -44,30 +44,34 @@ final class PartitionedMerge {
             HubWindow window,
             RunQuery request,
             PartitionedResidual.Step step,
-            List<List<PartCells>> announced,
+            List<List<PartialResultData>> announced,
             CompletableFuture<?> query) {
         List<RunQuery.Input> inputs = step.inputs().stream()
                 .map(input -> request.inputs().get(input.fragmentIndex()))
                 .toList();
         List<String> sourceHubs = step.inputs().stream()
                 .flatMap(input -> announced.get(input.fragmentIndex()).stream())
-                .map(cells -> cells.part().hub())
+                .map(aggregateRows -> aggregateRows.partialResult().hub())
                 .distinct()
                 .sorted()
                 .toList();
         // An aggregate without keys returns a row even if it has no input.
         List<String> hubs = sourceHubs.isEmpty() ? List.of(hubName) : sourceHubs;
-        long cellCount = countPartitionedCells(step, announced);
+        long aggregateRowCount = countPartitionedAggregateRows(step, announced);
 
-        Part.Format format = step.isDistinctCount() ? Part.Format.DISTINCT_VALUES : Part.Format.CELLS;
+        PartialResult.Format format =
+                step.isDistinctCount() ? PartialResult.Format.DISTINCT_VALUES : PartialResult.Format.AGGREGATE_ROWS;
         int partitionCount = hubs.size()
-                * Math.clamp(Math.ceilDiv(cellCount, hubs.size() * PARTITION_CELLS), 1, MAX_PARTITIONS_PER_HUB);
+                * Math.clamp(
+                        Math.ceilDiv(aggregateRowCount, hubs.size() * PARTITION_AGGREGATE_ROWS),
+                        1,
+                        MAX_PARTITIONS_PER_HUB);
         return Replies.concatenateAll(IntStream.range(0, partitionCount)
                 .mapToObj(index -> {
-                    List<List<Part>> parts = step.inputs().stream()
-                            .map(input -> selectParts(
+                    List<List<PartialResult>> partialResults = step.inputs().stream()
+                            .map(input -> selectPartialResults(
                                     announced.get(input.fragmentIndex()),
-                                    new Part.Partition(
+                                    new PartialResult.Partition(
                                             format,
                                             input.keyIndexes(),
                                             input.readIndexes(),
@@ -85,7 +89,7 @@ final class PartitionedMerge {
                                     step,
                                     inputs,
                                     request.getReferenceTables(),
-                                    parts),
+                                    partialResults),
                             query);
                 })
                 .toList());
@@ -97,7 +101,8 @@ final class PartitionedMerge {
         window.startTask(task, () -> {
             try {
                 long version = window.request.version();
-                List<List<PartCells>> inputs = task.await(window.fetcher.awaitParts(request.parts()));
+                List<List<PartialResultData>> inputs =
+                        task.await(window.fetcher.awaitPartialResults(request.partialResults()));
                 ReferenceSnapshot snapshot =
                         request.referenceTables().isEmpty() ? null : task.await(references.open(version));
                 return new RunPartition.Reply(
@@ -114,46 +119,50 @@ final class PartitionedMerge {
         return task.result;
     }
 
-    static long countPartitionedCells(PartitionedResidual.Step step, List<List<PartCells>> announced) {
+    static long countPartitionedAggregateRows(PartitionedResidual.Step step, List<List<PartialResultData>> announced) {
         return step.inputs().stream()
                 .filter(input -> !input.keyIndexes().isEmpty())
-                .mapToLong(input -> countCells(input, announced))
+                .mapToLong(input -> countAggregateRows(input, announced))
                 .sum();
     }
 
-    private static long countCells(PartitionedResidual.Input input, List<List<PartCells>> announced) {
+    private static long countAggregateRows(PartitionedResidual.Input input, List<List<PartialResultData>> announced) {
         return announced.get(input.fragmentIndex()).stream()
-                .mapToLong(cells -> cells.profile().cellCount())
+                .mapToLong(aggregateRows -> aggregateRows.profile().aggregateRowCount())
                 .sum();
     }
 
-    /** Returns the keys of the smallest required input, if that has less than half as many cells as {@code target}. */
-    private static Part.@Nullable KeySource findFilter(
+    /** Returns the keys of the smallest required input, if that has less than half as many aggregate rows as {@code target}. */
+    private static PartialResult.@Nullable KeySource findFilter(
             RunQuery request,
             PartitionedResidual.Step step,
             PartitionedResidual.Input target,
-            List<List<PartCells>> announced) {
+            List<List<PartialResultData>> announced) {
         return step.inputs().stream()
                 .filter(input -> input.isRequired()
                         && !input.keyIndexes().isEmpty()
                         && input.keyIndexes().size() == target.keyIndexes().size())
-                .min(Comparator.comparingLong(input -> countCells(input, announced)))
-                .filter(input -> 2 * countCells(input, announced) < countCells(target, announced))
-                .map(input -> new Part.KeySource(
+                .min(Comparator.comparingLong(input -> countAggregateRows(input, announced)))
+                .filter(input -> 2 * countAggregateRows(input, announced) < countAggregateRows(target, announced))
+                .map(input -> new PartialResult.KeySource(
                         request.inputs().get(input.fragmentIndex()).fragmentIndexes(), input.keyIndexes()))
                 .orElse(null);
     }
 
-    /** Cells that may be in any partition are in the first one of their own hub. */
-    private static List<Part> selectParts(List<PartCells> input, Part.Partition partition, List<String> hubs) {
-        Stream<Part> parts = input.stream().map(PartCells::part);
+    /** Aggregate rows that may be in any partition are in the first one of their own hub. */
+    private static List<PartialResult> selectPartialResults(
+            List<PartialResultData> input, PartialResult.Partition partition, List<String> hubs) {
+        Stream<PartialResult> partialResults = input.stream().map(PartialResultData::partialResult);
         return partition.keyIndexes().isEmpty()
-                ? parts.filter(part -> hubs.indexOf(part.hub()) == partition.index())
+                ? partialResults
+                        .filter(partialResult -> hubs.indexOf(partialResult.hub()) == partition.index())
                         .toList()
-                : parts.map(part -> part.withPartition(partition)).toList();
+                : partialResults
+                        .map(partialResult -> partialResult.withPartition(partition))
+                        .toList();
     }
 
-    /** The request names its parts, so this hub can run it in the place of a failed one. */
+    /** The request names its partial results, so this hub can run it in the place of a failed one. */
     private CompletableFuture<List<byte[]>> callPartition(
             HubWindow window, String hub, RunPartition request, CompletableFuture<?> query) {
         return window.failover
@@ -163,7 +172,7 @@ final class PartitionedMerge {
                                 query,
                                 hub.equals(hubName)
                                         ? runPartition(window, request)
-                                        : peers.call(hub, RunPartition.METHOD, request, PartStream.TIMEOUT)),
+                                        : peers.call(hub, RunPartition.METHOD, request, PartialResultStream.TIMEOUT)),
                         _ -> cancelWith(query, runPartition(window, request)))
                 .thenApply(reply -> {
                     if (reply.failure() != null) {

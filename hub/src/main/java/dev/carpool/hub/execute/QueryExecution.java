@@ -8,7 +8,7 @@ import dev.carpool.hub.memory.MemoryPool;
 import dev.carpool.hub.result.EncodedResult;
 import dev.carpool.hub.result.ResultReplicator;
 import dev.carpool.protocol.ListRuns;
-import dev.carpool.protocol.Part;
+import dev.carpool.protocol.PartialResult;
 import dev.carpool.protocol.RunQuery;
 import dev.carpool.transport.codec.ChunkCodec;
 import io.micrometer.core.instrument.Metrics;
@@ -22,9 +22,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One run of a query at its merge hub: wait for the parts, run the residual, store the result. */
+/** One run of a query at its merge hub: wait for the partial results, run the residual, store the result. */
 final class QueryExecution {
-    private static final int DISTINCT_CELL_WEIGHT = 8;
+    private static final int DISTINCT_AGGREGATE_ROW_WEIGHT = 8;
 
     private final Services services;
     private final HubWindow window;
@@ -61,7 +61,7 @@ final class QueryExecution {
         return task.result;
     }
 
-    /** Interrupts the residual. The parts remain for the window's other queries. */
+    /** Interrupts the residual. The partial results remain for the window's other queries. */
     void cancel() {
         task.result.completeExceptionally(Replies.createReleasedError());
     }
@@ -101,19 +101,23 @@ final class QueryExecution {
     }
 
     private RunQuery.Reply runQuery() {
-        List<List<Part>> parts = request.inputs().stream().map(window::getParts).toList();
-        long partCount = parts.stream().mapToLong(List::size).sum();
+        List<List<PartialResult>> partialResults =
+                request.inputs().stream().map(window::getPartialResults).toList();
+        long partialResultCount = partialResults.stream().mapToLong(List::size).sum();
         try (MemoryPool.Reservation memory = task.reserve(
-                services.loader.memory(), MemoryPool.Purpose.MERGE, partCount * PartCells.MAX_INLINE_BYTES)) {
-            CompletableFuture<List<List<PartCells>>> announced = window.fetcher.awaitParts(parts);
+                services.loader.memory(),
+                MemoryPool.Purpose.MERGE,
+                partialResultCount * PartialResultData.MAX_INLINE_BYTES)) {
+            CompletableFuture<List<List<PartialResultData>>> announced =
+                    window.fetcher.awaitPartialResults(partialResults);
             ReferenceSnapshot references = request.referenceColumns().isEmpty() ? null : openReferences();
-            List<List<PartCells>> inputs = task.await(announced);
+            List<List<PartialResultData>> inputs = task.await(announced);
             memory.resize(inputs.stream()
                     .flatMap(List::stream)
-                    .mapToLong(cells -> ChunkCodec.getByteCount(cells.chunks()))
+                    .mapToLong(aggregateRows -> ChunkCodec.getByteCount(aggregateRows.chunks()))
                     .sum());
             Optional<Freshness> freshness = Stream.concat(
-                            inputs.stream().flatMap(List::stream).map(PartCells::freshness),
+                            inputs.stream().flatMap(List::stream).map(PartialResultData::freshness),
                             Stream.ofNullable(references).map(ReferenceSnapshot::getFreshness))
                     .reduce(Freshness::merge);
             long readyAtNanos = services.nanoClock.getAsLong();
@@ -122,7 +126,7 @@ final class QueryExecution {
             }
             List<RunQuery.InputProfile> profiles = new ArrayList<>(window.summarizeInputs(inputs));
             List<List<String>> digests = inputs.stream()
-                    .map(input -> input.stream().map(PartCells::digest).toList())
+                    .map(input -> input.stream().map(PartialResultData::digest).toList())
                     .toList();
             EncodedResult result = services.cache.getResult(
                     request, digests, references, () -> computeResult(inputs, references, profiles));
@@ -167,12 +171,13 @@ final class QueryExecution {
 
     /** Adds the profile of each partitioned step to those of the inputs. */
     private EncodedResult computeResult(
-            List<List<PartCells>> inputs,
+            List<List<PartialResultData>> inputs,
             @Nullable ReferenceSnapshot references,
             List<RunQuery.InputProfile> profiles) {
         RunQuery.Partitioning partitioning = request.partitioning();
         if (partitioning == null
-                || weighPartitionedCells(partitioning.residual(), inputs) < partitioning.minCellCount()) {
+                || weighPartitionedAggregateRows(partitioning.residual(), inputs)
+                        < partitioning.minAggregateRowCount()) {
             return runResidual(request, inputs, List.of(), references);
         }
         Metrics.counter("carpool.hub.partitioned_residuals").increment();
@@ -188,16 +193,17 @@ final class QueryExecution {
                                 residual.steps().stream().map(step -> new RunQuery.Input(step.columns(), List.of())))
                         .toList(),
                 residual.finalSql());
-        List<List<PartCells>> finalInputs = IntStream.range(0, inputs.size())
-                .mapToObj(index ->
-                        residual.finalFragmentIndexes().contains(index) ? inputs.get(index) : List.<PartCells>of())
+        List<List<PartialResultData>> finalInputs = IntStream.range(0, inputs.size())
+                .mapToObj(index -> residual.finalFragmentIndexes().contains(index)
+                        ? inputs.get(index)
+                        : List.<PartialResultData>of())
                 .toList();
         return runResidual(finalRequest, finalInputs, stepRows, references);
     }
 
     private EncodedResult runResidual(
             RunQuery residual,
-            List<List<PartCells>> inputs,
+            List<List<PartialResultData>> inputs,
             List<List<byte[]>> stepRows,
             @Nullable ReferenceSnapshot references) {
         return services.loader.runOnChunks(
@@ -212,11 +218,15 @@ final class QueryExecution {
                         task.result));
     }
 
-    /** A distinct count costs less in partitions than in SQL, and they run no statement, so it gains from fewer cells. */
-    private static long weighPartitionedCells(PartitionedResidual residual, List<List<PartCells>> inputs) {
+    /**
+     * A distinct count costs less in partitions than in SQL, and they run no statement, so it gains from fewer
+     * aggregate rows.
+     */
+    private static long weighPartitionedAggregateRows(
+            PartitionedResidual residual, List<List<PartialResultData>> inputs) {
         return residual.steps().stream()
-                .mapToLong(step -> PartitionedMerge.countPartitionedCells(step, inputs)
-                        * (step.isDistinctCount() ? DISTINCT_CELL_WEIGHT : 1))
+                .mapToLong(step -> PartitionedMerge.countPartitionedAggregateRows(step, inputs)
+                        * (step.isDistinctCount() ? DISTINCT_AGGREGATE_ROW_WEIGHT : 1))
                 .sum();
     }
 }

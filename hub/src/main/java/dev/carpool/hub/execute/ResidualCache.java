@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The results of residual queries, by the content of all that they read. An entry cannot go stale, and serves every
- * snapshot version at which the fragments have the same cells.
+ * snapshot version at which the fragments have the same aggregate rows.
  */
 final class ResidualCache {
     private static final int ENTRY_OVERHEAD_BYTES = 4096;
@@ -41,7 +41,7 @@ final class ResidualCache {
     /**
      * Returns the result of an earlier run on equal inputs, or calls {@code runner}.
      *
-     * @param digests for each input of the request, those of its parts
+     * @param digests for each input of the request, those of its partial results
      * @param references null if the residual reads no reference table
      */
     EncodedResult getResult(

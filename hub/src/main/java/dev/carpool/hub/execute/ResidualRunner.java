@@ -36,10 +36,10 @@ import org.jspecify.annotations.Nullable;
 /** Runs a residual query over its fragments' chunks and the reference tables, and encodes its rows. */
 final class ResidualRunner {
     /** Below this, copying the reference tables and polling DuckDB's threads cost about as much as the threads save. */
-    private static final long MAX_SERIAL_CELLS = 2_000_000;
+    private static final long MAX_SERIAL_AGGREGATE_ROWS = 2_000_000;
 
     /** The same while most cores are idle, for a statement that reads no reference table. */
-    private static final long MAX_SERIAL_CELLS_WHEN_IDLE = 100_000;
+    private static final long MAX_SERIAL_AGGREGATE_ROWS_WHEN_IDLE = 100_000;
 
     private final Catalog catalog;
 
@@ -67,7 +67,7 @@ final class ResidualRunner {
     /**
      * Blocks in DuckDB.
      *
-     * @param chunks for each input of the request, its cells
+     * @param chunks for each input of the request, its aggregate rows
      * @param references null if the residual reads no reference table
      * @param query interrupts the statement when it completes
      */
@@ -147,10 +147,10 @@ final class ResidualRunner {
                 relations.put(
                         CompiledQuery.getFragmentName(index), scans.getLast().getRelationSql());
             }
-            long maxSerialCells = request.referenceTables().isEmpty() && isIdle.getAsBoolean()
-                    ? MAX_SERIAL_CELLS_WHEN_IDLE
-                    : MAX_SERIAL_CELLS;
-            boolean isSmall = chunks.stream().mapToLong(ChunkCodec::getRowCount).sum() <= maxSerialCells;
+            long maxSerialAggregateRows = request.referenceTables().isEmpty() && isIdle.getAsBoolean()
+                    ? MAX_SERIAL_AGGREGATE_ROWS_WHEN_IDLE
+                    : MAX_SERIAL_AGGREGATE_ROWS;
+            boolean isSmall = chunks.stream().mapToLong(ChunkCodec::getRowCount).sum() <= maxSerialAggregateRows;
             for (String table : request.referenceTables()) {
                 String relationSql = Objects.requireNonNull(references).getRelationSql(table);
                 if (!isSmall) {

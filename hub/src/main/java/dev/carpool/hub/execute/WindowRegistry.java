@@ -65,9 +65,9 @@ final class WindowRegistry {
     synchronized void applyHeartbeat(Heartbeat heartbeat) {
         checkTerm(heartbeat.term());
         Set<Long> openIds = Set.copyOf(heartbeat.openWindowIds());
-        boolean hasTakeoverEnded = heardAtNanos - termStartNanos > TAKEOVER_DELAY.toNanos();
+        boolean hasRecoveryEnded = heardAtNanos - termStartNanos > TAKEOVER_DELAY.toNanos();
         removeWindows(key -> !openIds.contains(key.windowId())
-                && (key.term() == heartbeat.term() ? key.windowId() < heartbeat.nextWindowId() : hasTakeoverEnded));
+                && (key.term() == heartbeat.term() ? key.windowId() < heartbeat.nextWindowId() : hasRecoveryEnded));
     }
 
     /** Takes ownership of the window, and closes it if it is refused. */

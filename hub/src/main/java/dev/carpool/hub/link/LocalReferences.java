@@ -171,7 +171,8 @@ final class LocalReferences {
                 || layout.columnsDigest() != ReferenceLayout.computeDigest(snapshot)) {
             return;
         }
-        // Cells that were computed from another incarnation must appear changed, and cannot be corrected by a diff.
+        // Aggregate rows that were computed from another incarnation must appear changed, and cannot be corrected by a
+        // diff.
         ReferenceCopy previous = lastCreatedCopy;
         long baseVersion = Math.max(
                 report.baseVersion(),

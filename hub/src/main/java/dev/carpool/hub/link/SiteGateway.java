@@ -54,9 +54,10 @@ public interface SiteGateway {
      * Transfers an aggregate of one site. The site first reads the reference columns that it lacks. It fails
      * with CHECK_VIOLATION if the site's rows contradict the definition's determinedKeys at toVersion.
      *
-     * <p>With a fromVersion of 0, the result has the cells at toVersion. Otherwise it has the cells that differ between
-     * the two versions, in either direction, including the effect of reference changes: signed differences if the
-     * definition is additive, and otherwise replacement cells, in which a row count of 0 removes the cell.
+     * <p>With a fromVersion of 0, the result has the aggregate rows at toVersion. Otherwise it has the aggregate rows
+     * that differ between the two versions, in either direction, including the effect of reference changes: signed
+     * differences if the definition is additive, and otherwise replacement aggregate rows, in which a row count of 0
+     * removes the aggregate row.
      *
      * @param shouldDownload called at most once, on a virtual thread, with the size of a spooled payload. It may block.
      *     If it returns false, nothing is downloaded and the future fails with {@link TransferDeclinedException}.
@@ -95,7 +96,7 @@ public interface SiteGateway {
      * A complete transfer.
      *
      * @param incarnation changes when the site's history is replaced, which invalidates its earlier transfers
-     * @param chunks for an aggregate, encoded by the chunk codec, with the columns of {@link Cells}
+     * @param chunks for an aggregate, encoded by the chunk codec, with the columns of {@link AggregateRows}
      */
     record Transfer(long incarnation, List<byte[]> chunks) {}
 

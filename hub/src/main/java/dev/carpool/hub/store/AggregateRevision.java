@@ -11,7 +11,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The cells of one definition at one site, on some dates and at one version. It is immutable. */
+/** The aggregate rows of one definition at one site, on some dates and at one version. It is immutable. */
 final class AggregateRevision {
     /** Each site's revision is decoded by itself from the disk or from another hub, and they share one definition. */
     private static final Interner<AggregateDefinition> DEFINITIONS = Interner.newWeakInterner();
@@ -19,16 +19,16 @@ final class AggregateRevision {
     final Description description;
     final Segment base;
 
-    /** Signed cells to add to the base. Only an additive definition has them. */
+    /** Signed aggregate rows to add to the base. Only an additive definition has them. */
     final @Nullable Segment changes;
 
     @GuardedBy("this")
     private @Nullable Segment storedDescription;
 
     /**
-     * What the cells are.
+     * What the aggregate rows are.
      *
-     * @param servedDates the dates of the reads that the cells were fetched for, of which columns supplied the others
+     * @param servedDates the dates of the reads that the aggregate rows were fetched for, of which columns supplied the others
      * @param pin null unless the revision is one of {@link PinnedRevisions}
      */
     record Description(
@@ -43,7 +43,7 @@ final class AggregateRevision {
         }
     }
 
-    /** The dates on which pinned cells hold for their version, and the {@link ReadGroups} that need them. */
+    /** The dates on which pinned aggregate rows hold for their version, and the {@link ReadGroups} that need them. */
     record Pin(IntRanges dates, Set<Integer> groupIds) {}
 
     /** Site 0's incarnation, and the last version that changed a reference column of a definition. */
@@ -70,7 +70,7 @@ final class AggregateRevision {
         return description.version();
     }
 
-    /** Returns the same cells, pinned at a version for which they hold on the pin's dates. */
+    /** Returns the same aggregate rows, pinned at a version for which they hold on the pin's dates. */
     AggregateRevision withPin(long version, Pin pin) {
         return version == getVersion() && pin.equals(description.pin())
                 ? this
@@ -86,7 +86,7 @@ final class AggregateRevision {
                         changes);
     }
 
-    boolean hasSameCells(AggregateRevision other) {
+    boolean hasSameAggregateRows(AggregateRevision other) {
         return base.equals(other.base) && Objects.equals(changes, other.changes);
     }
 

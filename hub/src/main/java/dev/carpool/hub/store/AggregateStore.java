@@ -1,11 +1,11 @@
 package dev.carpool.hub.store;
 
 import dev.carpool.core.IntRanges;
-import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.HeldColumns;
 import dev.carpool.core.aggregate.Slice;
-import dev.carpool.core.query.WindowPlan.Cover;
 import dev.carpool.core.query.WindowPlan.FragmentPlan;
+import dev.carpool.core.query.WindowPlan.SharedAggregate;
 import dev.carpool.hub.link.Freshness;
 import dev.carpool.hub.link.SitesUnavailableException;
 import java.util.List;
@@ -15,11 +15,11 @@ import java.util.function.IntFunction;
 /** The aggregates and columns that a hub has received from its sites. */
 public interface AggregateStore {
     /**
-     * Returns a lease for each cover at a version, at once. With sharing=full a read fetches only what is neither
-     * retained nor in flight, and the hub keeps it. In the other modes every cover is fetched anew, and dropped when its
-     * lease closes.
+     * Returns a lease for each shared aggregate at a version, at once. With sharing=full a read fetches only what is neither
+     * retained nor in flight, and the hub keeps it. In the other modes every shared aggregate is fetched anew, and
+     * dropped when its lease closes.
      */
-    List<CoverLease> acquire(List<CoverDemand> covers, long version);
+    List<SharedAggregateLease> acquire(List<SharedAggregateDemand> sharedAggregates, long version);
 
     /** Stops the background transfers of these sites, which the hubs that read them would repeat. */
     default void setSitesOfOtherHubs(IntRanges siteIds) {}
@@ -37,29 +37,30 @@ public interface AggregateStore {
     IntRanges getUnfilledSites();
 
     /**
-     * A cover and the fragments that will read it, at the sites of all hubs.
+     * A shared aggregate and the fragments that will read it, at the sites of all hubs.
      *
      * @param queryIdsBySite the queries that a site's transfers are charged to
      */
-    record CoverDemand(Cover cover, List<Slice> fragments, IntFunction<List<Long>> queryIdsBySite) {
-        public CoverDemand(Cover cover, List<Slice> fragments) {
-            this(cover, fragments, _ -> cover.queryIds());
+    record SharedAggregateDemand(
+            SharedAggregate sharedAggregate, List<Slice> fragments, IntFunction<List<Long>> queryIdsBySite) {
+        public SharedAggregateDemand(SharedAggregate sharedAggregate, List<Slice> fragments) {
+            this(sharedAggregate, fragments, _ -> sharedAggregate.queryIds());
         }
     }
 
     /** Returns what is retained, for the planner. Slices of one definition may overlap. */
     List<Slice> getRetained();
 
-    /** Pins a cover at a version. */
-    interface CoverLease extends AutoCloseable {
+    /** Pins a shared aggregate at a version. */
+    interface SharedAggregateLease extends AutoCloseable {
         /**
          * Computes a fragment as soon as the fragment's own sites and dates are readable. It fails with
          * {@link SitesUnavailableException} if one of those sites is unreachable and its data is not held at the
-         * version, and with CHECK_VIOLATION if a site's rows contradict the cover's determinedKeys.
+         * version, and with CHECK_VIOLATION if a site's rows contradict the shared aggregate's determinedKeys.
          *
          * @param fragment restricted to the sites that this hub reads; it has at least one
          */
-        CompletableFuture<FragmentCells> read(FragmentPlan fragment);
+        CompletableFuture<FragmentAggregateRows> read(FragmentPlan fragment);
 
         /** Returns the bytes that have crossed site links for this lease so far. */
         long getTransferredBytes();
@@ -73,6 +74,9 @@ public interface AggregateStore {
         void close();
     }
 
-    /** A fragment's encoded cells, with the columns of {@link Cells}. A key may repeat, and row counts are positive. */
-    record FragmentCells(List<byte[]> chunks, long cellCount, Freshness freshness) {}
+    /**
+     * A fragment's encoded aggregate rows, with the columns of {@link AggregateRows}. A key may repeat, and row counts
+     * are positive.
+     */
+    record FragmentAggregateRows(List<byte[]> chunks, long aggregateRowCount, Freshness freshness) {}
 }

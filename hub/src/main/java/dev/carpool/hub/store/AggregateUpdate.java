@@ -10,21 +10,21 @@ final class AggregateUpdate {
     final IntRanges dates;
     final IntRanges servedDates;
     final long version;
-    final Route route;
+    final RefreshStrategy strategy;
 
-    /** Empty if the readers must plan again: columns replace the cells, or the transfer has become useless. */
+    /** Empty if the readers must plan again: columns replace the aggregate rows, or the transfer has become useless. */
     final CompletableFuture<Optional<AggregateRevision>> result = new CompletableFuture<>();
 
     final TransferConsumers readers = new TransferConsumers();
 
     private final AtomicBoolean isStarted = new AtomicBoolean();
 
-    AggregateUpdate(IntRanges dates, IntRanges servedDates, long version, Route route) {
+    AggregateUpdate(IntRanges dates, IntRanges servedDates, long version, RefreshStrategy strategy) {
         this.dates = dates;
         this.servedDates = servedDates;
         this.version = version;
-        this.route = route;
-        if (route instanceof Route.Held(AggregateRevision source)) {
+        this.strategy = strategy;
+        if (strategy instanceof RefreshStrategy.UpToDate(AggregateRevision source)) {
             isStarted.set(true);
             result.complete(Optional.of(source));
         }

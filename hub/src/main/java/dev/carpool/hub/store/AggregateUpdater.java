@@ -4,7 +4,7 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
-import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.hub.compute.SiteRows;
@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the updates of one cover at one version: transfers from sites, and replays of their change logs. */
 final class AggregateUpdater {
-    /** Signed cells stay apart from their base, whose roll-ups are cached, until they reach this share of it. */
-    private static final int BASE_CELLS_PER_CHANGE = 4;
+    /** Signed aggregate rows stay apart from their base, whose roll-ups are cached, until they reach this share of it. */
+    private static final int BASE_AGGREGATE_ROWS_PER_CHANGE = 4;
 
     private static final int MIN_MERGED_CHANGES = 256;
 
@@ -67,29 +67,27 @@ final class AggregateUpdater {
             SiteAggregates aggregates,
             AggregateUpdate update,
             Supplier<Materializer.Miss> createMiss) {
-        Metrics.counter(
-                        "carpool.store.updates",
-                        "route",
-                        update.route.getClass().getSimpleName())
+        Metrics.counter("carpool.store.updates", "route", update.strategy.getMetricLabel())
                 .increment();
-        var _ = StoreServices.startTask(() -> update.route instanceof Route.Replay replay
+        var _ = StoreServices.startTask(() -> update.strategy instanceof RefreshStrategy.Replay replay
                         ? Optional.of(replayLog(site.siteId, update, replay))
-                        : transferCells(site, state, update, createMiss.get()))
+                        : transferAggregateRows(site, state, update, createMiss.get()))
                 .whenComplete((revision, error) -> {
                     aggregates.finishUpdate(definition, update, error == null ? revision.orElse(null) : null);
                     if (error == null) {
                         update.result.complete(revision);
                     } else {
                         if (EvaluationErrors.dependsOnInput(CarpoolException.from(error))) {
-                            // Otherwise the planner would choose these cells again, and each update would fail.
-                            aggregates.removeRevisions(update.route::startsFrom);
+                            // Otherwise the planner would choose these aggregate rows again, and each update would
+                            // fail.
+                            aggregates.removeRevisions(update.strategy::startsFrom);
                         }
                         update.result.completeExceptionally(error);
                     }
                 });
     }
 
-    /** Returns the cells of some revisions with disjoint dates. */
+    /** Returns the aggregate rows of some revisions with disjoint dates. */
     SiteRows combineRevisions(List<AggregateRevision> revisions, IntRanges dates) {
         List<Segment> changes = revisions.stream()
                 .flatMap(revision -> Stream.ofNullable(revision.changes))
@@ -100,27 +98,29 @@ final class AggregateUpdater {
                         ? null
                         : changes.size() == 1
                                 ? changes.getFirst()
-                                : services.workers().call(0, () -> mergeCells(changes)),
+                                : services.workers().call(0, () -> mergeAggregateRows(changes)),
                 dates);
     }
 
-    private AggregateRevision replayLog(int siteId, AggregateUpdate update, Route.Replay route) {
+    private AggregateRevision replayLog(int siteId, AggregateUpdate update, RefreshStrategy.Replay strategy) {
         TableSchema table = services.catalog().getTable(Objects.requireNonNull(inputs.table()));
         return services.workers().call(0, () -> {
-            Segment rows = route.table().getDifference(table, route.source().getVersion(), update.version);
+            Segment rows =
+                    strategy.table().getDifference(table, strategy.source().getVersion(), update.version);
             return applyPatch(
                     update,
-                    route.source(),
-                    services.evaluator().aggregateChanges(definition, siteId, rows, route.changedDates(), references));
+                    strategy.source(),
+                    services.evaluator()
+                            .aggregateChanges(definition, siteId, rows, strategy.changedDates(), references));
         });
     }
 
-    private Optional<AggregateRevision> transferCells(
+    private Optional<AggregateRevision> transferAggregateRows(
             SiteStore site, SiteState state, AggregateUpdate update, Materializer.Miss miss) {
         try {
-            if (update.route instanceof Route.Diff diff) {
+            if (update.strategy instanceof RefreshStrategy.Diff diff) {
                 try {
-                    Optional<AggregateRevision> revision = fetchCells(site, state, update, diff, miss);
+                    Optional<AggregateRevision> revision = fetchAggregateRows(site, state, update, diff, miss);
                     startLog(site);
                     return revision;
                 } catch (CarpoolException e) {
@@ -131,7 +131,7 @@ final class AggregateUpdater {
             }
             return miss.materializeBeforeScan(update.readers.abandoned)
                     ? Optional.empty()
-                    : fetchCells(site, state, update, null, miss);
+                    : fetchAggregateRows(site, state, update, null, miss);
         } catch (TransferDeclinedException e) {
             miss.materializeColumns(update.readers.abandoned);
             return Optional.empty();
@@ -148,11 +148,11 @@ final class AggregateUpdater {
         }
     }
 
-    private Optional<AggregateRevision> fetchCells(
+    private Optional<AggregateRevision> fetchAggregateRows(
             SiteStore site,
             SiteState state,
             AggregateUpdate update,
-            Route.@Nullable Diff diff,
+            RefreshStrategy.@Nullable Diff diff,
             Materializer.Miss miss) {
         Transfer transfer = update.readers.awaitRequest(services.gateway()
                 .fetch(
@@ -181,36 +181,37 @@ final class AggregateUpdater {
         }));
     }
 
-    private AggregateRevision applyPatch(AggregateUpdate update, AggregateRevision source, List<ColumnBatch> cells) {
+    private AggregateRevision applyPatch(
+            AggregateUpdate update, AggregateRevision source, List<ColumnBatch> aggregateRows) {
         Description description = describeUpdate(update);
-        if (ColumnBatches.countRows(cells) == 0) {
+        if (ColumnBatches.countRows(aggregateRows) == 0) {
             return new AggregateRevision(description, source.base, source.changes);
         }
-        Segment patch = createSegment(cells);
-        Segment changes = source.changes == null ? patch : mergeCells(List.of(source.changes, patch));
+        Segment patch = createSegment(aggregateRows);
+        Segment changes = source.changes == null ? patch : mergeAggregateRows(List.of(source.changes, patch));
         return definition.isAdditive()
                         && changes.getRowCount()
-                                <= MIN_MERGED_CHANGES + source.base.getRowCount() / BASE_CELLS_PER_CHANGE
+                                <= MIN_MERGED_CHANGES + source.base.getRowCount() / BASE_AGGREGATE_ROWS_PER_CHANGE
                 ? new AggregateRevision(description, source.base, changes)
-                : new AggregateRevision(description, mergeCells(List.of(source.base, changes)), null);
+                : new AggregateRevision(description, mergeAggregateRows(List.of(source.base, changes)), null);
     }
 
     private Description describeUpdate(AggregateUpdate update) {
         return new Description(definition, update.dates, update.servedDates, update.version, referenceVersion, null);
     }
 
-    private Segment mergeCells(List<Segment> segments) {
-        return createSegment(services.evaluator().mergeCells(definition, segments));
+    private Segment mergeAggregateRows(List<Segment> segments) {
+        return createSegment(services.evaluator().mergeAggregateRows(definition, segments));
     }
 
-    private Segment createSegment(List<ColumnBatch> cells) {
+    private Segment createSegment(List<ColumnBatch> aggregateRows) {
         SegmentWriter writer = createWriter();
-        cells.forEach(writer::add);
+        aggregateRows.forEach(writer::add);
         return writer.finish();
     }
 
     private SegmentWriter createWriter() {
         Column dateKey = inputs.dateKey();
-        return new SegmentWriter(Cells.getColumns(definition), dateKey == null ? null : dateKey.name());
+        return new SegmentWriter(AggregateRows.getColumns(definition), dateKey == null ? null : dateKey.name());
     }
 }

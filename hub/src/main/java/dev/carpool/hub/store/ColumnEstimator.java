@@ -11,7 +11,7 @@ import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.hub.compute.WorkerPool;
 import dev.carpool.hub.link.SiteGateway.Transfer;
 import dev.carpool.hub.store.disk.SegmentDirectory;
-import dev.carpool.hub.store.policy.ColumnPart;
+import dev.carpool.hub.store.policy.ColumnPartition;
 import dev.carpool.hub.store.policy.DateHistogram;
 import dev.carpool.hub.store.table.ColumnSegment;
 import dev.carpool.hub.store.table.TableReplica;
@@ -45,7 +45,7 @@ import java.util.function.Supplier;
  */
 final class ColumnEstimator {
     /** A part may be transferred alone, and then bears a whole request. */
-    private static final int PART_OVERHEAD_BYTES = Materializer.REQUEST_BYTES;
+    private static final int PARTITION_OVERHEAD_BYTES = Materializer.REQUEST_BYTES;
 
     /** A small table still has about this many ranges, so that a query of a few dates does not credit all of them. */
     private static final int MIN_RANGE_COUNT = 32;
@@ -88,15 +88,15 @@ final class ColumnEstimator {
     }
 
     /** Returns the parts that a site's state lacks of some columns and dates. It may wait for the site. */
-    List<ColumnPart> findMissingParts(
+    List<ColumnPartition> findMissingPartitions(
             int siteId, SiteState state, String table, Set<String> columnNames, IntRanges dates) {
         TableLayout layout = getLayout(siteId, state, table);
         long tableRowCount = layout.histogram().countRows(IntRanges.ALL);
         ColumnCosts columnCosts = getCosts(siteId, table, tableRowCount, columnNames);
         Map<Set<String>, Map<String, Double>> bitsByHeldNames = new HashMap<>();
         double factor = getCorrectionFactor(table);
-        List<ColumnPart> parts = new ArrayList<>();
-        BiConsumer<IntRanges, Optional<ColumnSegment>> addParts = (range, segment) -> {
+        List<ColumnPartition> partitions = new ArrayList<>();
+        BiConsumer<IntRanges, Optional<ColumnSegment>> addPartitions = (range, segment) -> {
             long rowCount = Math.max(
                     layout.histogram().countRows(range),
                     segment.map(held -> held.getRows().getRowCount()).orElse(0L));
@@ -107,26 +107,26 @@ final class ColumnEstimator {
                     + factor * (double) rowCount * addedBits.values().stream().reduce(0.0, Double::sum) / 8;
             boolean isTooLarge = rowCount > MAX_SEGMENT_ROWS
                     || segmentBytes > (double) (MAX_SEGMENT_FACTOR * services.maxChangeBytes());
-            addedBits.forEach((name, bits) -> parts.add(new ColumnPart(
+            addedBits.forEach((name, bits) -> partitions.add(new ColumnPartition(
                     table,
                     name,
                     range,
                     isTooLarge
                             ? UNREACHABLE_BYTES
-                            : PART_OVERHEAD_BYTES + Math.round(factor * (double) rowCount * bits / 8))));
+                            : PARTITION_OVERHEAD_BYTES + Math.round(factor * (double) rowCount * bits / 8))));
         };
         TableReplica replica = state.getTable(table);
         replica.getSegments().stream()
                 .filter(segment -> segment.getDates().intersects(dates)
                         && !segment.getColumnNames().containsAll(columnNames))
-                .forEach(segment -> addParts.accept(segment.getDates(), Optional.of(segment)));
+                .forEach(segment -> addPartitions.accept(segment.getDates(), Optional.of(segment)));
         IntRanges heldDates = replica.getHeldDates(Set.of());
         layout.ranges().stream()
                 .filter(dates::intersects)
                 .map(range -> range.subtract(heldDates))
                 .filter(dates::intersects)
-                .forEach(range -> addParts.accept(range, Optional.empty()));
-        return parts;
+                .forEach(range -> addPartitions.accept(range, Optional.empty()));
+        return partitions;
     }
 
     private TableLayout getLayout(int siteId, SiteState state, String table) {
@@ -185,11 +185,11 @@ final class ColumnEstimator {
 
     private TableLayout createLayout(Transfer transfer, boolean hasDate) {
         NavigableMap<Integer, Long> rowCounts = new TreeMap<>();
-        for (ColumnBatch cells : ChunkCodec.decodeAll(transfer.chunks())) {
-            for (int row = 0; row < cells.rowCount(); row++) {
+        for (ColumnBatch aggregateRows : ChunkCodec.decodeAll(transfer.chunks())) {
+            for (int row = 0; row < aggregateRows.rowCount(); row++) {
                 rowCounts.merge(
-                        hasDate ? DateRuns.readDate(cells.columns().getFirst(), row) : 0,
-                        ((ColumnVector.Longs) cells.columns().getLast()).get(row),
+                        hasDate ? DateRuns.readDate(aggregateRows.columns().getFirst(), row) : 0,
+                        ((ColumnVector.Longs) aggregateRows.columns().getLast()).get(row),
                         Long::sum);
             }
         }

@@ -7,7 +7,7 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.hub.compute.WorkerPool;
 import dev.carpool.hub.link.SiteGateway.Transfer;
-import dev.carpool.hub.store.policy.ColumnPart;
+import dev.carpool.hub.store.policy.ColumnPartition;
 import dev.carpool.hub.store.table.ColumnSegment;
 import dev.carpool.hub.store.table.TableReplica;
 import dev.carpool.storage.segment.Segment;
@@ -81,7 +81,7 @@ final class ColumnFetcher {
      *
      * @param abandoned completes when the caller no longer needs the parts. A transfer without a consumer is cancelled.
      */
-    void fetchParts(List<ColumnPart> parts, ReadContext context, CompletableFuture<?> abandoned) {
+    void fetchPartitions(List<ColumnPartition> partitions, ReadContext context, CompletableFuture<?> abandoned) {
         // The site refuses a dropped column, also as a given one, and the state keeps it until its head advances.
         if (site.getState().tables().entrySet().stream()
                 .anyMatch(entry -> !entry.getValue().getLog().startVersions().keySet().stream()
@@ -89,19 +89,19 @@ final class ColumnFetcher {
             site.update(site.getSubscriptions()::dropUnusableTables);
         }
         List<RunningTransfer> awaited = new ArrayList<>();
-        parts.stream()
-                .collect(Collectors.groupingBy(ColumnPart::table))
-                .forEach((table, tableParts) -> awaited.addAll(startTransfers(table, tableParts, context)));
+        partitions.stream()
+                .collect(Collectors.groupingBy(ColumnPartition::table))
+                .forEach((table, tablePartitions) -> awaited.addAll(startTransfers(table, tablePartitions, context)));
         var _ = abandoned.thenRun(
                 () -> awaited.forEach(transfer -> transfer.consumers().removeConsumer()));
         WorkerPool.await(CompletableFuture.allOf(
                 awaited.stream().map(RunningTransfer::result).toArray(CompletableFuture<?>[]::new)));
     }
 
-    /** Returns whether {@link #fetchParts} would wait for a transfer that the site runs at its lowest priority. */
-    synchronized boolean overlapsBackgroundTransfer(List<ColumnPart> parts) {
-        for (ColumnPart part : parts) {
-            if (streamTransfers(part.table(), part.dates())
+    /** Returns whether {@link #fetchPartitions} would wait for a transfer that the site runs at its lowest priority. */
+    synchronized boolean overlapsBackgroundTransfer(List<ColumnPartition> partitions) {
+        for (ColumnPartition partition : partitions) {
+            if (streamTransfers(partition.table(), partition.dates())
                     .anyMatch(transfer ->
                             transfer.isBackground() && !transfer.result().isDone())) {
                 return true;
@@ -119,16 +119,16 @@ final class ColumnFetcher {
     }
 
     private synchronized List<RunningTransfer> startTransfers(
-            String table, List<ColumnPart> parts, ReadContext context) {
+            String table, List<ColumnPartition> partitions, ReadContext context) {
         // A transfer ends after its segments are in the state, so the state is read after this removal.
         transfers.values().removeIf(transfer -> transfer.result().isDone());
         SiteState state = site.getState();
         List<RunningTransfer> awaited = new ArrayList<>();
         Map<ColumnStep, List<RequestedDates>> rangesByStep = new HashMap<>();
-        Map<IntRanges, List<ColumnPart>> partsByDates = parts.stream()
-                .sorted(Comparator.comparingInt(part -> part.dates().getStart(0)))
-                .collect(Collectors.groupingBy(ColumnPart::dates, LinkedHashMap::new, Collectors.toList()));
-        for (Map.Entry<IntRanges, List<ColumnPart>> entry : partsByDates.entrySet()) {
+        Map<IntRanges, List<ColumnPartition>> partitionsByDates = partitions.stream()
+                .sorted(Comparator.comparingInt(partition -> partition.dates().getStart(0)))
+                .collect(Collectors.groupingBy(ColumnPartition::dates, LinkedHashMap::new, Collectors.toList()));
+        for (Map.Entry<IntRanges, List<ColumnPartition>> entry : partitionsByDates.entrySet()) {
             List<RunningTransfer> overlapping =
                     streamTransfers(table, entry.getKey()).toList();
             for (RunningTransfer transfer : overlapping) {
@@ -187,7 +187,7 @@ final class ColumnFetcher {
     private static void addRanges(
             TableReplica replica,
             IntRanges dates,
-            List<ColumnPart> parts,
+            List<ColumnPartition> partitions,
             long version,
             Map<ColumnStep, List<RequestedDates>> rangesByStep) {
         Map<IntRanges, Optional<ColumnSegment>> segments = new LinkedHashMap<>();
@@ -200,20 +200,20 @@ final class ColumnFetcher {
                 .forEach(segment -> segments.put(segment.getDates(), Optional.of(segment)));
         segments.forEach((range, segment) -> {
             Set<String> heldNames = segment.map(ColumnSegment::getColumnNames).orElse(Set.of());
-            List<ColumnPart> added = parts.stream()
-                    .filter(part -> !heldNames.contains(part.column()))
+            List<ColumnPartition> added = partitions.stream()
+                    .filter(partition -> !heldNames.contains(partition.column()))
                     .toList();
             if (!added.isEmpty()) {
                 ColumnStep step = new ColumnStep(
                         heldNames.stream().sorted().toList(),
                         added.stream()
-                                .map(ColumnPart::column)
+                                .map(ColumnPartition::column)
                                 .distinct()
                                 .sorted()
                                 .toList());
                 rangesByStep
                         .computeIfAbsent(step, _ -> new ArrayList<>())
-                        .add(new RequestedDates(range, segment, ColumnPart.sumBytes(added) / segments.size()));
+                        .add(new RequestedDates(range, segment, ColumnPartition.sumBytes(added) / segments.size()));
             }
         });
     }

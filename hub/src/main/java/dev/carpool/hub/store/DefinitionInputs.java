@@ -1,7 +1,7 @@
 package dev.carpool.hub.store;
 
 import dev.carpool.core.aggregate.AggregateDefinition;
-import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.expression.Expression;
@@ -19,14 +19,14 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the cells of a definition depend on.
+ * What the aggregate rows of a definition depend on.
  *
  * @param table the table whose rows the dates select; null for a derived source without one
  * @param dateColumn the source table's date column, if it has one
- * @param dateKey the cell column that holds the date column, if that is a key
- * @param joinedSiteTables the site tables of which a change may affect cells of any date
+ * @param dateKey the aggregate row column that holds the date column, if that is a key
+ * @param joinedSiteTables the site tables of which a change may affect aggregate rows of any date
  * @param referenceColumns the reference columns that are read, by table name
- * @param logColumns the source columns that a change log needs in order to maintain the cells; null if none can
+ * @param logColumns the source columns that a change log needs in order to maintain the aggregate rows; null if none can
  */
 record DefinitionInputs(
         @Nullable String table,
@@ -59,13 +59,13 @@ record DefinitionInputs(
         Set<String> logColumns = Stream.concat(
                         definition.streamExpressions().flatMap(Expressions::streamColumns),
                         Stream.ofNullable(dateColumn))
-                .filter(column -> !column.equals(Cells.SITE))
+                .filter(column -> !column.equals(AggregateRows.SITE))
                 .map(Column::name)
                 .collect(Collectors.toCollection(TreeSet::new));
         return new DefinitionInputs(
                 definition.source().findDatedTable().orElse(null),
                 dateColumn,
-                dateIndex < 0 ? null : Cells.getKeyColumn(definition, dateIndex),
+                dateIndex < 0 ? null : AggregateRows.getKeyColumn(definition, dateIndex),
                 siteTables,
                 referenceColumns,
                 definition.source() instanceof Source.Table && definition.isAdditive() && siteTables.isEmpty()

@@ -13,8 +13,8 @@ import dev.carpool.hub.compute.FragmentEvaluator;
 import dev.carpool.hub.compute.WorkerPool;
 import dev.carpool.hub.link.ReferenceStore;
 import dev.carpool.hub.link.SiteGateway;
-import dev.carpool.hub.store.AggregateStore.CoverDemand;
-import dev.carpool.hub.store.AggregateStore.CoverLease;
+import dev.carpool.hub.store.AggregateStore.SharedAggregateDemand;
+import dev.carpool.hub.store.AggregateStore.SharedAggregateLease;
 import dev.carpool.hub.store.disk.SegmentDirectory;
 import dev.carpool.storage.Database;
 import dev.carpool.transport.protocol.ReportHubUse;
@@ -143,11 +143,11 @@ public final class HubStore implements AggregateStore, AutoCloseable {
     }
 
     @Override
-    public List<CoverLease> acquire(List<CoverDemand> covers, long version) {
-        List<ReadGroups.CoverReads> reads = readGroups.addCovers(covers, version);
-        return IntStream.range(0, covers.size())
-                .<CoverLease>mapToObj(index -> new CoverReader(
-                        services, sites, covers.get(index), version, reads.get(index), getDeferredSites()))
+    public List<SharedAggregateLease> acquire(List<SharedAggregateDemand> sharedAggregates, long version) {
+        List<ReadGroups.SharedAggregateReads> reads = readGroups.addSharedAggregates(sharedAggregates, version);
+        return IntStream.range(0, sharedAggregates.size())
+                .<SharedAggregateLease>mapToObj(index -> new SharedAggregateReader(
+                        services, sites, sharedAggregates.get(index), version, reads.get(index), getDeferredSites()))
                 .toList();
     }
 

@@ -4,7 +4,7 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.hub.store.StoreSettings.Materialization;
-import dev.carpool.hub.store.policy.ColumnPart;
+import dev.carpool.hub.store.policy.ColumnPartition;
 import dev.carpool.hub.store.policy.MaterializationPolicy;
 import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
@@ -87,7 +87,7 @@ final class Materializer {
             boolean isReplaced = (isAlways || estimatedBytes >= MIN_ESTIMATED_BYTES)
                     && decide(
                             isAlways ? Long.MAX_VALUE : 0,
-                            parts -> isAlways || site.policy.replaceEstimatedMiss(parts, estimatedBytes));
+                            partitions -> isAlways || site.policy.replaceEstimatedMiss(partitions, estimatedBytes));
             if (isReplaced) {
                 materializeColumns(abandoned);
             }
@@ -98,38 +98,39 @@ final class Materializer {
         boolean shouldDownload(long byteCount) {
             return !decide(
                     byteCount,
-                    parts -> !isRecorded.getAndSet(true)
-                            && site.policy.replaceOrRecordMiss(parts, byteCount, context.version()));
+                    partitions -> !isRecorded.getAndSet(true)
+                            && site.policy.replaceOrRecordMiss(partitions, byteCount, context.version()));
         }
 
         /** Records the finished transfer, without delaying its readers. */
         void recordTransfer(long byteCount) {
             if (!columns.isEmpty() && !isRecorded.getAndSet(true)) {
                 pendingMisses.add(() -> site.policy.recordMiss(
-                        findMissingParts(columns), byteCount + REQUEST_BYTES, context.version()));
+                        findMissingPartitions(columns), byteCount + REQUEST_BYTES, context.version()));
             }
             hasNewMiss.set(true);
         }
 
         /** Blocks until the columns are readable, are cancelled, or have failed in a way that an aggregate may not. */
         void materializeColumns(CompletableFuture<?> abandoned) {
-            runWithBackoff(() -> fetcher.fetchParts(findMissingParts(columns), context, abandoned));
+            runWithBackoff(() -> fetcher.fetchPartitions(findMissingPartitions(columns), context, abandoned));
         }
 
         /**
          * A busy site gives a background transfer a tenth of its time. So a query waits for one only if its aggregate
          * is known to be larger than the columns; {@code knownBytes} is 0 for an estimate.
          */
-        private boolean decide(long knownBytes, Predicate<List<ColumnPart>> shouldReplace) {
+        private boolean decide(long knownBytes, Predicate<List<ColumnPartition>> shouldReplace) {
             if (columns.isEmpty() || isSuspended()) {
                 return false;
             }
-            List<ColumnPart> parts = new ArrayList<>();
-            runWithBackoff(() -> parts.addAll(findMissingParts(columns)));
-            return !parts.isEmpty()
-                    && diskBudget.hasSpaceForColumns(ColumnPart.sumBytes(parts))
-                    && (knownBytes >= ColumnPart.sumBytes(parts) || !fetcher.overlapsBackgroundTransfer(parts))
-                    && shouldReplace.test(parts);
+            List<ColumnPartition> partitions = new ArrayList<>();
+            runWithBackoff(() -> partitions.addAll(findMissingPartitions(columns)));
+            return !partitions.isEmpty()
+                    && diskBudget.hasSpaceForColumns(ColumnPartition.sumBytes(partitions))
+                    && (knownBytes >= ColumnPartition.sumBytes(partitions)
+                            || !fetcher.overlapsBackgroundTransfer(partitions))
+                    && shouldReplace.test(partitions);
         }
     }
 
@@ -153,44 +154,48 @@ final class Materializer {
         if (isSuspended() || isReadByOtherHub || state.headVersion() == 0) {
             return;
         }
-        List<ColumnPart> dueParts = new ArrayList<>();
-        List<ColumnPart> missedParts =
-                site.policy.retainParts(part -> services.catalog().isCurrent(part.table(), part.column())
-                        && !state.getTable(part.table())
-                                .getHeldDates(Set.of(part.column()))
-                                .containsAll(part.dates()));
+        List<ColumnPartition> duePartitions = new ArrayList<>();
+        List<ColumnPartition> missedPartitions = site.policy.retainPartitions(
+                partition -> services.catalog().isCurrent(partition.table(), partition.column())
+                        && !state.getTable(partition.table())
+                                .getHeldDates(Set.of(partition.column()))
+                                .containsAll(partition.dates()));
         runWithBackoff(() -> {
-            dueParts.addAll(site.policy.selectDueParts(estimateTogether(state, missedParts)));
-            List<ColumnPart> parts = estimateTogether(state, dueParts);
-            if (diskBudget.hasSpaceForColumns(ColumnPart.sumBytes(parts))) {
+            duePartitions.addAll(site.policy.selectDuePartitions(estimateTogether(state, missedPartitions)));
+            List<ColumnPartition> partitions = estimateTogether(state, duePartitions);
+            if (diskBudget.hasSpaceForColumns(ColumnPartition.sumBytes(partitions))) {
                 backgroundAbandoned = new CompletableFuture<>();
-                fetcher.fetchParts(parts, new ReadContext(state.headVersion(), List.of()), backgroundAbandoned);
+                fetcher.fetchPartitions(
+                        partitions, new ReadContext(state.headVersion(), List.of()), backgroundAbandoned);
             } else {
-                site.policy.forgetParts(dueParts);
+                site.policy.forgetPartitions(duePartitions);
             }
         });
         if (isSuspended()) {
-            site.policy.forgetParts(dueParts);
+            site.policy.forgetPartitions(duePartitions);
         }
     }
 
-    private List<ColumnPart> findMissingParts(Collection<ColumnRange> columns) {
+    private List<ColumnPartition> findMissingPartitions(Collection<ColumnRange> columns) {
         SiteState state = site.getState();
-        List<ColumnPart> parts = estimateParts(state, columns.stream());
-        return columns.size() == 1 ? parts : estimateTogether(state, parts);
+        List<ColumnPartition> partitions = estimatePartitions(state, columns.stream());
+        return columns.size() == 1 ? partitions : estimateTogether(state, partitions);
     }
 
     /** Columns that were missed by different queries cost more together than apart, since their rows must be paired. */
-    private List<ColumnPart> estimateTogether(SiteState state, List<ColumnPart> parts) {
+    private List<ColumnPartition> estimateTogether(SiteState state, List<ColumnPartition> partitions) {
         Map<Map.Entry<String, IntRanges>, Set<String>> namesByRange = new HashMap<>();
-        for (ColumnPart part : parts) {
+        for (ColumnPartition partition : partitions) {
             Set<String> names =
-                    namesByRange.computeIfAbsent(Map.entry(part.table(), part.dates()), _ -> new HashSet<>());
-            names.add(part.column());
+                    namesByRange.computeIfAbsent(Map.entry(partition.table(), partition.dates()), _ -> new HashSet<>());
+            names.add(partition.column());
             // A segment always has its table's date column.
-            services.catalog().getTable(part.table()).findDateColumn().ifPresent(column -> names.add(column.name()));
+            services.catalog()
+                    .getTable(partition.table())
+                    .findDateColumn()
+                    .ifPresent(column -> names.add(column.name()));
         }
-        return estimateParts(
+        return estimatePartitions(
                 state,
                 namesByRange.entrySet().stream()
                         .map(entry -> new ColumnRange(
@@ -199,11 +204,12 @@ final class Materializer {
                                 entry.getKey().getValue())));
     }
 
-    private List<ColumnPart> estimateParts(SiteState state, Stream<ColumnRange> columns) {
+    private List<ColumnPartition> estimatePartitions(SiteState state, Stream<ColumnRange> columns) {
         return state.headVersion() == 0
                 ? List.of()
                 : columns.flatMap(range -> estimator
-                                .findMissingParts(site.siteId, state, range.table(), range.columnNames(), range.dates())
+                                .findMissingPartitions(
+                                        site.siteId, state, range.table(), range.columnNames(), range.dates())
                                 .stream())
                         .distinct()
                         .toList();

@@ -12,7 +12,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * One partition's cells at the last version at which each of its {@link ReadGroups} was read. A query needs all its
+ * One partition's aggregate rows at the last version at which each of its {@link ReadGroups} was read. A query needs all its
  * aggregates at one version, and an unreachable site can supply none. It is not thread-safe.
  */
 final class PinnedRevisions {
@@ -57,10 +57,10 @@ final class PinnedRevisions {
         revisions.clear();
     }
 
-    /** Different cells can hold for one version on different dates, and only one set of them is kept. */
+    /** Different aggregate rows can hold for one version on different dates, and only one set of them is kept. */
     private static AggregateRevision mergeRevisions(AggregateRevision held, AggregateRevision added) {
         AggregateRevision kept = getPin(added).dates().containsAll(getPin(held).dates()) ? added : held;
-        IntRanges dates = held.hasSameCells(added)
+        IntRanges dates = held.hasSameAggregateRows(added)
                 ? getPin(held).dates().union(getPin(added).dates())
                 : getPin(kept).dates();
         Pin merged = new Pin(

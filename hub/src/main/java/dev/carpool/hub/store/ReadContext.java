@@ -24,7 +24,7 @@ final class ReadContext {
     private long transferredBytes;
 
     private static final class SiteBytes {
-        /** The size of the cells that were fetched whole. */
+        /** The size of the aggregate rows that were fetched whole. */
         private long fetchedBytes;
 
         /** The transferred bytes that no read's savings have been reduced by yet. */
@@ -86,7 +86,7 @@ final class ReadContext {
                 .sum();
     }
 
-    /** Records a transfer of all of a read's cells or columns, or else of a diff. */
+    /** Records a transfer of all of a read's aggregate rows or columns, or else of a diff. */
     synchronized void recordTransfer(int siteId, long byteCount, boolean isWhole) {
         transferredBytes += byteCount;
         SiteBytes bytes = bytesBySite.computeIfAbsent(siteId, _ -> new SiteBytes());

@@ -6,7 +6,7 @@ import com.github.benmanes.caffeine.cache.Scheduler;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.hub.store.AggregateRevision.Pin;
-import dev.carpool.hub.store.AggregateStore.CoverDemand;
+import dev.carpool.hub.store.AggregateStore.SharedAggregateDemand;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,7 +17,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Finds the groups of aggregates that one query reads, in one window or in several stages, and pins their cells at the
+ * Finds the groups of aggregates that one query reads, in one window or in several stages, and pins their aggregate rows at the
  * query's version. A group's id is a hash, since a collision only releases a pin early. It is thread-safe.
  */
 final class ReadGroups {
@@ -25,42 +25,43 @@ final class ReadGroups {
     private static final Duration STAGE_TIMEOUT = Duration.ofSeconds(30);
 
     private final StoreServices services;
-    private final Cache<QueryVersion, Map<Integer, CoverReads>> coversByQuery;
+    private final Cache<QueryVersion, Map<Integer, SharedAggregateReads>> sharedAggregatesByQuery;
 
     private record QueryVersion(long queryId, long version) {}
 
-    private record Group(int id, Set<CoverReads> members) {}
+    private record Group(int id, Set<SharedAggregateReads> members) {}
 
     ReadGroups(StoreServices services) {
         this.services = services;
-        coversByQuery = Caffeine.newBuilder()
+        sharedAggregatesByQuery = Caffeine.newBuilder()
                 .ticker(services::getNanos)
                 .scheduler(Scheduler.systemScheduler())
                 .expireAfterAccess(STAGE_TIMEOUT)
                 .build();
     }
 
-    /** Returns the recorder of each cover's reads. A repeated attempt's cover replaces the earlier one. */
-    synchronized List<CoverReads> addCovers(List<CoverDemand> demands, long version) {
-        List<CoverReads> added = new ArrayList<>();
-        Map<Long, Map<Integer, CoverReads>> coversByQueryId = new HashMap<>();
-        for (CoverDemand demand : demands) {
-            Slice slice = demand.cover().slice();
+    /** Returns the recorder of each shared aggregate's reads. A repeated attempt's shared aggregate replaces the earlier one. */
+    synchronized List<SharedAggregateReads> addSharedAggregates(List<SharedAggregateDemand> demands, long version) {
+        List<SharedAggregateReads> added = new ArrayList<>();
+        Map<Long, Map<Integer, SharedAggregateReads>> sharedAggregatesByQueryId = new HashMap<>();
+        for (SharedAggregateDemand demand : demands) {
+            Slice slice = demand.sharedAggregate().slice();
             IntRanges sites = demand.fragments().stream().map(Slice::sites).reduce(IntRanges.EMPTY, IntRanges::union);
-            CoverReads reads = new CoverReads(computeAggregateId(slice), version, sites);
+            SharedAggregateReads reads = new SharedAggregateReads(computeAggregateId(slice), version, sites);
             added.add(reads);
-            int coverId = slice.hashCode();
-            for (long queryId : demand.cover().queryIds()) {
-                coversByQueryId
+            int sharedAggregateId = slice.hashCode();
+            for (long queryId : demand.sharedAggregate().queryIds()) {
+                sharedAggregatesByQueryId
                         .computeIfAbsent(
                                 queryId,
-                                _ -> coversByQuery.get(new QueryVersion(queryId, version), _ -> new HashMap<>()))
-                        .put(coverId, reads);
+                                _ -> sharedAggregatesByQuery.get(
+                                        new QueryVersion(queryId, version), _ -> new HashMap<>()))
+                        .put(sharedAggregateId, reads);
             }
         }
-        for (Map<Integer, CoverReads> covers : coversByQueryId.values()) {
-            if (covers.size() > 1) {
-                Set<CoverReads> members = Set.copyOf(covers.values());
+        for (Map<Integer, SharedAggregateReads> sharedAggregates : sharedAggregatesByQueryId.values()) {
+            if (sharedAggregates.size() > 1) {
+                Set<SharedAggregateReads> members = Set.copyOf(sharedAggregates.values());
                 List<Integer> aggregateIds = members.stream()
                         .map(reads -> reads.aggregateId)
                         .sorted()
@@ -72,7 +73,7 @@ final class ReadGroups {
         return added;
     }
 
-    /** Cells without the date as a key are another aggregate on other dates. */
+    /** Aggregate rows without the date as a key are another aggregate on other dates. */
     private int computeAggregateId(Slice slice) {
         boolean hasDateKey = slice.definition()
                 .source()
@@ -83,25 +84,25 @@ final class ReadGroups {
                 .hashCode();
     }
 
-    /** The retained cells that were read for one cover at one version. It is thread-safe. */
-    static final class CoverReads {
+    /** The retained aggregate rows that were read for one shared aggregate at one version. It is thread-safe. */
+    static final class SharedAggregateReads {
         private final int aggregateId;
         private final long version;
         private final IntRanges sites;
         private final Set<Group> groups = ConcurrentHashMap.newKeySet();
 
-        /** A site that was read from columns has an empty map. Each value is the dates on which the cells hold. */
+        /** A site that was read from columns has an empty map. Each value is the dates on which the aggregate rows hold. */
         private final Map<Integer, Map<Read, IntRanges>> readsBySite = new ConcurrentHashMap<>();
 
         private record Read(SiteAggregates aggregates, AggregateRevision revision) {}
 
-        private CoverReads(int aggregateId, long version, IntRanges sites) {
+        private SharedAggregateReads(int aggregateId, long version, IntRanges sites) {
             this.aggregateId = aggregateId;
             this.version = version;
             this.sites = sites;
         }
 
-        /** Records that a site was read without retained cells. */
+        /** Records that a site was read without retained aggregate rows. */
         void addSite(int siteId) {
             if (readsBySite.putIfAbsent(siteId, Map.of()) == null) {
                 pinCompleteGroups(siteId);
@@ -136,7 +137,7 @@ final class ReadGroups {
 
         /** A pin releases the group's earlier one, so an attempt that has read only some members must not set any. */
         private void pinCompleteGroups(int siteId) {
-            Map<CoverReads, Set<Integer>> groupIdsByMember = new HashMap<>();
+            Map<SharedAggregateReads, Set<Integer>> groupIdsByMember = new HashMap<>();
             for (Group group : groups) {
                 if (group.members().stream()
                         .allMatch(member -> !member.sites.contains(siteId) || member.readsBySite.containsKey(siteId))) {

@@ -34,7 +34,7 @@ final class SiteAggregates {
     private final AtomicInteger updateCount = new AtomicInteger();
 
     /**
-     * One definition's cells on some dates. With the date as a key, a definition's partitions are disjoint and serve any
+     * One definition's aggregate rows on some dates. With the date as a key, a definition's partitions are disjoint and serve any
      * of their dates. Otherwise a partition is read whole.
      */
     private static final class Partition {
@@ -55,13 +55,15 @@ final class SiteAggregates {
             this.readNanos = readNanos;
         }
 
-        Route findRoute(Router router) {
-            Route route = router.findRoute(dates, revisions);
-            return route.isRemote() ? router.findPinnedRoute(dates, pinned).orElse(route) : route;
+        RefreshStrategy findStrategy(Router router) {
+            RefreshStrategy strategy = router.findStrategy(dates, revisions);
+            return strategy.isRemote()
+                    ? router.findPinnedStrategy(dates, pinned).orElse(strategy)
+                    : strategy;
         }
 
         boolean needsSite(Router router) {
-            return findRoute(router).isRemote();
+            return findStrategy(router).isRemote();
         }
 
         Stream<AggregateRevision> streamRevisions() {
@@ -73,8 +75,8 @@ final class SiteAggregates {
         }
     }
 
-    /** The cells that a read needs: at least missingDates, and no date outside readDates unless the date is a key. */
-    record CellRequest(
+    /** The aggregate rows that a read needs: at least missingDates, and no date outside readDates unless the date is a key. */
+    record AggregateRowRequest(
             AggregateDefinition definition, boolean hasDateKey, IntRanges missingDates, IntRanges readDates) {}
 
     /** A partition's newest revision, its pinned ones, and when it was last read. */
@@ -87,11 +89,11 @@ final class SiteAggregates {
         }
     }
 
-    /** Chooses the way to a partition's cells. */
+    /** Chooses the way to a partition's aggregate rows. */
     interface Router {
-        Route findRoute(IntRanges dates, NavigableMap<Long, AggregateRevision> revisions);
+        RefreshStrategy findStrategy(IntRanges dates, NavigableMap<Long, AggregateRevision> revisions);
 
-        default Optional<Route> findPinnedRoute(IntRanges dates, PinnedRevisions pinned) {
+        default Optional<RefreshStrategy> findPinnedStrategy(IntRanges dates, PinnedRevisions pinned) {
             return Optional.empty();
         }
     }
@@ -101,14 +103,18 @@ final class SiteAggregates {
     }
 
     /**
-     * Returns an update for each partition of a request, which is complete already if the cells are held. A partition
+     * Returns an update for each partition of a request, which is complete already if the aggregate rows are held. A partition
      * that is missing is created for sharedRequest, which contains the request, so that one transfer serves a window.
      */
     synchronized List<AggregateUpdate> openUpdates(
-            CellRequest request, Supplier<CellRequest> sharedRequest, long version, Router router, long nowNanos) {
+            AggregateRowRequest request,
+            Supplier<AggregateRowRequest> sharedRequest,
+            long version,
+            Router router,
+            long nowNanos) {
         List<Partition> selected = new ArrayList<>(findPartitions(request, router));
         if (!subtractDates(request.missingDates(), selected).isEmpty()) {
-            CellRequest shared = sharedRequest.get();
+            AggregateRowRequest shared = sharedRequest.get();
             IntRanges dates = subtractDates(shared.missingDates(), findPartitions(shared, router));
             selected.add(new Partition(dates, shared.readDates(), nowNanos));
             getPartitions(request.definition()).add(selected.getLast());
@@ -116,12 +122,12 @@ final class SiteAggregates {
         List<AggregateUpdate> updates = new ArrayList<>();
         for (Partition partition : selected) {
             partition.readNanos = nowNanos;
-            Route route = partition.findRoute(router);
-            AggregateUpdate update = new AggregateUpdate(partition.dates, partition.servedDates, version, route);
+            RefreshStrategy strategy = partition.findStrategy(router);
+            AggregateUpdate update = new AggregateUpdate(partition.dates, partition.servedDates, version, strategy);
             if (partition.revisions.isEmpty() && !partition.updates.isEmpty()) {
                 // A partition is fetched once, and other versions follow from that revision.
                 update = partition.updates.firstEntry().getValue();
-            } else if (!(route instanceof Route.Held)) {
+            } else if (!(strategy instanceof RefreshStrategy.UpToDate)) {
                 update = Objects.requireNonNullElse(partition.updates.putIfAbsent(version, update), update);
             }
             updates.add(update);
@@ -176,7 +182,7 @@ final class SiteAggregates {
     }
 
     /** Returns whether a request needs nothing from the site. */
-    synchronized boolean isReadableOffline(CellRequest request, Router router) {
+    synchronized boolean isReadableOffline(AggregateRowRequest request, Router router) {
         List<Partition> partitions = findPartitions(request, router);
         return subtractDates(request.missingDates(), partitions).isEmpty()
                 && partitions.stream().noneMatch(partition -> partition.needsSite(router));
@@ -189,7 +195,7 @@ final class SiteAggregates {
                 .toList();
     }
 
-    /** Returns the definitions and dates that the held cells serve, as slices without sites. */
+    /** Returns the definitions and dates that the held aggregate rows serve, as slices without sites. */
     synchronized List<Slice> getSlices() {
         List<Slice> slices = new ArrayList<>();
         partitionsByDefinition.forEach((definition, partitions) -> {
@@ -254,7 +260,7 @@ final class SiteAggregates {
 
     /** Of overlapping partitions, one that needs nothing from the site is preferred, since the site may be unreachable. */
     @GuardedBy("this")
-    private List<Partition> findPartitions(CellRequest request, Router router) {
+    private List<Partition> findPartitions(AggregateRowRequest request, Router router) {
         Stream<Partition> partitions = partitionsByDefinition.getOrDefault(request.definition(), List.of()).stream();
         return request.hasDateKey()
                 ? partitions

@@ -7,15 +7,15 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.ColumnDemand;
 import dev.carpool.core.aggregate.ColumnDemand.TableDemand;
-import dev.carpool.hub.compute.FragmentEvaluator.CellInput;
+import dev.carpool.hub.compute.FragmentEvaluator.AggregateRowInput;
 import dev.carpool.hub.compute.FragmentEvaluator.RowInput;
 import dev.carpool.hub.compute.SiteRows;
 import dev.carpool.hub.link.Freshness;
 import dev.carpool.hub.link.ReferenceStore.ReferenceSnapshot;
-import dev.carpool.hub.store.AggregateStore.CoverDemand;
+import dev.carpool.hub.store.AggregateStore.SharedAggregateDemand;
 import dev.carpool.hub.store.Materializer.ColumnRange;
-import dev.carpool.hub.store.ReadGroups.CoverReads;
-import dev.carpool.hub.store.SiteAggregates.CellRequest;
+import dev.carpool.hub.store.ReadGroups.SharedAggregateReads;
+import dev.carpool.hub.store.SiteAggregates.AggregateRowRequest;
 import dev.carpool.hub.store.table.TableReplica;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -30,46 +30,53 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Collects a site's input to the fragments of one cover: its columns on the dates where the hub holds them, and the
- * cover's cells on the others. Both come from one {@link SiteState}, and so from one incarnation. It is thread-safe.
+ * Collects a site's input to the fragments of one shared aggregate: its columns on the dates where the hub holds them, and the
+ * shared aggregate's rows on the others. Both come from one {@link SiteState}, and so from one incarnation. It is thread-safe.
  */
 final class SiteReader {
     /** A read plans again after each transfer of columns. Past this many attempts, it takes only aggregates. */
     private static final int MAX_MATERIALIZING_ATTEMPTS = 16;
 
     private final StoreServices services;
-    private final CoverDemand cover;
+    private final SharedAggregateDemand sharedAggregate;
     private final AggregateDefinition definition;
     private final ReadContext context;
-    private final boolean retainsCells;
-    private final CoverReads coverReads;
+    private final boolean retainsAggregateRows;
+    private final SharedAggregateReads sharedAggregateReads;
 
-    /** The cells that are not retained live only as long as this reader. */
+    /** The aggregate rows that are not retained live only as long as this reader. */
     private final Map<List<Long>, SiteAggregates> privateAggregates = new ConcurrentHashMap<>();
 
-    /** Created at the first miss, since a read from columns needs nothing of the cover. */
+    /** Created at the first miss, since a read from columns needs nothing of the shared aggregate. */
     @GuardedBy("this")
-    private @Nullable CompletableFuture<CoverAccess> coverAccess;
+    private @Nullable CompletableFuture<SharedAggregateAccess> sharedAggregateAccess;
 
     /** What one site contributes to a fragment, and whether that took a scan or a diff at the site. */
-    record SiteInput(Optional<RowInput> rows, Optional<CellInput> cells, Freshness freshness, boolean neededSite) {}
+    record SiteInput(
+            Optional<RowInput> rows,
+            Optional<AggregateRowInput> aggregateRows,
+            Freshness freshness,
+            boolean neededSite) {}
 
-    private record CoverAccess(AggregateUpdater updater, List<FragmentDemand> fragments) {}
+    private record SharedAggregateAccess(AggregateUpdater updater, List<FragmentDemand> fragments) {}
 
     private record FragmentDemand(ColumnDemand demand, IntRanges sites, IntRanges dates) {}
 
-    /** Unless {@code sharesCells}, it neither reads nor retains the aggregates of other readers, whose dates may be wider. */
+    /**
+     * Unless {@code sharesAggregateRows}, it neither reads nor retains the aggregates of other readers, whose dates may
+     * be wider.
+     */
     SiteReader(
             StoreServices services,
-            CoverDemand cover,
+            SharedAggregateDemand sharedAggregate,
             ReadContext context,
-            CoverReads coverReads,
-            boolean sharesCells) {
-        this.coverReads = coverReads;
-        this.retainsCells = sharesCells && services.settings().isRetaining();
+            SharedAggregateReads sharedAggregateReads,
+            boolean sharesAggregateRows) {
+        this.sharedAggregateReads = sharedAggregateReads;
+        this.retainsAggregateRows = sharesAggregateRows && services.settings().isRetaining();
         this.services = services;
-        this.cover = cover;
-        this.definition = cover.cover().slice().definition();
+        this.sharedAggregate = sharedAggregate;
+        this.definition = sharedAggregate.sharedAggregate().slice().definition();
         this.context = context;
     }
 
@@ -84,7 +91,7 @@ final class SiteReader {
         if (freshness.isPresent()
                 && state.findMissingDates(demand, dates, context.version()).isEmpty()) {
             state.merges().checkReadable(site.store().siteId, context.version());
-            coverReads.addSite(site.store().siteId);
+            sharedAggregateReads.addSite(site.store().siteId);
             return CompletableFuture.completedFuture(new SiteInput(
                     readRows(site.store().siteId, state, demand, dates), Optional.empty(), freshness.get(), false));
         }
@@ -92,7 +99,7 @@ final class SiteReader {
             for (int attempt = 0; ; attempt++) {
                 Optional<SiteInput> input = tryRead(site, demand, dates, attempt);
                 if (input.isPresent()) {
-                    coverReads.addSite(site.store().siteId);
+                    sharedAggregateReads.addSite(site.store().siteId);
                     return input.get();
                 }
             }
@@ -121,11 +128,11 @@ final class SiteReader {
             return true;
         }
         // The reference version is that of the later snapshot, which can only suggest more changes than there were.
-        AggregateUpdater updater = context.await(openCover()).updater();
+        AggregateUpdater updater = context.await(openSharedAggregate()).updater();
         return state.aggregates()
                 .isReadableOffline(
-                        new CellRequest(definition, updater.inputs.dateKey() != null, missingDates, dates),
-                        new Route.Finder(
+                        new AggregateRowRequest(definition, updater.inputs.dateKey() != null, missingDates, dates),
+                        new RefreshStrategy.Finder(
                                 services.catalog(),
                                 state,
                                 updater.inputs,
@@ -145,24 +152,25 @@ final class SiteReader {
             return freshness.map(found ->
                     new SiteInput(readRows(siteId, state, demand, dates), Optional.empty(), found, attempt > 0));
         }
-        CoverAccess access = context.await(openCover());
+        SharedAggregateAccess access = context.await(openSharedAggregate());
         DefinitionInputs inputs = access.updater().inputs;
-        if (inputs.table() != null && inputs.logColumns() != null && retainsCells) {
+        if (inputs.table() != null && inputs.logColumns() != null && retainsAggregateRows) {
             site.store().getSubscriptions().subscribe(inputs.table(), inputs.logColumns());
         }
         List<FragmentDemand> fragments = access.fragments().stream()
                 .filter(fragment -> fragment.sites().contains(siteId))
                 .toList();
-        SiteAggregates aggregates = retainsCells
+        SiteAggregates aggregates = retainsAggregateRows
                 ? state.aggregates()
                 : privateAggregates.computeIfAbsent(
                         List.of((long) siteId, state.incarnation()), _ -> new SiteAggregates());
-        CellRequest request = new CellRequest(definition, inputs.dateKey() != null, missingDates, dates);
+        AggregateRowRequest request =
+                new AggregateRowRequest(definition, inputs.dateKey() != null, missingDates, dates);
         List<AggregateUpdate> updates = aggregates.openUpdates(
                 request,
                 () -> widenRequest(request, state, fragments),
                 context.version(),
-                new Route.Finder(
+                new RefreshStrategy.Finder(
                         services.catalog(),
                         state,
                         inputs,
@@ -183,15 +191,16 @@ final class SiteReader {
             }
         }
         return awaitRevisions(updates).map(revisions -> {
-            IntRanges cellDates = request.hasDateKey() ? missingDates : updates.getFirst().dates;
-            if (retainsCells) {
-                coverReads.addRevisions(siteId, aggregates, revisions, cellDates);
+            IntRanges aggregateRowDates = request.hasDateKey() ? missingDates : updates.getFirst().dates;
+            if (retainsAggregateRows) {
+                sharedAggregateReads.addRevisions(siteId, aggregates, revisions, aggregateRowDates);
             }
             return new SiteInput(
-                    readRows(siteId, state, demand, dates.subtract(cellDates)),
-                    Optional.of(new CellInput(siteId, access.updater().combineRevisions(revisions, cellDates))),
+                    readRows(siteId, state, demand, dates.subtract(aggregateRowDates)),
+                    Optional.of(new AggregateRowInput(
+                            siteId, access.updater().combineRevisions(revisions, aggregateRowDates))),
                     freshness.get(),
-                    attempt > 0 || updates.stream().anyMatch(update -> update.route.isRemote()));
+                    attempt > 0 || updates.stream().anyMatch(update -> update.strategy.isRemote()));
         });
     }
 
@@ -239,7 +248,8 @@ final class SiteReader {
     }
 
     /** Adds the dates that the window's other fragments lack at the site. */
-    private CellRequest widenRequest(CellRequest request, SiteState state, List<FragmentDemand> fragments) {
+    private AggregateRowRequest widenRequest(
+            AggregateRowRequest request, SiteState state, List<FragmentDemand> fragments) {
         IntRanges missingDates = request.missingDates();
         IntRanges readDates = request.readDates();
         for (FragmentDemand fragment : fragments) {
@@ -249,7 +259,7 @@ final class SiteReader {
                 readDates = readDates.union(fragment.dates());
             }
         }
-        return new CellRequest(definition, request.hasDateKey(), missingDates, readDates);
+        return new AggregateRowRequest(definition, request.hasDateKey(), missingDates, readDates);
     }
 
     private Materializer.Miss createMiss(RetainedSite site, AggregateUpdate update, List<FragmentDemand> fragments) {
@@ -270,8 +280,12 @@ final class SiteReader {
                                 .map(entry -> new ColumnRange(
                                         entry.getKey().table(), entry.getKey().columns(), entry.getValue()))
                                 .toList(),
-                        cover.cover().estimatedBytes()
-                                / cover.cover().slice().sites().getSize(),
+                        sharedAggregate.sharedAggregate().estimatedBytes()
+                                / sharedAggregate
+                                        .sharedAggregate()
+                                        .slice()
+                                        .sites()
+                                        .getSize(),
                         context);
     }
 
@@ -310,21 +324,21 @@ final class SiteReader {
         return Optional.of(new RowInput(siteId, tables));
     }
 
-    private synchronized CompletableFuture<CoverAccess> openCover() {
-        if (coverAccess == null) {
-            coverAccess = StoreServices.startTask(this::createCoverAccess);
+    private synchronized CompletableFuture<SharedAggregateAccess> openSharedAggregate() {
+        if (sharedAggregateAccess == null) {
+            sharedAggregateAccess = StoreServices.startTask(this::createSharedAggregateAccess);
         }
-        return coverAccess;
+        return sharedAggregateAccess;
     }
 
-    private CoverAccess createCoverAccess() {
+    private SharedAggregateAccess createSharedAggregateAccess() {
         DefinitionInputs inputs = DefinitionInputs.of(definition, services.catalog());
         ReferenceSnapshot references = inputs.referenceColumns().isEmpty()
                 ? null
                 : context.await(services.references().open(context.version()));
-        return new CoverAccess(
+        return new SharedAggregateAccess(
                 new AggregateUpdater(services, definition, inputs, context, references),
-                cover.fragments().stream()
+                sharedAggregate.fragments().stream()
                         .map(slice -> new FragmentDemand(
                                 ColumnDemand.of(slice.definition(), services.catalog()), slice.sites(), slice.dates()))
                         .distinct()

@@ -7,7 +7,7 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
-import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.config.Settings;
@@ -44,7 +44,7 @@ class FragmentEvaluatorTest {
 
     private final TestingReads reads = new TestingReads(new Random(1));
     private final TestingSites sites = reads.sites;
-    private final AggregateDefinition wideCover = reads.wideCovers.getFirst();
+    private final AggregateDefinition wideSharedAggregate = reads.wideSharedAggregates.getFirst();
 
     @AfterEach
     void close() {
@@ -65,9 +65,9 @@ class FragmentEvaluatorTest {
                 "day");
         RowInput rows = new RowInput(1, Map.of("sales", new SiteRows(List.of(segment), null, IntRanges.ALL)));
 
-        List<ColumnBatch> cells = reads.evaluateRows(fragment, List.of(rows), null);
+        List<ColumnBatch> aggregateRows = reads.evaluateRows(fragment, List.of(rows), null);
 
-        assertThat(reads.readRows(fragment, cells, "FROM %s")).containsExactly("[1, 3]", "[3, 1]");
+        assertThat(reads.readRows(fragment, aggregateRows, "FROM %s")).containsExactly("[1, 3]", "[3, 1]");
     }
 
     /** The groups are too many to cache, so the second read computes them for one date only. */
@@ -184,7 +184,8 @@ class FragmentEvaluatorTest {
         ComputeContext context = new ComputeContext(
                 sites.catalog, new ColumnAggregator(sites.database, sites.catalog, caches, 16 << 20), caches, null);
 
-        assertThat(Preaggregation.find(context, fragment).cover.keys()).hasSize(2);
+        assertThat(Preaggregation.find(context, fragment).sharedAggregate.keys())
+                .hasSize(2);
         reads.assertMatchesSql(new Read(sql, fragment, IntRanges.of(1), IntRanges.ALL), sites.advance());
     }
 
@@ -218,10 +219,10 @@ class FragmentEvaluatorTest {
                         2),
                 IntRanges.ALL);
 
-        List<ColumnBatch> cells =
+        List<ColumnBatch> aggregateRows =
                 reads.evaluateRows(fragment, List.of(new RowInput(1, Map.of("visits", visits))), null);
 
-        assertThat(reads.readRows(fragment, cells, "FROM %s")).containsExactly("[3, 2]");
+        assertThat(reads.readRows(fragment, aggregateRows, "FROM %s")).containsExactly("[3, 2]");
     }
 
     /** Keys beyond the range of an int share one date. */
@@ -229,7 +230,7 @@ class FragmentEvaluatorTest {
     @CsvSource(delimiter = '|', textBlock = """
 SELECT date_key, count(*) FROM visits GROUP BY 1 | [[5, 1], [5000000000, 1], [5000000001, 1]]
             SELECT max(amount) FROM visits                   | [[3, 4]]""")
-    void outOfRangeDateKeysStayDistinct(String sql, String expectedCells) {
+    void outOfRangeDateKeysStayDistinct(String sql, String expectedAggregateRows) {
         AggregateDefinition fragment = reads.compileFragment(sql);
 
         SiteRows visits = new SiteRows(
@@ -240,17 +241,18 @@ SELECT date_key, count(*) FROM visits GROUP BY 1 | [[5, 1], [5000000000, 1], [50
                 sites.readSegment("VALUES (5000000000, 8, -1)", SIGNED_VISIT_COLUMNS, "date_key"),
                 IntRanges.ALL);
 
-        List<ColumnBatch> cells =
+        List<ColumnBatch> aggregateRows =
                 reads.evaluateRows(fragment, List.of(new RowInput(1, Map.of("visits", visits))), null);
 
-        assertThat(reads.readRows(fragment, cells, "FROM %s")).hasToString(expectedCells);
+        assertThat(reads.readRows(fragment, aggregateRows, "FROM %s")).hasToString(expectedAggregateRows);
     }
 
     @ParameterizedTest
     @ValueSource(ints = {20_000, 100_000})
     void groupsBeyondTheMemoryPoolAreComputedInSql(int poolBytes) {
         reads.replaceEvaluator(new MemoryPool(poolBytes), Settings.EMPTY, TaskSizes.DEFAULT);
-        reads.assertMatchesSql(new Read("cover", wideCover, IntRanges.range(1, 5), IntRanges.ALL), sites.advance());
+        reads.assertMatchesSql(
+                new Read("cover", wideSharedAggregate, IntRanges.range(1, 5), IntRanges.ALL), sites.advance());
         assertThat(reads.countSqlScans()).isPositive();
     }
 
@@ -272,11 +274,13 @@ SELECT date_key, count(*) FROM visits GROUP BY 1 | [[5, 1], [5000000000, 1], [50
                                 new SiteRows(
                                         List.of(sites.readSegment(rowsSql, columns, "day")), null, IntRanges.ALL))))
                 .toList();
-        List<ColumnBatch> cells = reads.evaluateRows(fragment, rows, null);
+        List<ColumnBatch> aggregateRows = reads.evaluateRows(fragment, rows, null);
 
-        assertThat(cells).hasSizeGreaterThan(2);
+        assertThat(aggregateRows).hasSizeGreaterThan(2);
         assertThat(reads.readRows(
-                        fragment, cells, "SELECT row_count, count(*), count(DISTINCT (k0, k1)) FROM %s GROUP BY 1"))
+                        fragment,
+                        aggregateRows,
+                        "SELECT row_count, count(*), count(DISTINCT (k0, k1)) FROM %s GROUP BY 1"))
                 .containsExactly("[3, 140000, 140000]");
     }
 
@@ -303,8 +307,8 @@ SELECT date_key, count(*) FROM visits GROUP BY 1 | [[5, 1], [5000000000, 1], [50
 
     @Test
     void cancelledOrOversizedFragmentFails() {
-        Request request =
-                reads.createRequest(new Read("cover", wideCover, IntRanges.of(1, 2), IntRanges.ALL), sites.advance());
+        Request request = reads.createRequest(
+                new Read("cover", wideSharedAggregate, IntRanges.of(1, 2), IntRanges.ALL), sites.advance());
         assertThatThrownBy(() -> reads.evaluator.evaluate(request, () -> true))
                 .isInstanceOf(CancellationException.class);
 
@@ -317,24 +321,27 @@ SELECT date_key, count(*) FROM visits GROUP BY 1 | [[5, 1], [5000000000, 1], [50
     }
 
     @Test
-    void mergedCellsEqualTheCurrentCells() {
+    void mergedAggregateRowsEqualTheCurrentAggregateRows() {
         Snapshot snapshot = sites.advance();
 
-        SiteRows cells = reads.getCells(snapshot, 1, wideCover, IntRanges.ALL).cells();
+        SiteRows aggregateRows = reads.getAggregateRows(snapshot, 1, wideSharedAggregate, IntRanges.ALL)
+                .aggregateRows();
         assertThat(reads.readRows(
-                        wideCover,
-                        reads.evaluator.mergeCells(
-                                wideCover, List.of(cells.segments().getFirst(), cells.changes())),
+                        wideSharedAggregate,
+                        reads.evaluator.mergeAggregateRows(
+                                wideSharedAggregate,
+                                List.of(aggregateRows.segments().getFirst(), aggregateRows.changes())),
                         "FROM %s"))
-                .isEqualTo(reads.readRows(sites.getCellsSql(wideCover, IntRanges.of(1), IntRanges.ALL, snapshot, "")));
+                .isEqualTo(reads.readRows(
+                        sites.getAggregateRowsSql(wideSharedAggregate, IntRanges.of(1), IntRanges.ALL, snapshot, "")));
 
         AggregateDefinition maxima = reads.compileFragment("SELECT channel, max(product) FROM sales GROUP BY 1");
         List<Segment> segments = Stream.of(
                         "VALUES ('a', 1, 5), ('b', 2, 6), (NULL, 3, 7)",
                         "VALUES ('a', 0, NULL), (NULL, 1, 2), ('c', 1, 1)")
-                .map(sql -> sites.readSegment(sql, Cells.getColumns(maxima), null))
+                .map(sql -> sites.readSegment(sql, AggregateRows.getColumns(maxima), null))
                 .toList();
-        assertThat(reads.readRows(maxima, reads.evaluator.mergeCells(maxima, segments), "FROM %s"))
+        assertThat(reads.readRows(maxima, reads.evaluator.mergeAggregateRows(maxima, segments), "FROM %s"))
                 .containsExactly("[b, 2, 6]", "[c, 1, 1]", "[null, 1, 2]");
     }
 }

@@ -5,7 +5,7 @@ import com.sun.management.OperatingSystemMXBean;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.Json;
 import dev.carpool.core.aggregate.AggregateDefinition;
-import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Fragment;
 import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.config.Settings;
@@ -65,7 +65,7 @@ public final class TestingEvaluatorBenchmark {
 
     private record Read(String template, String sql, Request request) {}
 
-    private record Answer(Read read, double waitSeconds, long cellCount) {}
+    private record Answer(Read read, double waitSeconds, long aggregateRowCount) {}
 
     private TestingEvaluatorBenchmark(Path dataDirectory, Path workDirectory, Settings settings) throws IOException {
         Metrics.addRegistry(meters);
@@ -160,11 +160,11 @@ public final class TestingEvaluatorBenchmark {
                 == computeDigest(request.fragment(), ChunkCodec.decodeAll(evaluator.evaluate(request, () -> false)));
     }
 
-    private long computeDigest(AggregateDefinition fragment, List<ColumnBatch> cells) {
-        try (ChunkScan scan = ChunkScan.openDecoded(Cells.getColumns(fragment), cells)) {
+    private long computeDigest(AggregateDefinition fragment, List<ColumnBatch> aggregateRows) {
+        try (ChunkScan scan = ChunkScan.openDecoded(AggregateRows.getColumns(fragment), aggregateRows)) {
             return data.database.queryLong(
                     "SELECT CAST(bit_xor(hash(c)) >> 1 AS BIGINT) FROM (%s) c WHERE row_count > 0"
-                            .formatted(Rollup.fromOwnCells(fragment)
+                            .formatted(Rollup.fromOwnAggregateRows(fragment)
                                     .toSql(scan.getRelationSql(), data.catalog, table -> table)));
         }
     }
@@ -197,7 +197,7 @@ public final class TestingEvaluatorBenchmark {
                 answers.get(answers.size() / 2).waitSeconds(),
                 answers.get(answers.size() * 99 / 100).waitSeconds(),
                 answers.getLast().waitSeconds(),
-                answers.stream().mapToLong(Answer::cellCount).sum() / 1_000_000,
+                answers.stream().mapToLong(Answer::aggregateRowCount).sum() / 1_000_000,
                 SYSTEM.getSystemLoadAverage());
         Search.in(meters).counters().stream()
                 .sorted(Comparator.comparing(counter -> counter.getId().toString()))
@@ -233,7 +233,9 @@ public final class TestingEvaluatorBenchmark {
                 .limit(count)
                 .forEach(answer -> System.out.printf(
                         "  %.2fs cells=%d %s%n",
-                        answer.waitSeconds(), answer.cellCount(), answer.read().sql()));
+                        answer.waitSeconds(),
+                        answer.aggregateRowCount(),
+                        answer.read().sql()));
     }
 
     private Request createRequest(Fragment fragment, long second) {

@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
-import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Fragment;
 import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.config.Settings;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.query.QueryContext;
-import dev.carpool.hub.compute.FragmentEvaluator.CellInput;
+import dev.carpool.hub.compute.FragmentEvaluator.AggregateRowInput;
 import dev.carpool.hub.compute.FragmentEvaluator.Request;
 import dev.carpool.hub.compute.FragmentEvaluator.RowInput;
 import dev.carpool.hub.compute.TestingSites.SiteTable;
@@ -33,12 +33,12 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** An evaluator over {@link TestingSites}, and the comparison of its cells with those of plain SQL. */
+/** An evaluator over {@link TestingSites}, and the comparison of its aggregate rows with those of plain SQL. */
 final class TestingReads implements AutoCloseable {
     final TestingSites sites;
 
-    /** A cover with the date as a key, and one without it. Their cells have signed changes. */
-    final List<AggregateDefinition> wideCovers;
+    /** A shared aggregate with the date as a key, and one without it. Their aggregate rows have signed changes. */
+    final List<AggregateDefinition> wideSharedAggregates;
 
     FragmentEvaluator evaluator;
 
@@ -50,7 +50,7 @@ final class TestingReads implements AutoCloseable {
 
     TestingReads(Random random) {
         sites = new TestingSites(random);
-        wideCovers = List.of(
+        wideSharedAggregates = List.of(
                 compileFragment(
                         "SELECT day, product, channel, promotion, sum(amount), sum(quantity), sum(discount) FROM sales GROUP BY 1, 2, 3, 4"),
                 compileFragment(
@@ -89,26 +89,27 @@ final class TestingReads implements AutoCloseable {
                 evaluator.evaluate(new Request(fragment, rows, fragment, List.of(), references), () -> false));
     }
 
-    /** Site 2 has cells instead of rows, if a wide cover or the fragment itself can serve the dates. */
+    /** Site 2 has aggregate rows instead of rows, if a wide shared aggregate or the fragment itself can serve the dates. */
     Request createRequest(Read read, Snapshot snapshot) {
         AggregateDefinition fragment = read.fragment();
-        AggregateDefinition cover = wideCovers.stream()
-                .filter(wide -> Rollup.fromCells(wide, fragment, sites.catalog).isPresent())
+        AggregateDefinition sharedAggregate = wideSharedAggregates.stream()
+                .filter(wide ->
+                        Rollup.fromAggregateRows(wide, fragment, sites.catalog).isPresent())
                 .findFirst()
                 .orElse(fragment);
         boolean readsReferences = fragment.getReadColumns().keySet().stream()
                 .anyMatch(table -> sites.catalog.getTable(table).isReference());
-        boolean hasCells = read.siteIds().contains(2)
-                && (findDateKey(cover) != null || read.dates().equals(IntRanges.ALL));
+        boolean hasAggregateRows = read.siteIds().contains(2)
+                && (findDateKey(sharedAggregate) != null || read.dates().equals(IntRanges.ALL));
         List<RowInput> rows = read.siteIds().stream()
-                .filter(siteId -> siteId != 2 || !hasCells)
+                .filter(siteId -> siteId != 2 || !hasAggregateRows)
                 .mapToObj(siteId -> getRows(snapshot, siteId, read))
                 .toList();
         return new Request(
                 fragment,
                 rows,
-                cover,
-                hasCells ? List.of(getCells(snapshot, 2, cover, read.dates())) : List.of(),
+                sharedAggregate,
+                hasAggregateRows ? List.of(getAggregateRows(snapshot, 2, sharedAggregate, read.dates())) : List.of(),
                 readsReferences ? snapshot : null);
     }
 
@@ -118,21 +119,21 @@ final class TestingReads implements AutoCloseable {
 
     void assertMatchesSql(Read read, Snapshot snapshot, List<byte[]> chunks) {
         AggregateDefinition fragment = read.fragment();
-        List<ColumnBatch> cells = ChunkCodec.decodeAll(chunks);
+        List<ColumnBatch> aggregateRows = ChunkCodec.decodeAll(chunks);
 
         String description = "%s, sites=%s, dates=%s, version=%d"
                 .formatted(read.sql(), read.siteIds(), read.dates(), snapshot.version());
-        try (ChunkScan scan = ChunkScan.openDecoded(Cells.getColumns(fragment), cells)) {
+        try (ChunkScan scan = ChunkScan.openDecoded(AggregateRows.getColumns(fragment), aggregateRows)) {
             String differencesSql = """
                     SELECT cell, sum(sign) FROM (
                         SELECT CAST(actual AS VARCHAR) AS cell, 1 AS sign FROM (%s) actual WHERE row_count > 0
                         UNION ALL SELECT CAST(expected AS VARCHAR), -1 FROM (%s) expected)
                     GROUP BY cell HAVING sum(sign) <> 0""".formatted(
-                            Rollup.fromOwnCells(fragment).toSql(scan.getRelationSql(), sites.catalog, table -> table),
-                            sites.getCellsSql(fragment, read.siteIds(), read.dates(), snapshot, ""));
+                    Rollup.fromOwnAggregateRows(fragment).toSql(scan.getRelationSql(), sites.catalog, table -> table),
+                    sites.getAggregateRowsSql(fragment, read.siteIds(), read.dates(), snapshot, ""));
             assertThat(readRows(differencesSql)).as(description).isEmpty();
         }
-        for (ColumnBatch batch : cells) {
+        for (ColumnBatch batch : aggregateRows) {
             ColumnVector.Longs rowCounts =
                     (ColumnVector.Longs) batch.columns().get(fragment.keys().size());
             assertThat(IntStream.range(0, batch.rowCount()).filter(row -> rowCounts.get(row) <= 0))
@@ -141,8 +142,8 @@ final class TestingReads implements AutoCloseable {
         }
     }
 
-    List<String> readRows(AggregateDefinition definition, List<ColumnBatch> cells, String sqlFormat) {
-        try (ChunkScan scan = ChunkScan.openDecoded(Cells.getColumns(definition), cells)) {
+    List<String> readRows(AggregateDefinition definition, List<ColumnBatch> aggregateRows, String sqlFormat) {
+        try (ChunkScan scan = ChunkScan.openDecoded(AggregateRows.getColumns(definition), aggregateRows)) {
             return readRows(sqlFormat.formatted(scan.getRelationSql()));
         }
     }
@@ -153,23 +154,25 @@ final class TestingReads implements AutoCloseable {
                 .toList();
     }
 
-    CellInput getCells(Snapshot snapshot, int siteId, AggregateDefinition cover, IntRanges dates) {
-        List<Column> columns = Cells.getColumns(cover);
-        boolean isWide = wideCovers.contains(cover);
+    AggregateRowInput getAggregateRows(
+            Snapshot snapshot, int siteId, AggregateDefinition sharedAggregate, IntRanges dates) {
+        List<Column> columns = AggregateRows.getColumns(sharedAggregate);
+        boolean isWide = wideSharedAggregates.contains(sharedAggregate);
         SiteRows sales = snapshot.rows().get(new SiteTable(siteId, "sales"));
         Segment base = derivedSegments.computeIfAbsent(
-                List.of(cover, isWide ? sales.segments() : List.of(siteId, snapshot.version())),
+                List.of(sharedAggregate, isWide ? sales.segments() : List.of(siteId, snapshot.version())),
                 _ -> sites.readSegment(
-                        sites.getCellsSql(cover, IntRanges.of(siteId), IntRanges.ALL, snapshot, isWide ? "held_" : ""),
+                        sites.getAggregateRowsSql(
+                                sharedAggregate, IntRanges.of(siteId), IntRanges.ALL, snapshot, isWide ? "held_" : ""),
                         columns,
-                        findDateKey(cover)));
+                        findDateKey(sharedAggregate)));
         Segment changes = isWide && sales.changes() != null
                 ? Segment.of(
                         columns,
-                        findDateKey(cover),
-                        evaluator.aggregateChanges(cover, siteId, sales.changes(), IntRanges.ALL, snapshot))
+                        findDateKey(sharedAggregate),
+                        evaluator.aggregateChanges(sharedAggregate, siteId, sales.changes(), IntRanges.ALL, snapshot))
                 : null;
-        return new CellInput(siteId, new SiteRows(List.of(base), changes, dates));
+        return new AggregateRowInput(siteId, new SiteRows(List.of(base), changes, dates));
     }
 
     @Override
@@ -205,11 +208,14 @@ final class TestingReads implements AutoCloseable {
         return derivedSegments.computeIfAbsent(List.of(segment, names), _ -> segment.selectColumns(names));
     }
 
-    private String findDateKey(AggregateDefinition cover) {
-        int index = cover.source()
+    private String findDateKey(AggregateDefinition sharedAggregate) {
+        int index = sharedAggregate
+                .source()
                 .findDateColumn(sites.catalog)
-                .map(cover.keys()::indexOf)
+                .map(sharedAggregate.keys()::indexOf)
                 .orElse(-1);
-        return index < 0 ? null : Cells.getKeyColumn(cover, index).name();
+        return index < 0
+                ? null
+                : AggregateRows.getKeyColumn(sharedAggregate, index).name();
     }
 }

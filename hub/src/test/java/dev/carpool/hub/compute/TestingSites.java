@@ -95,7 +95,7 @@ final class TestingSites implements AutoCloseable {
                 INSERT INTO products SELECT range, nullif('k' || range % 7, 'k0'), range % 6, range * 0.37 FROM range(38);
                 INSERT INTO stock SELECT a.range, b.range, hash(a.range, b.range) % 4, b.range % 2 FROM range(1, 5) a, range(35) b;""");
         insertReceipts(1000, 0, HELD_DATE_COUNT);
-        // A view by date is cached only if it has several rows for each cell.
+        // A view by date is cached only if it has several rows for each aggregate row.
         insertReceipts(2400, 29, 4);
         database.execute("UPDATE sales SET day = NULL WHERE day = DATE '1970-01-01' + " + FIRST_DATE);
         for (String table : SITE_TABLES) {
@@ -148,8 +148,8 @@ final class TestingSites implements AutoCloseable {
         return new Snapshot(version, rows, Map.copyOf(changeVersions));
     }
 
-    /** Returns a SELECT of the cells of some sites, from the site tables whose names have a prefix. */
-    String getCellsSql(
+    /** Returns a SELECT of the aggregate rows of some sites, from the site tables whose names have a prefix. */
+    String getAggregateRowsSql(
             AggregateDefinition definition, IntRanges siteIds, IntRanges dates, Snapshot snapshot, String prefix) {
         UnaryOperator<String> tableSql = table -> !SITE_TABLES.contains(table)
                 ? snapshot.getRelationSql(table)

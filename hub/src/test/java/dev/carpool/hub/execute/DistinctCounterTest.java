@@ -3,7 +3,7 @@ package dev.carpool.hub.execute;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.carpool.core.catalog.SqlType;
-import dev.carpool.protocol.Part;
+import dev.carpool.protocol.PartialResult;
 import dev.carpool.storage.segment.ColumnBatches;
 import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.ColumnBatch;
@@ -36,12 +36,17 @@ class DistinctCounterTest {
             List<Integer> readIndexes = Stream.concat(groupIndexes.stream(), Stream.of(VALUE_INDEX))
                     .sorted()
                     .toList();
-            Part.Partition partition = new Part.Partition(
-                    Part.Format.DISTINCT_VALUES, List.of(VALUE_INDEX), readIndexes, null, 0, 1 + random.nextInt(9));
+            PartialResult.Partition partition = new PartialResult.Partition(
+                    PartialResult.Format.DISTINCT_VALUES,
+                    List.of(VALUE_INDEX),
+                    readIndexes,
+                    null,
+                    0,
+                    1 + random.nextInt(9));
             Map<List<@Nullable String>, Set<String>> expectedValues = new HashMap<>();
             List<List<List<byte[]>>> tasks = new ArrayList<>();
             for (int remaining = random.nextInt(4); remaining > 0; remaining--) {
-                List<ColumnBatch> batches = List.of(createCells(random), createCells(random));
+                List<ColumnBatch> batches = List.of(createAggregateRows(random), createAggregateRows(random));
                 tasks.add(DistinctPartitioner.partitionChunks(ChunkCodec.encodeFast(batches), TYPES, partition));
                 for (ColumnBatch batch : batches) {
                     for (int row = 0; row < batch.rowCount(); row++) {
@@ -86,7 +91,7 @@ class DistinctCounterTest {
         return texts;
     }
 
-    private static ColumnBatch createCells(Random random) {
+    private static ColumnBatch createAggregateRows(Random random) {
         int rowCount = random.nextInt(random.nextBoolean() ? 4 : 300);
         List<@Nullable String> texts = new ArrayList<>();
         random.ints(rowCount, -1, 4).forEach(length -> texts.add(length < 0 ? null : "é".repeat(length)));

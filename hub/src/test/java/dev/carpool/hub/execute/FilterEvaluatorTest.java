@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
-import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
@@ -58,6 +58,6 @@ class FilterEvaluatorTest {
     private static FragmentFilter createFilter(String template) {
         return new FragmentFilter(
                 FragmentFilter.Domain.SITES,
-                List.of(new Expression.Call("f", template, List.of(Cells.SITE), SqlType.BOOLEAN, false)));
+                List.of(new Expression.Call("f", template, List.of(AggregateRows.SITE), SqlType.BOOLEAN, false)));
     }
 }

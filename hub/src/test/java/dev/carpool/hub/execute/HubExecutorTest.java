@@ -7,7 +7,7 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
-import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
@@ -259,7 +259,7 @@ class HubExecutorTest {
     }
 
     @Test
-    void computesOnlyThePartOfAReplacedHubAgain() throws InterruptedException {
+    void computesOnlyThePartialResultOfAReplacedHubAgain() throws InterruptedException {
         hubs.get("hub-2").readGate = new CompletableFuture<>();
         CompletableFuture<RunQuery.Reply> reply = startQuery(1, SUM_SQL, null);
         waitUntil(() -> hubs.get("hub-2").readCount.get() == 1);
@@ -276,10 +276,10 @@ class HubExecutorTest {
                 .anyMatch(slice -> slice.sites().contains(3));
     }
 
-    /** hub-2 announces its cells, and then its only worker is blocked, so every partition waits for it. */
+    /** hub-2 announces its aggregate rows, and then its only worker is blocked, so every partition waits for it. */
     @ParameterizedTest
     @CsvSource({"hub-1, 3, 3", "hub-4, 3, 3", "hub-4, " + TestingHub.LARGE_SITE_ID + ", 1000002"})
-    void failsOverToTheStandbyInsideAPartitionedMerge(String standby, int siteId, long cellCount)
+    void failsOverToTheStandbyInsideAPartitionedMerge(String standby, int siteId, long aggregateRowCount)
             throws InterruptedException {
         addHubs("hub-4");
         openWindow(2, IntRanges.of(siteId));
@@ -310,7 +310,7 @@ class HubExecutorTest {
         ReassignSites reassignment = new ReassignSites(TERM, 2, Map.of("hub-2", Map.of(standby, IntRanges.of(siteId))));
         List.of("hub-4", "hub-1").forEach(hub -> call(hub, HubMethods.REASSIGN_SITES, reassignment));
 
-        assertThat(readRows(reply.join())).containsExactly(List.of(cellCount + " " + cellCount));
+        assertThat(readRows(reply.join())).containsExactly(List.of(aggregateRowCount + " " + aggregateRowCount));
         assertThat(hubs.get(standby).readCount).hasValueGreaterThan(standby.equals("hub-1") ? 1 : 0);
     }
 
@@ -360,7 +360,7 @@ class HubExecutorTest {
 
     @Test
     void resolvesFiltersAtEachVersion() {
-        Expression region = new Lookup("stores", "region", List.of(Cells.SITE), SqlType.INTEGER);
+        Expression region = new Lookup("stores", "region", List.of(AggregateRows.SITE), SqlType.INTEGER);
         List<FragmentFilter> filters = List.of(
                 new FragmentFilter(
                         Domain.SITES,
@@ -401,7 +401,8 @@ class HubExecutorTest {
     private void openWindow(long windowId, IntRanges secondHubSites) {
         Slice slice = new Slice(COUNT, IntRanges.of(1, 2).union(secondHubSites), IntRanges.ALL);
         OpenWindow.Plan plan = new OpenWindow.Plan(
-                List.of(new WindowPlan.Cover(slice, List.of(1L), 0)), List.of(new WindowPlan.FragmentPlan(slice, 0)));
+                List.of(new WindowPlan.SharedAggregate(slice, List.of(1L), 0)),
+                List.of(new WindowPlan.FragmentPlan(slice, 0)));
         OpenWindow request = new OpenWindow(
                 TERM,
                 windowId,
@@ -413,7 +414,7 @@ class HubExecutorTest {
     }
 
     private CompletableFuture<RunQuery.Reply> startQuery(long windowId, String sql, RunQuery.AgeLimit limit) {
-        List<RunQuery.Input> inputs = List.of(new RunQuery.Input(Cells.getColumns(COUNT), List.of(0)));
+        List<RunQuery.Input> inputs = List.of(new RunQuery.Input(AggregateRows.getColumns(COUNT), List.of(0)));
         RunQuery request = new RunQuery(
                 TERM,
                 windowId,

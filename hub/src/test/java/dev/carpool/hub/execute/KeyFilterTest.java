@@ -17,10 +17,11 @@ import org.junit.jupiter.api.Test;
 class KeyFilterTest {
     @Test
     void keepsTheKeysOfEveryHubAndFewOthers() {
-        List<byte[]> hashes = Stream.of(createCells(1000, 1500), createCells(70_000, 70_500))
-                .map(cells -> KeyFilter.encodeHashes(ChunkCodec.encodeFast(List.of(cells)), List.of(0, 1)))
+        List<byte[]> hashes = Stream.of(createAggregateRows(1000, 1500), createAggregateRows(70_000, 70_500))
+                .map(aggregateRows ->
+                        KeyFilter.encodeHashes(ChunkCodec.encodeFast(List.of(aggregateRows)), List.of(0, 1)))
                 .toList();
-        ColumnBatch target = createCells(0, 100_000);
+        ColumnBatch target = createAggregateRows(0, 100_000);
 
         ColumnBatch kept = new KeyFilter(hashes, List.of(1, 0))
                 .filterRows(new ColumnBatch(target.rowCount(), target.columns().reversed()));
@@ -33,13 +34,13 @@ class KeyFilterTest {
 
     @Test
     void leavesEmptyPartitionsIfTheOtherInputIsEmpty() {
-        ColumnBatch kept = new KeyFilter(List.of(), List.of(1)).filterRows(createCells(0, 100));
+        ColumnBatch kept = new KeyFilter(List.of(), List.of(1)).filterRows(createAggregateRows(0, 100));
 
         assertThat(ChunkPartitioner.partitionBatches(List.of(kept, kept), List.of(1), List.of(0, 1), 2))
                 .containsExactly(List.of(), List.of());
     }
 
-    private static ColumnBatch createCells(int start, int end) {
+    private static ColumnBatch createAggregateRows(int start, int end) {
         List<@Nullable String> texts = new ArrayList<>();
         IntStream.range(start, end).forEach(value -> texts.add(value % 7 == 0 ? null : "text " + value % 7));
         return new ColumnBatch(

@@ -67,7 +67,7 @@ class ResidualCacheTest {
     }
 
     @Test
-    void runsAgainOnlyIfCellsOrReferenceRowsDiffer() {
+    void runsAgainOnlyIfAggregateRowsOrReferenceRowsDiffer() {
         assertThat(runQuery(SQL, 4, 1)).isEqualTo("v1:2");
         assertThat(runQuery(SQL, 4, 1)).isEqualTo("v1:2");
         assertThat(runCount).isEqualTo(1);
@@ -91,17 +91,18 @@ class ResidualCacheTest {
     }
 
     /** Returns the only value of the result. */
-    private @Nullable String runQuery(String sql, int cellCount, long changeVersion) {
-        List<byte[]> cells = serial.call(connection ->
-                ChunkIo.export(connection, "FROM range(%d)".formatted(cellCount), List.of(SqlType.BIGINT)));
-        List<List<byte[]>> chunks = List.of(cells);
+    private @Nullable String runQuery(String sql, int aggregateRowCount, long changeVersion) {
+        List<byte[]> aggregateRows = serial.call(connection ->
+                ChunkIo.export(connection, "FROM range(%d)".formatted(aggregateRowCount), List.of(SqlType.BIGINT)));
+        List<List<byte[]>> chunks = List.of(aggregateRows);
         RunQuery.Input input = new RunQuery.Input(List.of(new Column("k0", SqlType.BIGINT)), List.of());
         RunQuery request = new RunQuery(
                 1, 1, "result", List.of(input), sql, 1, Map.of("stores", List.of("id")), List.of(), null, null, null);
         Snapshot snapshot = new Snapshot(changeVersion);
         EncodedResult result = cache.getResult(
                 request,
-                List.of(List.of(PartCells.create(null, cells, null, null).digest())),
+                List.of(List.of(PartialResultData.create(null, aggregateRows, null, null)
+                        .digest())),
                 snapshot,
                 () -> {
                     runCount++;

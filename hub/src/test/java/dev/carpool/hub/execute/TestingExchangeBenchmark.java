@@ -2,7 +2,7 @@ package dev.carpool.hub.execute;
 
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression.Column;
-import dev.carpool.protocol.Part;
+import dev.carpool.protocol.PartialResult;
 import dev.carpool.storage.ChunkIo;
 import dev.carpool.storage.ChunkScan;
 import dev.carpool.storage.Database;
@@ -22,8 +22,9 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
- * Times one hub's share of a distinct count on 20 hubs, on one thread: as cells that DuckDB counts, and as lists of groups.
- * The hub has 32 sites, and the arguments are the number of groups and the cells of each site.
+ * Times one hub's share of a distinct count on 20 hubs, on one thread: as aggregate rows that DuckDB counts, and as
+ * lists of groups. The hub has 32 sites, and the arguments are the number of groups and the aggregate rows of each
+ * site.
  */
 public final class TestingExchangeBenchmark {
     private static final List<Column> COLUMNS =
@@ -34,21 +35,22 @@ public final class TestingExchangeBenchmark {
     private TestingExchangeBenchmark() {}
 
     public static void main(String[] arguments) {
-        List<byte[]> cells = createCells(Integer.parseInt(arguments[0]), Integer.parseInt(arguments[1]));
-        long cellCount = ChunkCodec.getRowCount(cells);
-        int sqlCount = 20 * Math.clamp(Math.ceilDiv(cellCount, 1_000_000), 1, 8);
-        Part.Partition lists = new Part.Partition(
-                Part.Format.DISTINCT_VALUES,
+        List<byte[]> aggregateRows =
+                createAggregateRows(Integer.parseInt(arguments[0]), Integer.parseInt(arguments[1]));
+        long aggregateRowCount = ChunkCodec.getRowCount(aggregateRows);
+        int sqlCount = 20 * Math.clamp(Math.ceilDiv(aggregateRowCount, 1_000_000), 1, 8);
+        PartialResult.Partition lists = new PartialResult.Partition(
+                PartialResult.Format.DISTINCT_VALUES,
                 List.of(0),
                 List.of(0, 1),
                 null,
                 0,
-                20 * Math.clamp(Math.ceilDiv(cellCount, 3_000_000), 1, 8));
+                20 * Math.clamp(Math.ceilDiv(aggregateRowCount, 3_000_000), 1, 8));
         try (Database database = Database.open(new Database.Options(null, 1, 4096, null))) {
             for (int round = 0; round < 4; round++) {
                 timeExchange(
                         "cells",
-                        ChunkPartitioner.groupChunks(cells, sqlCount, 0),
+                        ChunkPartitioner.groupChunks(aggregateRows, sqlCount, 0),
                         chunks -> ChunkPartitioner.partitionBatches(
                                 ChunkCodec.decodeAll(chunks), List.of(0), List.of(0, 1), sqlCount),
                         (chunks, output) -> {
@@ -63,7 +65,7 @@ public final class TestingExchangeBenchmark {
                         });
                 timeExchange(
                         "lists",
-                        ChunkPartitioner.groupChunks(cells, lists.count(), 500_000),
+                        ChunkPartitioner.groupChunks(aggregateRows, lists.count(), 500_000),
                         chunks -> DistinctPartitioner.partitionChunks(chunks, TYPES, lists),
                         (chunks, output) -> DistinctCounter.countValues(chunks, List.of(SqlType.BIGINT), output));
             }
@@ -87,23 +89,23 @@ public final class TestingExchangeBenchmark {
                         batch -> total.add(Arrays.stream(
                                         ((ColumnVector.Longs) batch.columns().getLast()).getValues())
                                 .sum())));
-        double cellCount =
+        double aggregateRowCount =
                 (double) tasks.stream().mapToLong(ChunkCodec::getRowCount).sum();
         System.out.printf(
                 "%s cells=%.0f partition_ns=%.0f count_ns=%.0f bytes=%.2f total=%d%n",
                 name,
-                cellCount,
-                (partitionedNanos - startNanos) / cellCount,
-                (System.nanoTime() - partitionedNanos) / cellCount,
+                aggregateRowCount,
+                (partitionedNanos - startNanos) / aggregateRowCount,
+                (System.nanoTime() - partitionedNanos) / aggregateRowCount,
                 results.stream()
                                 .flatMap(List::stream)
                                 .mapToLong(ChunkCodec::getByteCount)
                                 .sum()
-                        / cellCount,
+                        / aggregateRowCount,
                 total.sum());
     }
 
-    private static List<byte[]> createCells(int groupCount, int siteCellCount) {
+    private static List<byte[]> createAggregateRows(int groupCount, int siteAggregateRowCount) {
         Random random = new Random(1);
         List<byte[]> chunks = new ArrayList<>();
         for (int site = 0; site < 32; site++) {
@@ -119,7 +121,7 @@ public final class TestingExchangeBenchmark {
                                         % 600)
                         .map(index -> 6_000_000_000L + index * 387_420_489 % 1_000_000_007)
                         .distinct()
-                        .limit(siteCellCount / groupCount)
+                        .limit(siteAggregateRowCount / groupCount)
                         .toArray();
                 long[] keys = new long[values.length];
                 Arrays.fill(keys, group);

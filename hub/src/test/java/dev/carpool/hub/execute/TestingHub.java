@@ -19,9 +19,9 @@ import dev.carpool.hub.link.SiteGateway.Transfer;
 import dev.carpool.hub.link.SitesUnavailableException;
 import dev.carpool.hub.memory.MemoryPool;
 import dev.carpool.hub.store.AggregateStore;
-import dev.carpool.hub.store.AggregateStore.CoverDemand;
-import dev.carpool.hub.store.AggregateStore.CoverLease;
-import dev.carpool.hub.store.AggregateStore.FragmentCells;
+import dev.carpool.hub.store.AggregateStore.FragmentAggregateRows;
+import dev.carpool.hub.store.AggregateStore.SharedAggregateDemand;
+import dev.carpool.hub.store.AggregateStore.SharedAggregateLease;
 import dev.carpool.protocol.ExitCause;
 import dev.carpool.protocol.HubCaller;
 import dev.carpool.storage.ChunkIo;
@@ -40,22 +40,22 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongPredicate;
 
 /**
- * A hub's executor behind a real RPC server, over fake sources. Each site has one cell, whose row count is its id. The
+ * A hub's executor behind a real RPC server, over fake sources. Each site has one aggregate row, whose row count is its id. The
  * reference table {@code days} has three dates, and {@code stores} has site 1 in region {@code version}.
  */
 final class TestingHub implements AggregateStore, ReferenceStore, SiteGateway, AutoCloseable {
     static final int OFFLINE_SITE_ID = 9;
     static final long CLOSED_VERSION = 6;
 
-    /** This site has a million incompressible cells. */
+    /** This site has a million incompressible aggregate rows. */
     static final int LARGE_SITE_ID = 8;
 
     final AtomicInteger readCount = new AtomicInteger();
-    final List<CoverDemand> demands = new CopyOnWriteArrayList<>();
+    final List<SharedAggregateDemand> demands = new CopyOnWriteArrayList<>();
     final AtomicInteger openLeaseCount = new AtomicInteger();
     final int port;
 
-    /** It is too small for a large part, and for the small parts of two queries. */
+    /** It is too small for a large partial result, and for the small parts of two queries. */
     final MemoryPool memory = new MemoryPool(300_000);
 
     final List<Map.Entry<IntRanges, Long>> advances = new CopyOnWriteArrayList<>();
@@ -92,10 +92,12 @@ final class TestingHub implements AggregateStore, ReferenceStore, SiteGateway, A
     }
 
     @Override
-    public List<CoverLease> acquire(List<CoverDemand> covers, long version) {
-        openLeaseCount.addAndGet(covers.size());
-        demands.addAll(covers);
-        return covers.stream().<CoverLease>map(_ -> new Lease()).toList();
+    public List<SharedAggregateLease> acquire(List<SharedAggregateDemand> sharedAggregates, long version) {
+        openLeaseCount.addAndGet(sharedAggregates.size());
+        demands.addAll(sharedAggregates);
+        return sharedAggregates.stream()
+                .<SharedAggregateLease>map(_ -> new Lease())
+                .toList();
     }
 
     @Override
@@ -196,9 +198,9 @@ final class TestingHub implements AggregateStore, ReferenceStore, SiteGateway, A
         database.close();
     }
 
-    private final class Lease implements CoverLease {
+    private final class Lease implements SharedAggregateLease {
         @Override
-        public CompletableFuture<FragmentCells> read(WindowPlan.FragmentPlan plan) {
+        public CompletableFuture<FragmentAggregateRows> read(WindowPlan.FragmentPlan plan) {
             Slice fragment = plan.slice();
             readCount.incrementAndGet();
             if (fragment.sites().contains(OFFLINE_SITE_ID)) {
@@ -210,7 +212,7 @@ final class TestingHub implements AggregateStore, ReferenceStore, SiteGateway, A
             List<byte[]> chunks = database.call(connection -> ChunkIo.export(connection, sql, List.of(SqlType.BIGINT)));
             long completeAtNanos =
                     getNanoTime() - TimeUnit.MINUTES.toNanos(fragment.sites().getStart(0));
-            return readGate.thenApply(_ -> new FragmentCells(
+            return readGate.thenApply(_ -> new FragmentAggregateRows(
                     chunks, fragment.sites().getSize(), new Freshness(completeAtNanos, 77, unreachableSites)));
         }
 

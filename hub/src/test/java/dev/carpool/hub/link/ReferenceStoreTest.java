@@ -13,7 +13,7 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
-import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.config.Settings;
 import dev.carpool.hub.link.ReferenceStore.ReferenceSnapshot;
@@ -394,7 +394,7 @@ class ReferenceStoreTest {
     private List<List<String>> fetchCategories(int hubIndex, long version) {
         AggregateDefinition definition = groupSales(List.of(CATEGORY));
         return cluster.decodeRows(
-                Cells.getColumns(definition),
+                AggregateRows.getColumns(definition),
                 cluster.getGateway(hubIndex)
                         .fetch(1, definition, IntRanges.ALL, 0, version, List.of())
                         .join()

@@ -1,7 +1,7 @@
 package dev.carpool.hub.link;
 
 import dev.carpool.core.aggregate.AggregateDefinition;
-import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.SqlType;
@@ -22,7 +22,8 @@ final class TestingDefinitions {
     static final Expression CATEGORY = new Lookup("products", "category", List.of(PRODUCT), SqlType.TEXT);
     static final Expression SUPPLIER = new Lookup("products", "supplier_id", List.of(PRODUCT), SqlType.INTEGER);
     static final Expression COUNTRY = new Lookup("suppliers", "country", List.of(SUPPLIER), SqlType.TEXT);
-    static final Expression ON_HAND = new Lookup("stock", "on_hand", List.of(Cells.SITE, PRODUCT), SqlType.INTEGER);
+    static final Expression ON_HAND =
+            new Lookup("stock", "on_hand", List.of(AggregateRows.SITE, PRODUCT), SqlType.INTEGER);
     static final Measure REVENUE = Measure.of(Measure.Kind.SUM, AMOUNT);
     static final Measure MAX_AMOUNT = Measure.of(Measure.Kind.MAX, AMOUNT);
     static final Measure RECEIPT_COUNT = Measure.of(Measure.Kind.COUNT_DISTINCT, RECEIPT);

@@ -18,7 +18,7 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
-import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.TableSchema;
@@ -243,7 +243,8 @@ class TransferTest {
         Transfer other = fetch(1, LARGE, version).join();
 
         assertThat(stalled).isNotDone();
-        assertThat(cluster.decodeRows(Cells.getColumns(LARGE), other.chunks())).hasSize(ROW_COUNT);
+        assertThat(cluster.decodeRows(AggregateRows.getColumns(LARGE), other.chunks()))
+                .hasSize(ROW_COUNT);
         cluster.getProxy(1, 0).resume();
         assertThat(stalled.join().chunks()).containsExactlyElementsOf(other.chunks());
     }
@@ -261,7 +262,8 @@ class TransferTest {
         assertThat(cluster.getGateway(0).getConnectedSites()).isEqualTo(IntRanges.of(0));
 
         proxy.resume();
-        assertThat(cluster.decodeRows(Cells.getColumns(LARGE), stalled.join().chunks()))
+        assertThat(cluster.decodeRows(
+                        AggregateRows.getColumns(LARGE), stalled.join().chunks()))
                 .hasSize(ROW_COUNT);
     }
 
@@ -322,7 +324,8 @@ class TransferTest {
         CompletableFuture<Transfer> valid = fetch(0, LARGE, version);
 
         assertThatThrownBy(failing::join).hasMessageContaining("site-1").hasMessageContaining("missing");
-        assertThat(cluster.decodeRows(Cells.getColumns(LARGE), valid.join().chunks()))
+        assertThat(cluster.decodeRows(
+                        AggregateRows.getColumns(LARGE), valid.join().chunks()))
                 .hasSize(100);
     }
 

@@ -19,11 +19,11 @@ import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.query.WindowPlan;
 import dev.carpool.hub.compute.WorkerPool;
 import dev.carpool.hub.link.SitesUnavailableException;
-import dev.carpool.hub.store.AggregateStore.CoverLease;
-import dev.carpool.hub.store.AggregateStore.FragmentCells;
+import dev.carpool.hub.store.AggregateStore.FragmentAggregateRows;
+import dev.carpool.hub.store.AggregateStore.SharedAggregateLease;
 import dev.carpool.hub.store.StoreSettings.Materialization;
 import dev.carpool.hub.store.TestingGateway.Fetch;
-import dev.carpool.hub.store.policy.ColumnPart;
+import dev.carpool.hub.store.policy.ColumnPartition;
 import dev.carpool.hub.store.table.TableReplica;
 import dev.carpool.storage.segment.ColumnBatches;
 import dev.carpool.transport.codec.ChunkCodec;
@@ -95,15 +95,15 @@ class HubStoreTest {
         startHub(TestingHub.AGGREGATES);
         CompletableFuture<Boolean> gate = new CompletableFuture<>();
         hub.gateway.transferGates.put(3, gate);
-        try (CoverLease first = hub.acquire(FINE_SLICE, List.of(FINE_SLICE), 1);
-                CoverLease second = hub.acquire(FINE_SLICE, List.of(FINE_SLICE), 1)) {
-            CompletableFuture<FragmentCells> blocked = second.read(new WindowPlan.FragmentPlan(FINE_SLICE, 0));
+        try (SharedAggregateLease first = hub.acquire(FINE_SLICE, List.of(FINE_SLICE), 1);
+                SharedAggregateLease second = hub.acquire(FINE_SLICE, List.of(FINE_SLICE), 1)) {
+            CompletableFuture<FragmentAggregateRows> blocked = second.read(new WindowPlan.FragmentPlan(FINE_SLICE, 0));
             Slice otherSites = new Slice(BY_CATEGORY, IntRanges.of(1, 2), IntRanges.ALL);
-            hub.verifyCells(first.read(new WindowPlan.FragmentPlan(otherSites, 0)), otherSites, 1);
+            hub.verifyAggregateRows(first.read(new WindowPlan.FragmentPlan(otherSites, 0)), otherSites, 1);
             assertThat(blocked).isNotDone();
 
             gate.complete(true);
-            hub.verifyCells(blocked, FINE_SLICE, 1);
+            hub.verifyAggregateRows(blocked, FINE_SLICE, 1);
         }
         assertThat(hub.gateway.fetches).hasSize(3);
     }
@@ -112,27 +112,28 @@ class HubStoreTest {
     @Timeout(60)
     void slowDiffNeitherBlocksOtherVersionsNorLosesItsRevisions() throws InterruptedException {
         startHub(TestingHub.AGGREGATES);
-        Slice cover = new Slice(DAILY_MAX, SITES, IntRanges.ALL);
-        hub.verifyRead(cover, 1);
+        Slice sharedAggregate = new Slice(DAILY_MAX, SITES, IntRanges.ALL);
+        hub.verifyRead(sharedAggregate, 1);
         CompletableFuture<Boolean> gate = new CompletableFuture<>();
         hub.gateway.transferGates.put(1, gate);
         SITES.stream().forEach(siteId -> sources.insert(siteId, 3));
         long slowVersion = sources.getVersion();
-        try (CoverLease lease = hub.acquire(cover, List.of(cover), slowVersion)) {
-            CompletableFuture<FragmentCells> slowRead = lease.read(new WindowPlan.FragmentPlan(cover, 0));
+        try (SharedAggregateLease lease = hub.acquire(sharedAggregate, List.of(sharedAggregate), slowVersion)) {
+            CompletableFuture<FragmentAggregateRows> slowRead =
+                    lease.read(new WindowPlan.FragmentPlan(sharedAggregate, 0));
             hub.verifyRead(new Slice(DAILY_MAX, IntRanges.of(2, 3), IntRanges.ALL), slowVersion);
             while (gate.getNumberOfDependents() == 0) {
                 Thread.sleep(1);
             }
             hub.gateway.transferGates.clear();
             for (int round = 0; round < 34; round++) {
-                hub.verifyRead(cover, sources.insert(2, 3));
+                hub.verifyRead(sharedAggregate, sources.insert(2, 3));
             }
             hub.runMaintenance();
             int fetchCount = hub.gateway.fetches.size();
 
             gate.complete(true);
-            hub.verifyCells(slowRead, cover, slowVersion);
+            hub.verifyAggregateRows(slowRead, sharedAggregate, slowVersion);
             assertThat(hub.gateway.fetches.subList(fetchCount, hub.gateway.fetches.size()))
                     .allMatch(fetch -> fetch.siteId() == 1);
         }
@@ -143,8 +144,8 @@ class HubStoreTest {
         startHub(TestingHub.AGGREGATES);
         hub.gateway.transferGates.put(1, new CompletableFuture<>());
         Slice slice = new Slice(FINE, IntRanges.of(1), IntRanges.ALL);
-        CompletableFuture<FragmentCells> read;
-        try (CoverLease lease = hub.acquire(slice, List.of(slice), 1)) {
+        CompletableFuture<FragmentAggregateRows> read;
+        try (SharedAggregateLease lease = hub.acquire(slice, List.of(slice), 1)) {
             read = lease.read(new WindowPlan.FragmentPlan(slice, 0));
             hub.gateway.firstFetch.join();
         }
@@ -163,7 +164,7 @@ class HubStoreTest {
         hub.gateway.columnGate = new CompletableFuture<>();
         Slice slice = new Slice(FINE, IntRanges.of(1), IntRanges.ALL);
         CompletableFuture<?> transfer;
-        try (CoverLease lease = hub.acquire(slice, List.of(slice), 1)) {
+        try (SharedAggregateLease lease = hub.acquire(slice, List.of(slice), 1)) {
             var _ = lease.read(new WindowPlan.FragmentPlan(slice, 0));
             transfer = hub.gateway.firstColumnTransfer.join();
         }
@@ -180,8 +181,8 @@ class HubStoreTest {
         startHub(TestingHub.COLUMNS);
         hub.gateway.columnGate = new CompletableFuture<>();
         Slice slice = new Slice(FINE, IntRanges.of(1), IntRanges.ALL);
-        try (CoverLease lease = hub.acquire(slice, List.of(slice), 1)) {
-            CompletableFuture<FragmentCells> read = lease.read(new WindowPlan.FragmentPlan(slice, 0));
+        try (SharedAggregateLease lease = hub.acquire(slice, List.of(slice), 1)) {
+            CompletableFuture<FragmentAggregateRows> read = lease.read(new WindowPlan.FragmentPlan(slice, 0));
             CompletableFuture<?> transfer = hub.gateway.firstColumnTransfer.join();
             Materializer.Miss miss = createMiss();
             CompletableFuture<Boolean> abandoned = new CompletableFuture<>();
@@ -193,7 +194,7 @@ class HubStoreTest {
             hub.gateway.columnGate.complete(true);
             consumer.join();
 
-            hub.verifyCells(read, slice, 1);
+            hub.verifyAggregateRows(read, slice, 1);
             assertThat(transfer).isCompleted();
         }
     }
@@ -270,14 +271,14 @@ class HubStoreTest {
                 new ColumnEstimator(hub.services),
                 hub.store.getSites().getSite(1).store());
         // Ranges with different columns are separate transfers.
-        List<ColumnPart> parts = List.of(
-                new ColumnPart("sales", "day", IntRanges.of(0), 1),
-                new ColumnPart("sales", "day", IntRanges.of(1), 1),
-                new ColumnPart("sales", "product", IntRanges.of(1), 1),
-                new ColumnPart("sales", "day", IntRanges.of(2), 1),
-                new ColumnPart("sales", "amount", IntRanges.of(2), 1));
+        List<ColumnPartition> partitions = List.of(
+                new ColumnPartition("sales", "day", IntRanges.of(0), 1),
+                new ColumnPartition("sales", "day", IntRanges.of(1), 1),
+                new ColumnPartition("sales", "product", IntRanges.of(1), 1),
+                new ColumnPartition("sales", "day", IntRanges.of(2), 1),
+                new ColumnPartition("sales", "amount", IntRanges.of(2), 1));
         Function<List<Long>, CompletableFuture<Void>> startFetch = queryIds -> CompletableFuture.runAsync(
-                () -> fetcher.fetchParts(parts, new ReadContext(1, queryIds), new CompletableFuture<>()),
+                () -> fetcher.fetchPartitions(partitions, new ReadContext(1, queryIds), new CompletableFuture<>()),
                 Thread::startVirtualThread);
         hub.gateway.columnGate = new CompletableFuture<>();
 
@@ -350,7 +351,7 @@ class HubStoreTest {
     }
 
     @Test
-    void oneChangeLogMaintainsEveryAdditiveCover() {
+    void oneChangeLogMaintainsEveryAdditiveSharedAggregate() {
         startHub(TestingHub.AGGREGATES);
         Slice categories = new Slice(DAILY_CATEGORY, SITES, IntRanges.ALL);
         for (int round = 0; round < 20; round++) {
@@ -370,15 +371,15 @@ class HubStoreTest {
     @Test
     void untouchedDatesCostNoTransfer() {
         startHub(TestingHub.AGGREGATES);
-        Slice cover = new Slice(DAILY_MAX, SITES, IntRanges.ALL);
-        hub.verifyRead(cover, 1);
+        Slice sharedAggregate = new Slice(DAILY_MAX, SITES, IntRanges.ALL);
+        hub.verifyRead(sharedAggregate, 1);
         hub.gateway.fetches.clear();
         long version = sources.insert(2, 11);
 
-        hub.verifyRead(cover, new Slice(DAILY_MAX, SITES, IntRanges.range(0, 11)), version);
+        hub.verifyRead(sharedAggregate, new Slice(DAILY_MAX, SITES, IntRanges.range(0, 11)), version);
         assertThat(hub.gateway.fetches).isEmpty();
 
-        hub.verifyRead(cover, version);
+        hub.verifyRead(sharedAggregate, version);
         assertThat(hub.gateway.fetches)
                 .singleElement()
                 .matches(fetch -> fetch.isDiff() && fetch.dates().equals(IntRanges.of(11)));
@@ -418,8 +419,8 @@ class HubStoreTest {
         long lastVersion = sources.insert(1, 3);
         hub.verifyRead(FINE_SLICE, lastVersion);
         hub.gateway.connectedSites = IntRanges.of(2, 3);
-        List<Slice> offlineCells = List.of(new Slice(FINE, IntRanges.of(1), IntRanges.ALL));
-        while (!hub.store.getRetained().equals(offlineCells)) {
+        List<Slice> offlineAggregateRows = List.of(new Slice(FINE, IntRanges.of(1), IntRanges.ALL));
+        while (!hub.store.getRetained().equals(offlineAggregateRows)) {
             assertThat(hub.store.getRetained()).containsExactly(FINE_SLICE);
             hub.runMaintenance();
         }
@@ -465,14 +466,14 @@ class HubStoreTest {
         for (int siteId = 1; siteId <= 3; siteId++) {
             sources.insert(new TestingSources.Row(siteId, List.of(20L, 1L, 1L, 1L, 9_000_000_000_000_000_000L)));
         }
-        try (CoverLease lease = hub.acquire(FINE_SLICE, List.of(FINE_SLICE), sources.getVersion())) {
-            List<ColumnBatch> parts =
+        try (SharedAggregateLease lease = hub.acquire(FINE_SLICE, List.of(FINE_SLICE), sources.getVersion())) {
+            List<ColumnBatch> partitions =
                     ChunkCodec.decodeAll(WorkerPool.await(lease.read(new WindowPlan.FragmentPlan(total, 0)))
                             .chunks());
-            assertThat(parts).allMatch(cells -> cells.rowCount() == 1);
-            assertThat(parts.stream()
-                            .map(cells -> new BigInteger(
-                                    ColumnBatches.getText(cells.columns().getLast(), 0)))
+            assertThat(partitions).allMatch(aggregateRows -> aggregateRows.rowCount() == 1);
+            assertThat(partitions.stream()
+                            .map(aggregateRows -> new BigInteger(ColumnBatches.getText(
+                                    aggregateRows.columns().getLast(), 0)))
                             .reduce(BigInteger::add))
                     .contains(new BigInteger("27000000000000000000"));
         }

@@ -7,7 +7,7 @@ import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.query.WindowPlan;
 import dev.carpool.hub.compute.WorkerPool;
-import dev.carpool.hub.store.AggregateStore.CoverLease;
+import dev.carpool.hub.store.AggregateStore.SharedAggregateLease;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -123,7 +123,7 @@ class MaterializationBoundTest {
         try (TestingHub hub = new TestingHub(
                 sources, settings, directory.resolve(UUID.randomUUID().toString()))) {
             for (Slice fragment : workload) {
-                try (CoverLease lease = hub.acquire(fragment, List.of(fragment), sources.insert(2, 0))) {
+                try (SharedAggregateLease lease = hub.acquire(fragment, List.of(fragment), sources.insert(2, 0))) {
                     WorkerPool.await(lease.read(
                             new WindowPlan.FragmentPlan(fragment, 0, 1, estimatedBytes.get(byteCounts.size()))));
                 }

@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.hub.link.SitesUnavailableException;
-import dev.carpool.hub.store.SiteAggregates.CellRequest;
+import dev.carpool.hub.store.SiteAggregates.AggregateRowRequest;
 import dev.carpool.hub.store.StoreSettings.Materialization;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -53,19 +53,20 @@ class OfflineReadTest {
     }
 
     @Test
-    void pendingTransferOfFewerDatesDoesNotHideHeldCells() {
+    void pendingTransferOfFewerDatesDoesNotHideHeldAggregateRows() {
         try (TestingHub hub = new TestingHub(sources, TestingHub.AGGREGATES, directory)) {
             hub.verifyRead(TOTAL_SLICE, 1);
             SiteAggregates aggregates =
                     hub.store.getSites().getSite(1).store().getState().aggregates();
             SiteAggregates.Router router = (_, revisions) -> revisions.isEmpty()
-                    ? new Route.Fetch()
-                    : new Route.Held(revisions.lastEntry().getValue());
+                    ? new RefreshStrategy.Fetch()
+                    : new RefreshStrategy.UpToDate(revisions.lastEntry().getValue());
             IntRanges missingDates = IntRanges.of(3);
-            CellRequest narrow = new CellRequest(TOTAL, false, missingDates, missingDates);
+            AggregateRowRequest narrow = new AggregateRowRequest(TOTAL, false, missingDates, missingDates);
             aggregates.openUpdates(narrow, () -> narrow, 1, router, 0);
 
-            assertThat(aggregates.isReadableOffline(new CellRequest(TOTAL, false, missingDates, IntRanges.ALL), router))
+            assertThat(aggregates.isReadableOffline(
+                            new AggregateRowRequest(TOTAL, false, missingDates, IntRanges.ALL), router))
                     .isTrue();
         }
     }
@@ -152,7 +153,7 @@ class OfflineReadTest {
     }
 
     @Test
-    void evictionCountsThePinnedCellsThatItRemoves() {
+    void evictionCountsThePinnedAggregateRowsThatItRemoves() {
         long budgetBytes;
         try (TestingHub hub = new TestingHub(sources, TestingHub.AGGREGATES, directory)) {
             readBothAggregates(hub);
@@ -229,7 +230,7 @@ class OfflineReadTest {
     }
 
     @Test
-    void catchUpOfRetainedCellsCostsUnderAQuarterOfTheirFirstCopy() {
+    void catchUpOfRetainedAggregateRowsCostsUnderAQuarterOfTheirFirstCopy() {
         assertThat(measureCatchUpShare(FINE_SLICE)).isLessThan(0.25);
     }
 

@@ -120,8 +120,8 @@ class RenamedTableTest {
 
     @ParameterizedTest
     @CsvSource({"1", "2", "3"})
-    void upgradeServesNoWrongCellsOfAnOfflineSite(int formatVersion) throws IOException {
-        // Other rows stand for the cells that a site of an earlier release has sent.
+    void upgradeServesNoWrongAggregateRowsOfAnOfflineSite(int formatVersion) throws IOException {
+        // Other rows stand for the aggregate rows that a site of an earlier release has sent.
         hub = new TestingHub(new TestingSources(1, SITES, 200), TestingHub.AGGREGATES, directory);
         hub.verifyRead(TOTAL, 1);
         restartFromFormat(formatVersion);

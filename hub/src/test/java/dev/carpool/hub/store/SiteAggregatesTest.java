@@ -3,12 +3,12 @@ package dev.carpool.hub.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.carpool.core.IntRanges;
-import dev.carpool.hub.store.SiteAggregates.CellRequest;
+import dev.carpool.hub.store.SiteAggregates.AggregateRowRequest;
 import org.junit.jupiter.api.Test;
 
 class SiteAggregatesTest {
-    private static final CellRequest REQUEST =
-            new CellRequest(TestingDefinitions.DAILY_CATEGORY, true, IntRanges.ALL, IntRanges.ALL);
+    private static final AggregateRowRequest REQUEST =
+            new AggregateRowRequest(TestingDefinitions.DAILY_CATEGORY, true, IntRanges.ALL, IntRanges.ALL);
 
     private final SiteAggregates aggregates = new SiteAggregates();
 
@@ -25,7 +25,7 @@ class SiteAggregatesTest {
 
     private AggregateUpdate openUpdate(long version) {
         return aggregates
-                .openUpdates(REQUEST, () -> REQUEST, version, (_, _) -> new Route.Fetch(), 0)
+                .openUpdates(REQUEST, () -> REQUEST, version, (_, _) -> new RefreshStrategy.Fetch(), 0)
                 .getFirst();
     }
 }

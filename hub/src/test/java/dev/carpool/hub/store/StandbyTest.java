@@ -26,7 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Copies retained data between two stores over real RPC. */
 class StandbyTest {
-    private static final List<Slice> COVERS = Stream.of(
+    private static final List<Slice> SHARED_AGGREGATES = Stream.of(
                     TestingDefinitions.FINE, TestingDefinitions.DAILY_MAX, TestingDefinitions.BY_CATEGORY)
             .map(definition -> new Slice(definition, SITES, IntRanges.ALL))
             .toList();
@@ -44,7 +44,7 @@ class StandbyTest {
             try (TestingHub primary = createHub("primary")) {
                 readWhileCommitting(primary, 10);
                 copy(primary, standby);
-                assertThat(standby.store.getRetained()).containsExactlyInAnyOrderElementsOf(COVERS);
+                assertThat(standby.store.getRetained()).containsExactlyInAnyOrderElementsOf(SHARED_AGGREGATES);
 
                 readWhileCommitting(primary, 2);
                 copy(primary, standby);
@@ -85,7 +85,7 @@ class StandbyTest {
             long confirmedAtNanos;
             try (TestingHub primary = createHub("primary")) {
                 readWhileCommitting(primary, 2);
-                confirmedAtNanos = primary.verifyRead(COVERS.getFirst(), sources.getVersion())
+                confirmedAtNanos = primary.verifyRead(SHARED_AGGREGATES.getFirst(), sources.getVersion())
                         .freshness()
                         .completeAtNanos();
                 copy(primary, standby);
@@ -94,8 +94,9 @@ class StandbyTest {
             sources.change(1, true);
             standby.gateway.connectedSites = IntRanges.EMPTY;
 
-            for (Slice cover : COVERS) {
-                Freshness freshness = standby.verifyRead(cover, lastVersion).freshness();
+            for (Slice sharedAggregate : SHARED_AGGREGATES) {
+                Freshness freshness =
+                        standby.verifyRead(sharedAggregate, lastVersion).freshness();
                 assertThat(freshness.unreachableSites()).isEqualTo(SITES);
                 assertThat(freshness.completeAtNanos() - confirmedAtNanos).isNotPositive();
             }
@@ -120,7 +121,7 @@ class StandbyTest {
     }
 
     @Test
-    void cellsOfAnOldIncarnationAreNotCopied() {
+    void aggregateRowsOfAnOldIncarnationAreNotCopied() {
         try (TestingHub primary = createHub("primary");
                 TestingHub standby = createHub("standby")) {
             readWhileCommitting(primary, 1);
@@ -162,7 +163,7 @@ class StandbyTest {
             if (index > 0) {
                 SITES.stream().forEach(siteId -> sources.change(siteId, siteId == 1));
             }
-            COVERS.forEach(cover -> hub.verifyRead(cover, sources.getVersion()));
+            SHARED_AGGREGATES.forEach(sharedAggregate -> hub.verifyRead(sharedAggregate, sources.getVersion()));
             hub.runMaintenance();
         }
     }

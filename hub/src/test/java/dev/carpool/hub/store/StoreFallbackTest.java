@@ -32,7 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Shared and retained data only saves bytes, so a read does without it when it fails or grows too large. */
 class StoreFallbackTest {
-    private static final Slice COVER = new Slice(DAILY_MAX, SITES, IntRanges.ALL);
+    private static final Slice SHARED_AGGREGATE = new Slice(DAILY_MAX, SITES, IntRanges.ALL);
     private static final Slice FINE_SLICE = new Slice(FINE, SITES, IntRanges.ALL);
     private static final int CHANGED_DAY = 3;
 
@@ -54,17 +54,17 @@ class StoreFallbackTest {
     @ParameterizedTest
     @EnumSource(
             names = {"NUMERIC_VALUE_OUT_OF_RANGE", "STATEMENT_TOO_COMPLEX", "PROGRAM_LIMIT_EXCEEDED", "OUT_OF_MEMORY"})
-    void errorOfACoverFailsOnlyTheFragmentThatCausesIt(ErrorCode code) {
+    void errorOfASharedAggregateFailsOnlyTheFragmentThatCausesIt(ErrorCode code) {
         hub = new TestingHub(sources, TestingHub.AGGREGATES, directory);
-        hub.verifyRead(COVER, 1);
+        hub.verifyRead(SHARED_AGGREGATE, 1);
         long version = sources.insert(2, CHANGED_DAY);
         hub.gateway.transferErrors =
                 (definition, dates) -> definition.equals(DAILY_MAX) && dates.contains(CHANGED_DAY) ? code : null;
 
-        hub.verifyRead(COVER, new Slice(TOTAL, SITES, IntRanges.ALL), version);
+        hub.verifyRead(SHARED_AGGREGATE, new Slice(TOTAL, SITES, IntRanges.ALL), version);
 
         assertThat(hub.store.getRetained()).containsExactly(new Slice(DAILY_MAX, IntRanges.of(1, 3), IntRanges.ALL));
-        assertThatThrownBy(() -> hub.verifyRead(COVER, version))
+        assertThatThrownBy(() -> hub.verifyRead(SHARED_AGGREGATE, version))
                 .isInstanceOfSatisfying(
                         CarpoolException.class,
                         error -> assertThat(error.getCode()).isEqualTo(code));
@@ -82,7 +82,7 @@ class StoreFallbackTest {
     @Test
     void errorOnOneDateFailsNoReadOfOtherDates() {
         hub = new TestingHub(sources, TestingHub.AGGREGATES, directory);
-        hub.verifyRead(COVER, 1);
+        hub.verifyRead(SHARED_AGGREGATE, 1);
         sources.insert(2, CHANGED_DAY);
         long version = sources.insert(2, CHANGED_DAY + 1);
         hub.gateway.transferErrors =
@@ -138,7 +138,7 @@ class StoreFallbackTest {
                 .toList();
         for (Slice slice : slices) {
             hub.nanos.incrementAndGet();
-            try (AggregateStore.CoverLease lease = hub.acquire(slice, List.of(slice), 1)) {
+            try (AggregateStore.SharedAggregateLease lease = hub.acquire(slice, List.of(slice), 1)) {
                 lease.read(new WindowPlan.FragmentPlan(slice, 0)).join();
             }
         }
@@ -165,7 +165,7 @@ class StoreFallbackTest {
         Slice slice = new Slice(
                 new AggregateDefinition(TOTAL.source(), List.of(endless), List.of(), List.of()), SITES, IntRanges.ALL);
         CompletableFuture<?> read;
-        try (AggregateStore.CoverLease lease = hub.acquire(slice, List.of(slice), 1)) {
+        try (AggregateStore.SharedAggregateLease lease = hub.acquire(slice, List.of(slice), 1)) {
             read = lease.read(new WindowPlan.FragmentPlan(slice, 0));
             Thread.sleep(500);
         }

@@ -7,8 +7,8 @@ import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.query.WindowPlan;
 import dev.carpool.hub.link.SitesUnavailableException;
-import dev.carpool.hub.store.AggregateStore.CoverLease;
-import dev.carpool.hub.store.AggregateStore.FragmentCells;
+import dev.carpool.hub.store.AggregateStore.FragmentAggregateRows;
+import dev.carpool.hub.store.AggregateStore.SharedAggregateLease;
 import dev.carpool.hub.store.StoreSettings.Materialization;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -35,7 +35,11 @@ class StoreSimulationTest {
     private static final int ROUND_COUNT = Integer.getInteger("carpool.test.rounds", 60);
 
     private record Read(
-            Slice cover, Slice fragment, long version, CoverLease lease, CompletableFuture<FragmentCells> cells) {}
+            Slice sharedAggregate,
+            Slice fragment,
+            long version,
+            SharedAggregateLease lease,
+            CompletableFuture<FragmentAggregateRows> aggregateRows) {}
 
     @TempDir
     private Path directory;
@@ -161,21 +165,24 @@ class StoreSimulationTest {
                 ? chooseSubset(random, TestingSources.DAY_COUNT, 0)
                 : IntRanges.range(4 * random.nextInt(2), 99);
         Slice fragment = new Slice(family.get(random.nextInt(family.size())), chooseSubset(random, 3, 1), dates);
-        Slice cover = new Slice(
+        Slice sharedAggregate = new Slice(
                 family.getFirst(),
                 fragment.sites().union(chooseSubset(random, 3, 1)),
                 hasDateKey ? dates.union(IntRanges.range(10, Integer.MAX_VALUE)) : dates);
         long version = Math.max(minVersion, sources.getVersion() - Math.max(0, random.nextInt(-20, 12)));
-        CoverLease lease =
-                hub.acquire(cover, random.nextBoolean() ? List.of(fragment) : List.of(fragment, cover), version);
-        return new Read(cover, fragment, version, lease, lease.read(new WindowPlan.FragmentPlan(fragment, 0)));
+        SharedAggregateLease lease = hub.acquire(
+                sharedAggregate,
+                random.nextBoolean() ? List.of(fragment) : List.of(fragment, sharedAggregate),
+                version);
+        return new Read(
+                sharedAggregate, fragment, version, lease, lease.read(new WindowPlan.FragmentPlan(fragment, 0)));
     }
 
     /** Returns whether the read was answered, at its version or at the older one that the store named. */
     private static boolean verifyRead(TestingHub hub, Read read, long minVersion) {
-        try (CoverLease _ = read.lease()) {
+        try (SharedAggregateLease _ = read.lease()) {
             try {
-                hub.verifyCells(read.cells(), read.fragment(), read.version());
+                hub.verifyAggregateRows(read.aggregateRows(), read.fragment(), read.version());
                 return true;
             } catch (SitesUnavailableException e) {
                 assertThat(read.fragment().sites().containsAll(e.getSites())).isTrue();
@@ -184,7 +191,7 @@ class StoreSimulationTest {
                 if (e.getReadableVersion() < minVersion) {
                     return false;
                 }
-                hub.verifyRead(read.cover(), read.fragment(), e.getReadableVersion());
+                hub.verifyRead(read.sharedAggregate(), read.fragment(), e.getReadableVersion());
                 return true;
             }
         }

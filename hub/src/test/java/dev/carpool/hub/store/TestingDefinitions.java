@@ -1,7 +1,7 @@
 package dev.carpool.hub.store;
 
 import dev.carpool.core.aggregate.AggregateDefinition;
-import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.aggregate.Measure.Kind;
 import dev.carpool.core.aggregate.Source;
@@ -17,7 +17,7 @@ import dev.carpool.core.expression.Expression.Lookup;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** A small schema whose values all fit a long, and covers with fragments for every way of maintaining cells. */
+/** A small schema whose values all fit a long, and covers with fragments for every way of maintaining aggregate rows. */
 final class TestingDefinitions {
     static final Column DAY = new Column("day", SqlType.DATE);
     static final Column PRODUCT = new Column("product", SqlType.INTEGER);
@@ -63,7 +63,7 @@ final class TestingDefinitions {
                     define(List.of(NESTED_CATEGORY), SUM),
                     DAILY_CATEGORY,
                     TOTAL,
-                    filter(define(List.of(Cells.SITE, CATEGORY), SUM), IS_FIRST_CHANNEL),
+                    filter(define(List.of(AggregateRows.SITE, CATEGORY), SUM), IS_FIRST_CHANNEL),
                     filter(define(List.of(CHANNEL), SUM), isEqual(CATEGORY, 2)),
                     define(
                             List.of(DAY),

@@ -10,12 +10,12 @@ import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.LiveCatalog;
 import dev.carpool.core.config.Settings;
 import dev.carpool.core.query.WindowPlan;
-import dev.carpool.core.query.WindowPlan.Cover;
+import dev.carpool.core.query.WindowPlan.SharedAggregate;
 import dev.carpool.hub.compute.FragmentEvaluator;
 import dev.carpool.hub.compute.WorkerPool;
 import dev.carpool.hub.memory.MemoryPool;
-import dev.carpool.hub.store.AggregateStore.CoverLease;
-import dev.carpool.hub.store.AggregateStore.FragmentCells;
+import dev.carpool.hub.store.AggregateStore.FragmentAggregateRows;
+import dev.carpool.hub.store.AggregateStore.SharedAggregateLease;
 import dev.carpool.hub.store.StoreSettings.Materialization;
 import dev.carpool.storage.Database;
 import dev.carpool.transport.codec.ChunkCodec;
@@ -99,9 +99,11 @@ final class TestingHub implements AutoCloseable {
         return new StoreSettings(true, materialization, budgetBytes, timeout, timeout, 100);
     }
 
-    CoverLease acquire(Slice cover, List<Slice> fragments, long version) {
+    SharedAggregateLease acquire(Slice sharedAggregate, List<Slice> fragments, long version) {
         return store.acquire(
-                        List.of(new AggregateStore.CoverDemand(new Cover(cover, List.of(1L), 0), fragments)), version)
+                        List.of(new AggregateStore.SharedAggregateDemand(
+                                new SharedAggregate(sharedAggregate, List.of(1L), 0), fragments)),
+                        version)
                 .getFirst();
     }
 
@@ -143,20 +145,21 @@ final class TestingHub implements AutoCloseable {
                 .copySites(SITES);
     }
 
-    /** Reads a slice as its own cover, and compares the cells with a recomputation. */
-    FragmentCells verifyRead(Slice slice, long version) {
+    /** Reads a slice as its own shared aggregate, and compares the aggregate rows with a recomputation. */
+    FragmentAggregateRows verifyRead(Slice slice, long version) {
         return verifyRead(slice, slice, version);
     }
 
-    FragmentCells verifyRead(Slice cover, Slice fragment, long version) {
-        try (CoverLease lease = acquire(cover, List.of(fragment), version)) {
-            return verifyCells(lease.read(new WindowPlan.FragmentPlan(fragment, 0)), fragment, version);
+    FragmentAggregateRows verifyRead(Slice sharedAggregate, Slice fragment, long version) {
+        try (SharedAggregateLease lease = acquire(sharedAggregate, List.of(fragment), version)) {
+            return verifyAggregateRows(lease.read(new WindowPlan.FragmentPlan(fragment, 0)), fragment, version);
         }
     }
 
-    FragmentCells verifyCells(CompletableFuture<FragmentCells> read, Slice fragment, long version) {
-        FragmentCells result = WorkerPool.await(read.orTimeout(60, TimeUnit.SECONDS));
-        Map<List<Long>, List<Long>> cells = new HashMap<>();
+    FragmentAggregateRows verifyAggregateRows(
+            CompletableFuture<FragmentAggregateRows> read, Slice fragment, long version) {
+        FragmentAggregateRows result = WorkerPool.await(read.orTimeout(60, TimeUnit.SECONDS));
+        Map<List<Long>, List<Long>> aggregateRows = new HashMap<>();
         int keyCount = fragment.definition().keys().size();
         for (byte[] chunk : result.chunks()) {
             ColumnBatch batch = ChunkCodec.decode(chunk);
@@ -165,17 +168,19 @@ final class TestingHub implements AutoCloseable {
                         .map(column -> column.isNull(row) ? null : (Long) ((ColumnVector.Longs) column).get(row))
                         .toList();
                 assertThat(values.get(keyCount)).as("row count").isPositive();
-                cells.merge(
+                aggregateRows.merge(
                         values.subList(0, keyCount),
                         values.subList(keyCount, values.size()),
                         (first, second) -> combineValues(fragment.definition(), first, second));
             });
         }
-        assertThat(cells).as("%s at version %d", fragment, version).isEqualTo(sources.aggregate(fragment, version));
+        assertThat(aggregateRows)
+                .as("%s at version %d", fragment, version)
+                .isEqualTo(sources.aggregate(fragment, version));
         return result;
     }
 
-    /** Combines the row counts and measures of two partial cells, as a residual query does. */
+    /** Combines the row counts and measures of two partial aggregate rows, as a residual query does. */
     private static List<Long> combineValues(AggregateDefinition definition, List<Long> first, List<Long> second) {
         return IntStream.range(0, first.size())
                 .mapToObj(index -> Stream.of(first.get(index), second.get(index))

@@ -2,7 +2,7 @@ package dev.carpool.hub.store;
 
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
-import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.expression.Expression;
@@ -106,20 +106,20 @@ final class TestingSources {
     Map<List<Long>, List<Long>> aggregate(Slice slice, long atVersion) {
         Map<Long, Long> products = categories.floorEntry(atVersion).getValue();
         AggregateDefinition definition = slice.definition();
-        Map<List<Long>, List<Long>> cells = new HashMap<>();
+        Map<List<Long>, List<Long>> aggregateRows = new HashMap<>();
         getRows(slice.sites(), atVersion).stream()
                 .filter(row -> slice.dates().contains(row.get("day").intValue())
                         && passes(definition.predicate(), row, products))
                 .collect(Collectors.groupingBy(row -> definition.keys().stream()
                         .map(key -> evaluate(key, row, products))
                         .toList()))
-                .forEach((keys, rows) -> cells.put(
+                .forEach((keys, rows) -> aggregateRows.put(
                         keys,
                         Stream.concat(
                                         Stream.of((long) rows.size()),
                                         definition.measures().stream().map(measure -> compute(measure, rows, products)))
                                 .toList()));
-        return cells;
+        return aggregateRows;
     }
 
     List<Row> getRows(IntRanges sites, long atVersion) {
@@ -172,7 +172,8 @@ final class TestingSources {
             return null;
         }
         return switch (expression) {
-            case Column column -> column.equals(Cells.SITE) ? Long.valueOf(row.siteId()) : row.get(column.name());
+            case Column column ->
+                column.equals(AggregateRows.SITE) ? Long.valueOf(row.siteId()) : row.get(column.name());
             case Literal literal -> Long.valueOf(literal.text());
             case Lookup _ -> products.get(arguments.getFirst());
             case Call call ->

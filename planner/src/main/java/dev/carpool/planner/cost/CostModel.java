@@ -83,7 +83,7 @@ public final class CostModel {
         };
     }
 
-    /** Returns whether the definition's cells can be selected by date. */
+    /** Returns whether the definition's aggregate rows can be selected by date. */
     public boolean hasDateKey(AggregateDefinition definition) {
         Column dateColumn = getProfile(definition.source()).getDateColumn();
         return dateColumn != null && definition.keys().contains(dateColumn);

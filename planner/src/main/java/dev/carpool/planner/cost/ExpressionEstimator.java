@@ -1,6 +1,6 @@
 package dev.carpool.planner.cost;
 
-import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.SqlType;
@@ -71,13 +71,13 @@ final class ExpressionEstimator {
         });
     }
 
-    /** Returns the share of cells, and of each cell's rows, that a predicate keeps. */
+    /** Returns the share of aggregate rows, and of each aggregate row's rows, that a predicate keeps. */
     Selectivity getSelection(List<Expression> predicate, List<Expression> keys, Catalog catalog) {
         double rowFraction = 1;
-        double cellFraction = 1;
+        double aggregateRowFraction = 1;
         for (Expression conjunct : predicate) {
             double selectivity = getSelectivity(conjunct);
-            double valuesPerCell = Rollup.isComputable(conjunct, keys, catalog)
+            double valuesPerAggregateRow = Rollup.isComputable(conjunct, keys, catalog)
                     ? 1
                     : keys.stream()
                             .mapToDouble(key -> getValuesPerKey(
@@ -88,11 +88,11 @@ final class ExpressionEstimator {
                                             : conjunct))
                             .min()
                             .orElse(Double.POSITIVE_INFINITY);
-            double keptCellFraction = Math.min(1, selectivity * valuesPerCell);
-            cellFraction *= Math.min(keptCellFraction, getListedShare(conjunct, keys));
-            rowFraction *= selectivity / keptCellFraction;
+            double keptAggregateRowFraction = Math.min(1, selectivity * valuesPerAggregateRow);
+            aggregateRowFraction *= Math.min(keptAggregateRowFraction, getListedShare(conjunct, keys));
+            rowFraction *= selectivity / keptAggregateRowFraction;
         }
-        return new Selectivity(rowFraction, cellFraction);
+        return new Selectivity(rowFraction, aggregateRowFraction);
     }
 
     /** Returns the share of a key's values that an equality or a list names, however many rows those have; else 1. */
@@ -222,7 +222,7 @@ final class ExpressionEstimator {
     }
 
     private Distribution getDistribution(Expression expression) {
-        if (expression instanceof Literal || expression.equals(Cells.SITE)) {
+        if (expression instanceof Literal || expression.equals(AggregateRows.SITE)) {
             return Distribution.CONSTANT;
         }
         if (expression instanceof Call call) {

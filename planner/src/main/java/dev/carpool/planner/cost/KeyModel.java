@@ -6,10 +6,10 @@ import org.jspecify.annotations.Nullable;
  * The keys of a definition that do not derive from the date.
  *
  * @param distribution their joint distribution over all dates, if they were independent
- * @param computedKeys the joint distribution of the keys that are not columns, whose cells no correction reduces
+ * @param computedKeys the joint distribution of the keys that are not columns, whose aggregate rows no correction reduces
  * @param valueBits the bits that identify one combination of values
  * @param logClustering the logarithm of measured over modelled values of the finest column in one day's rows
- * @param logDependence the logarithm of the further factor by which the other columns' dependence on it reduces cells
+ * @param logDependence the logarithm of the further factor by which the other columns' dependence on it reduces aggregate rows
  * @param spanDays the number of days over which clustering vanishes, and dependence is halved
  * @param finestColumn the distribution of the finest key, if that is a column
  */
@@ -21,15 +21,16 @@ record KeyModel(
         double logDependence,
         int spanDays,
         @Nullable Distribution finestColumn) {
-    /** Returns the number of cells of rowCount rows that come from dayCount days. */
-    double estimateCellCount(double rowCount, double dayCount) {
+    /** Returns the number of aggregate rows of rowCount rows that come from dayCount days. */
+    double estimateAggregateRowCount(double rowCount, double dayCount) {
         double weight = getDailyWeight(dayCount);
-        double cellCount = distribution.estimateDistinctCount(rowCount)
+        double aggregateRowCount = distribution.estimateDistinctCount(rowCount)
                 * Math.exp(logClustering * weight + logDependence * (1 + weight) / 2);
-        return Math.min(rowCount, Math.max(cellCount, Math.max(1, computedKeys.estimateDistinctCount(rowCount))));
+        return Math.min(
+                rowCount, Math.max(aggregateRowCount, Math.max(1, computedKeys.estimateDistinctCount(rowCount))));
     }
 
-    /** Returns how many cells the codec cannot predict from an earlier one with the same value of the finest column. */
+    /** Returns how many aggregate rows the codec cannot predict from an earlier one with the same value of the finest column. */
     double estimateUnpredictedCount(double rowCount, double dayCount) {
         return finestColumn == null
                 ? Double.POSITIVE_INFINITY

@@ -11,18 +11,18 @@ public final class SizeEstimate {
     /** The link bytes that one row scanned at a site is worth. Among plans of similar size, it picks fewer scans. */
     private static final double SCAN_BYTES_PER_ROW = 0.0005;
 
-    /** The bits of a measure over one row, when the codec has seen the cell's keys on an earlier date. */
+    /** The bits of a measure over one row, when the codec has seen the aggregate row's keys on an earlier date. */
     private static final double FIRST_MEASURE_BITS = 1.5;
 
     private static final double FURTHER_MEASURE_BITS = 0.3;
 
-    /** The additional bits of a measure in the first cell with its keys, which nothing predicts. */
+    /** The additional bits of a measure in the first aggregate row with its keys, which nothing predicts. */
     private static final double UNPREDICTED_FIRST_BITS = 7;
 
     private static final double UNPREDICTED_FURTHER_BITS = 2.5;
 
-    /** The size of a cell of a site-local query with a LIMIT. */
-    private static final double LIMITED_CELL_BYTES = 5;
+    /** The size of an aggregate row of a site-local query with a LIMIT. */
+    private static final double LIMITED_AGGREGATE_ROW_BYTES = 5;
 
     private static final int MEMO_SIZE = 64;
 
@@ -39,10 +39,10 @@ public final class SizeEstimate {
     /**
      * The effect of a predicate.
      *
-     * @param rowFraction the share of each cell's rows that it keeps
-     * @param cellFraction the share of the cells that it keeps
+     * @param rowFraction the share of each aggregate row's rows that it keeps
+     * @param aggregateRowFraction the share of the aggregate rows that it keeps
      */
-    record Selectivity(double rowFraction, double cellFraction) {}
+    record Selectivity(double rowFraction, double aggregateRowFraction) {}
 
     private record Memo(double siteRowCount, int dayCount, double siteBytes) {}
 
@@ -52,13 +52,13 @@ public final class SizeEstimate {
             Selectivity selection,
             double daysPerGroup,
             int measureCount,
-            long maxCellCount,
+            long maxAggregateRowCount,
             Calibration calibration) {
         this.keys = keys;
         this.selection = selection;
         this.daysPerGroup = daysPerGroup;
         this.measureCount = measureCount;
-        maxSiteBytes = LIMITED_CELL_BYTES * maxCellCount;
+        maxSiteBytes = LIMITED_AGGREGATE_ROW_BYTES * maxAggregateRowCount;
         this.calibration = calibration;
     }
 
@@ -107,17 +107,18 @@ public final class SizeEstimate {
         double rowCount = siteRowCount * selection.rowFraction * dayCount / keys.spanDays();
         double groupCount = Math.max(1, dayCount / daysPerGroup);
         double groupRows = rowCount / groupCount;
-        double groupCells = keys.estimateCellCount(groupRows, dayCount / groupCount);
-        double cellCount = groupCount * groupCells;
-        double unpredictedShare = Math.min(1, keys.estimateUnpredictedCount(rowCount, dayCount) / cellCount);
-        double magnitudeBits = Distribution.log2(Math.max(1, groupRows / groupCells));
-        double keyBits = keys.valueBits() - Distribution.log2(Math.max(1, groupCells * selection.cellFraction)) + 1;
-        double cellBits = Math.max(1, keyBits)
+        double regroupRows = keys.estimateAggregateRowCount(groupRows, dayCount / groupCount);
+        double aggregateRowCount = groupCount * regroupRows;
+        double unpredictedShare = Math.min(1, keys.estimateUnpredictedCount(rowCount, dayCount) / aggregateRowCount);
+        double magnitudeBits = Distribution.log2(Math.max(1, groupRows / regroupRows));
+        double keyBits =
+                keys.valueBits() - Distribution.log2(Math.max(1, regroupRows * selection.aggregateRowFraction)) + 1;
+        double aggregateRowBits = Math.max(1, keyBits)
                 + (1 + magnitudeBits)
                 + Math.min(1, measureCount)
                         * (FIRST_MEASURE_BITS + UNPREDICTED_FIRST_BITS * unpredictedShare + magnitudeBits)
                 + Math.max(0, measureCount - 1)
                         * (FURTHER_MEASURE_BITS + UNPREDICTED_FURTHER_BITS * unpredictedShare + magnitudeBits);
-        return cellCount * selection.cellFraction * cellBits / 8;
+        return aggregateRowCount * selection.aggregateRowFraction * aggregateRowBits / 8;
     }
 }

@@ -1,7 +1,7 @@
 package dev.carpool.planner.share;
 
 import dev.carpool.core.aggregate.AggregateDefinition;
-import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.SqlType;
@@ -191,7 +191,7 @@ final class AccessPatternAnalyzer {
             }
         });
         return expression -> Expressions.streamColumns(expression)
-                .allMatch(column -> column.equals(Cells.SITE) || determinedColumns.contains(column.name()));
+                .allMatch(column -> column.equals(AggregateRows.SITE) || determinedColumns.contains(column.name()));
     }
 
     /**

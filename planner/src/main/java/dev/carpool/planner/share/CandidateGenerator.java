@@ -178,7 +178,7 @@ final class CandidateGenerator {
         }
     }
 
-    /** The keys of a widened cover. Instances are interned, and compare by identity. */
+    /** The keys of a widened shared aggregate. Instances are interned, and compare by identity. */
     final class Candidate {
         final CandidateGroup candidateGroup;
         final Set<Expression> keys;
@@ -209,7 +209,7 @@ final class CandidateGenerator {
             return relativeBytes;
         }
 
-        /** Returns whether a cover with these keys and the date column can compute the attributes. */
+        /** Returns whether a shared aggregate with these keys and the date column can compute the attributes. */
         boolean covers(Set<Expression> attributes) {
             return coverage.containsAll(getIndexes(attributes));
         }

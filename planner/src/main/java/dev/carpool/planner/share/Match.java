@@ -12,13 +12,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The cheapest way to serve a request from aggregates. Dated aggregates supply the dates that they have. One more
- * cover, the gap cover, supplies the rest.
+ * cover, the gap shared aggregate, supplies the rest.
  */
 final class Match {
-    /** The expected link bytes for each site of a read that may need a cell diff. */
+    /** The expected link bytes for each site of a read that may need an aggregate row diff. */
     private static final double DIFF_BYTES = 30;
 
-    /** Exceeds any transfer, since a cover that lacks an offline site's cells cannot answer at an older version. */
+    /**
+     * Exceeds any transfer, since a shared aggregate that lacks an offline site's aggregate rows cannot answer at an
+     * older version.
+     */
     private static final double OFFLINE_COST = 1e15;
 
     final Request request;
@@ -30,19 +33,20 @@ final class Match {
     private final boolean isSplittable;
 
     /** Null if the dated aggregates are the cheapest source of all dates. */
-    final @Nullable GapCover gapCover;
+    final @Nullable GapSharedAggregate gapSharedAggregate;
 
     private final IntRanges offlineSites;
     private final boolean awaitsTransfer;
     private final List<HeldRange> heldRanges = new ArrayList<>();
 
     /**
-     * A cover for some of the request's dates, among them the whole gap.
+     * A shared aggregate for some of the request's dates, among them the whole gap.
      *
-     * @param aggregate null for a new transfer of the request's own cover
+     * @param aggregate null for a new transfer of the request's own shared aggregate
      * @param cost includes the expected diffs
      */
-    record GapCover(@Nullable RetainedAggregate aggregate, IntRanges dates, double bytes, double cost, double size) {}
+    record GapSharedAggregate(
+            @Nullable RetainedAggregate aggregate, IntRanges dates, double bytes, double cost, double size) {}
 
     private record HeldRange(RetainedAggregate aggregate, IntRanges dates) {}
 
@@ -75,7 +79,7 @@ final class Match {
         }
         gap = missingDates;
         awaitsTransfer = !awaitedDates.isEmpty();
-        gapCover = findGapCover();
+        gapSharedAggregate = findGapSharedAggregate();
     }
 
     /** Distinct counts, and the rows of a site-local query, need not add across dates. */
@@ -85,11 +89,11 @@ final class Match {
     }
 
     double getBytes() {
-        return gapCover == null ? 0 : gapCover.bytes;
+        return gapSharedAggregate == null ? 0 : gapSharedAggregate.bytes;
     }
 
     /** Assigns all dates but the excluded ones, which contain the gap, to as few dated aggregates as it can. */
-    void assignHeldDates(IntRanges excludedDates, Consumer<Group> output) {
+    void assignHeldDates(IntRanges excludedDates, Consumer<RequestGroup> output) {
         IntRanges remaining = request.fragment.dates().subtract(excludedDates);
         while (!remaining.isEmpty()) {
             HeldRange best = new HeldRange(heldRanges.getFirst().aggregate, IntRanges.EMPTY);
@@ -101,8 +105,8 @@ final class Match {
                     best = new HeldRange(range.aggregate, dates);
                 }
             }
-            Slice cover = new Slice(best.aggregate.definition, request.fragment.sites(), best.dates);
-            output.accept(new Group(cover, List.of(request.createPart(best.dates)), 0));
+            Slice sharedAggregate = new Slice(best.aggregate.definition, request.fragment.sites(), best.dates);
+            output.accept(new RequestGroup(sharedAggregate, List.of(request.createPart(best.dates)), 0));
             remaining = remaining.subtract(best.dates);
         }
     }
@@ -112,12 +116,13 @@ final class Match {
         return isHeld == other.inFlightDates.intersect(dates).isEmpty() ? getSize(aggregate) < getSize(other) : isHeld;
     }
 
-    private @Nullable GapCover findGapCover() {
+    private @Nullable GapSharedAggregate findGapSharedAggregate() {
         IntRanges dates = request.fragment.dates();
-        GapCover best = null;
+        GapSharedAggregate best = null;
         if (!gap.isEmpty() || dates.isEmpty()) {
             double cost = request.getOwnCost(gap) + (offlineSites.isEmpty() ? 0 : OFFLINE_COST);
-            best = new GapCover(null, gap, request.getOwnBytes(gap), cost + getDiffCost(), Double.POSITIVE_INFINITY);
+            best = new GapSharedAggregate(
+                    null, gap, request.getOwnBytes(gap), cost + getDiffCost(), Double.POSITIVE_INFINITY);
         }
         for (RetainedAggregate aggregate : aggregates) {
             if (aggregate.isDated) {
@@ -135,11 +140,12 @@ final class Match {
         return best;
     }
 
-    /** Among complete covers, the smallest is the cheapest to roll up. A null best stands for the dated aggregates. */
-    private @Nullable GapCover chooseCheaper(@Nullable GapCover best, RetainedAggregate aggregate, IntRanges dates) {
+    /** Among complete shared aggregates, the smallest is the cheapest to roll up. A null best stands for the dated aggregates. */
+    private @Nullable GapSharedAggregate chooseCheaper(
+            @Nullable GapSharedAggregate best, RetainedAggregate aggregate, IntRanges dates) {
         RetainedAggregate.Missing missing = aggregate.getMissing(request.fragment.sites(), dates);
         // The diffs of a dated aggregate serve all of its readers.
-        double cost = missing.cost() + (aggregate.patternsDiffs && !aggregate.isDated ? getDiffCost() : 0);
+        double cost = missing.cost() + (aggregate.requiresDiffs && !aggregate.isDated ? getDiffCost() : 0);
         if (!offlineSites.isEmpty()
                 && (aggregate.getMissing(offlineSites, dates).bytes() > 0
                         || !aggregate
@@ -148,7 +154,7 @@ final class Match {
                                 .isEmpty())) {
             cost += OFFLINE_COST;
         }
-        // A cover that is already held is worth a diff, if the dated aggregates would wait for a transfer.
+        // A shared aggregate that is already held is worth a diff, if the dated aggregates would wait for a transfer.
         double bestCost = best != null ? best.cost : awaitsTransfer ? getDiffCost() : 0;
         if (cost > bestCost) {
             return best;
@@ -160,7 +166,9 @@ final class Match {
                         .min()
                         .orElse(0)
                 : best.size;
-        return cost < bestCost || size < bestSize ? new GapCover(aggregate, dates, missing.bytes(), cost, size) : best;
+        return cost < bestCost || size < bestSize
+                ? new GapSharedAggregate(aggregate, dates, missing.bytes(), cost, size)
+                : best;
     }
 
     private double getDiffCost() {

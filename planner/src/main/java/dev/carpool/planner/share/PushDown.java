@@ -22,11 +22,12 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Builds the cover of a single fragment, and places its reference joins at the sites or at the hubs. */
+/** Builds the shared aggregate of a single fragment, and places its reference joins at the sites or at the hubs. */
 final class PushDown {
     private final Catalog catalog;
     private final CostModel costModel;
-    private final DefinitionCache<AggregateDefinition> siteCovers = new DefinitionCache<>(this::createSiteCover);
+    private final DefinitionCache<AggregateDefinition> siteSharedAggregates =
+            new DefinitionCache<>(this::createSiteSharedAggregate);
     private final DefinitionCache<Alternatives> alternatives = new DefinitionCache<>(this::createAlternatives);
     private final Map<ReferenceColumn, Replica> replicas = new HashMap<>();
 
@@ -62,15 +63,15 @@ final class PushDown {
 
     /** Joins at the sites, and does not record that they receive the reference columns. */
     Request createRequestWithoutPlacement(Slice fragment) {
-        return createRequest(fragment, siteCovers.get(fragment.definition()));
+        return createRequest(fragment, siteSharedAggregates.get(fragment.definition()));
     }
 
-    Request createRequest(Slice fragment, AggregateDefinition ownCover) {
+    Request createRequest(Slice fragment, AggregateDefinition ownSharedAggregate) {
         return new Request(
                 fragment,
-                withDefinition(fragment, ownCover),
-                costModel.getProfile(ownCover.source()),
-                costModel.getEstimate(ownCover),
+                withDefinition(fragment, ownSharedAggregate),
+                costModel.getProfile(ownSharedAggregate.source()),
+                costModel.getEstimate(ownSharedAggregate),
                 new ArrayList<>());
     }
 
@@ -108,13 +109,13 @@ final class PushDown {
         return catalog.getTable(lookup.table()).isReference();
     }
 
-    private AggregateDefinition createSiteCover(AggregateDefinition fragment) {
-        return toValidCover(fragment, dropSiteConstants(fragment.predicate()), fragment.keys())
+    private AggregateDefinition createSiteSharedAggregate(AggregateDefinition fragment) {
+        return toValidSharedAggregate(fragment, dropSiteConstants(fragment.predicate()), fragment.keys())
                 .orElse(fragment);
     }
 
     private Alternatives createAlternatives(AggregateDefinition fragment) {
-        AggregateDefinition atSites = siteCovers.get(fragment);
+        AggregateDefinition atSites = siteSharedAggregates.get(fragment);
         List<Lookup> lookups = atSites.streamExpressions()
                 .flatMap(Expressions::streamLookups)
                 .filter(this::isReferenceJoin)
@@ -132,21 +133,21 @@ final class PushDown {
                 .toList();
         return new Alternatives(
                 atSites,
-                toValidCover(fragment, conjunctsByJoin.getOrDefault(false, List.of()), keys)
+                toValidSharedAggregate(fragment, conjunctsByJoin.getOrDefault(false, List.of()), keys)
                         .orElse(null),
                 lookups);
     }
 
     /** Also drops the measures that hubs can compute from the keys and the row count. */
-    private Optional<AggregateDefinition> toValidCover(
+    private Optional<AggregateDefinition> toValidSharedAggregate(
             AggregateDefinition fragment, List<Expression> predicate, List<Expression> keys) {
         List<Measure> measures = fragment.measures().stream()
                 .map(measure -> new Measure(measure.kind(), measure.arguments(), dropSiteConstants(measure.filter())))
                 .toList();
         List<Expression> reducedKeys = reduceKeys(keys);
-        AggregateDefinition cover = new AggregateDefinition(
+        AggregateDefinition sharedAggregate = new AggregateDefinition(
                 fragment.source(), predicate, reducedKeys, reduceMeasures(measures, reducedKeys));
-        return Rollup.fromCells(cover, fragment, catalog).map(_ -> cover);
+        return Rollup.fromAggregateRows(sharedAggregate, fragment, catalog).map(_ -> sharedAggregate);
     }
 
     List<Measure> reduceMeasures(Collection<Measure> measures, List<Expression> keys) {

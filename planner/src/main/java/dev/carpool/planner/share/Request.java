@@ -12,8 +12,8 @@ import java.util.List;
 /** A distinct fragment of a window, or some of its dates. Instances compare by identity. */
 public final class Request {
     final Slice fragment;
-    /** The fully pushed-down cover that serves this fragment alone. */
-    final Slice ownCover;
+    /** The fully pushed-down shared aggregate that serves this fragment alone. */
+    final Slice ownSharedAggregate;
 
     final double ownBytes;
     final SiteVolume volume;
@@ -25,9 +25,14 @@ public final class Request {
     private final List<Long> queryIds;
     private final List<Request> parts = new ArrayList<>();
 
-    Request(Slice fragment, Slice ownCover, TableProfile profile, SizeEstimate ownEstimate, List<Long> queryIds) {
+    Request(
+            Slice fragment,
+            Slice ownSharedAggregate,
+            TableProfile profile,
+            SizeEstimate ownEstimate,
+            List<Long> queryIds) {
         this.fragment = fragment;
-        this.ownCover = ownCover;
+        this.ownSharedAggregate = ownSharedAggregate;
         this.profile = profile;
         this.ownEstimate = ownEstimate;
         this.queryIds = queryIds;
@@ -41,7 +46,7 @@ public final class Request {
         return ownEstimate.getCost(volume, dayCount, scanWeight);
     }
 
-    /** Returns the cost of the own cover on some of the dates. */
+    /** Returns the cost of the own shared aggregate on some of the dates. */
     double getOwnCost(IntRanges dates) {
         return ownEstimate.getCost(volume, profile.countDays(dates));
     }
@@ -57,7 +62,7 @@ public final class Request {
         }
         parts.add(new Request(
                 new Slice(fragment.definition(), fragment.sites(), dates),
-                new Slice(ownCover.definition(), fragment.sites(), dates),
+                new Slice(ownSharedAggregate.definition(), fragment.sites(), dates),
                 profile,
                 ownEstimate,
                 queryIds));

@@ -23,8 +23,8 @@ final class RetainedAggregate {
 
     final boolean hasLookup;
 
-    /** Whether some changes cost a cell diff, because the site's shared change log cannot apply them. */
-    final boolean patternsDiffs;
+    /** Whether some changes cost an aggregate row diff, because the site's shared change log cannot apply them. */
+    final boolean requiresDiffs;
 
     /** The dates of the planned transfers that have not completed. */
     IntRanges inFlightDates = IntRanges.EMPTY;
@@ -42,7 +42,7 @@ final class RetainedAggregate {
         this.costModel = costModel;
         isDated = costModel.hasDateKey(definition);
         hasLookup = hasLookup(definition);
-        patternsDiffs = hasLookup || !definition.isAdditive() || definition.source() instanceof Source.Derived;
+        requiresDiffs = hasLookup || !definition.isAdditive() || definition.source() instanceof Source.Derived;
     }
 
     static boolean hasLookup(AggregateDefinition definition) {

@@ -19,14 +19,14 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * What the hubs are believed to hold or to be fetching. It only guides the choice of covers: each hub subtracts what it
- * really holds.
+ * What the hubs are believed to hold or to be fetching. It only guides the choice of shared aggregates: each hub
+ * subtracts what it really holds.
  */
 final class RetainedIndex {
-    /** For how many reports a planned cover is assumed to be in flight, unless it completes earlier. */
+    /** For how many reports a planned shared aggregate is assumed to be in flight, unless it completes earlier. */
     private static final int IN_FLIGHT_REPORT_COUNT = 600;
 
-    /** For how many reports a completed cover is kept, since a report may be older than the completion. */
+    /** For how many reports a completed shared aggregate is kept, since a report may be older than the completion. */
     private static final int COMPLETED_REPORT_COUNT = 4;
 
     /** The index is built anew once it has this many emptied aggregates, or this many buckets without an aggregate. */
@@ -54,37 +54,39 @@ final class RetainedIndex {
         this.costModel = costModel;
     }
 
-    /** Records a cover that has been planned, and returns the bytes that it adds. */
-    double add(Slice cover) {
-        RetainedAggregate aggregate = getAggregate(cover.definition());
-        double bytes = aggregate.getMissing(cover.sites(), cover.dates()).bytes();
+    /** Records a shared aggregate that has been planned, and returns the bytes that it adds. */
+    double add(Slice sharedAggregate) {
+        RetainedAggregate aggregate = getAggregate(sharedAggregate.definition());
+        double bytes = aggregate
+                .getMissing(sharedAggregate.sites(), sharedAggregate.dates())
+                .bytes();
         if (bytes > 0) {
-            aggregate.add(cover.sites(), cover.dates());
-            aggregate.inFlightDates = aggregate.inFlightDates.union(cover.dates());
-            remainingReportCounts.put(cover, IN_FLIGHT_REPORT_COUNT);
+            aggregate.add(sharedAggregate.sites(), sharedAggregate.dates());
+            aggregate.inFlightDates = aggregate.inFlightDates.union(sharedAggregate.dates());
+            remainingReportCounts.put(sharedAggregate, IN_FLIGHT_REPORT_COUNT);
         }
         return bytes;
     }
 
-    void complete(Slice cover) {
-        if (remainingReportCounts.replace(cover, COMPLETED_REPORT_COUNT) != null) {
-            RetainedAggregate aggregate = getAggregate(cover.definition());
-            aggregate.inFlightDates = aggregate.inFlightDates.subtract(cover.dates());
+    void complete(Slice sharedAggregate) {
+        if (remainingReportCounts.replace(sharedAggregate, COMPLETED_REPORT_COUNT) != null) {
+            RetainedAggregate aggregate = getAggregate(sharedAggregate.definition());
+            aggregate.inFlightDates = aggregate.inFlightDates.subtract(sharedAggregate.dates());
         }
     }
 
-    /** Returns the number of covers that are assumed to be in flight. */
+    /** Returns the number of shared aggregates that are assumed to be in flight. */
     int getPlannedCount() {
         return remainingReportCounts.size();
     }
 
-    /** Forgets the covers that were planned after the first plannedCount. */
+    /** Forgets the shared aggregates that were planned after the first plannedCount. */
     void truncatePlanned(int plannedCount) {
         remainingReportCounts.keySet().stream().skip(plannedCount).toList().forEach(this::removePlanned);
     }
 
-    void removePlanned(Slice cover) {
-        isOutdated |= remainingReportCounts.remove(cover) != null;
+    void removePlanned(Slice sharedAggregate) {
+        isOutdated |= remainingReportCounts.remove(sharedAggregate) != null;
     }
 
     void replace(List<Slice> retained) {
@@ -94,7 +96,7 @@ final class RetainedIndex {
         isOutdated = true;
     }
 
-    /** Ignores the covers of a source that rely on determined keys, from now on. */
+    /** Ignores the shared aggregates of a source that rely on determined keys, from now on. */
     void rejectDeterminedKeys(Source source) {
         isOutdated |= sourcesWithViolation.add(source);
     }
@@ -168,7 +170,7 @@ final class RetainedIndex {
                 List<RetainedAggregate> bucket = candidateBuckets.get(index);
                 while (testedCounts[index] < bucket.size()) {
                     RetainedAggregate aggregate = bucket.get(testedCounts[index]++);
-                    if (Rollup.fromCells(aggregate.definition, fragment, catalog)
+                    if (Rollup.fromAggregateRows(aggregate.definition, fragment, catalog)
                             .isPresent()) {
                         covering.add(aggregate);
                     }

@@ -17,7 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 
-/** Assigns covers to every fragment of a window: match what is retained, then share within the window. */
+/** Assigns shared aggregates to every fragment of a window: match what is retained, then share within the window. */
 public final class SharingSearch {
     /** A few scans do not load a site, so a small window minimizes bytes alone, and a burst also counts its scans. */
     private static final int FREE_SCAN_COUNT = 20;
@@ -33,7 +33,7 @@ public final class SharingSearch {
     private final CandidateGenerator generator;
     private final RetainedIndex retained;
     private final HeldColumnIndex heldColumns;
-    private final GroupMerger merger;
+    private final RequestGroupMerger merger;
 
     public SharingSearch(
             Catalog catalog,
@@ -50,7 +50,7 @@ public final class SharingSearch {
         generator = new CandidateGenerator(catalog, costModel, pushDown, analyzer);
         retained = new RetainedIndex(catalog, costModel);
         this.heldColumns = heldColumns;
-        merger = new GroupMerger(catalog, costModel, pushDown);
+        merger = new RequestGroupMerger(catalog, costModel, pushDown);
     }
 
     /** A fragment whose columns the hubs hold sends no reference column to a site, so its joins need no placement. */
@@ -74,23 +74,23 @@ public final class SharingSearch {
         analyzer.invalidate();
     }
 
-    public void completeTransfer(Slice cover) {
-        retained.complete(cover);
+    public void completeTransfer(Slice sharedAggregate) {
+        retained.complete(sharedAggregate);
     }
 
     public void replaceRetained(List<Slice> slices) {
         retained.replace(slices);
     }
 
-    /** Returns an action that takes back the covers of the searches that follow. */
+    /** Returns an action that takes back the shared aggregates of the searches that follow. */
     public Runnable saveState() {
 
         int plannedCount = retained.getPlannedCount();
         return () -> retained.truncatePlanned(plannedCount);
     }
 
-    public void forgetCover(Slice cover) {
-        retained.removePlanned(cover);
+    public void forgetSharedAggregate(Slice sharedAggregate) {
+        retained.removePlanned(sharedAggregate);
     }
 
     public void rejectDeterminedKeys(Source source) {
@@ -102,9 +102,9 @@ public final class SharingSearch {
      * Returns a partition of the requests' parts into groups. Once isExpired holds, the requests that nothing retained
      * serves stay unshared.
      */
-    public List<Group> search(List<Request> requests, ClusterView view, BooleanSupplier isExpired) {
+    public List<RequestGroup> search(List<Request> requests, ClusterView view, BooleanSupplier isExpired) {
         if (mode == SharingMode.NONE) {
-            return requests.stream().map(Group::ofOwnCover).toList();
+            return requests.stream().map(RequestGroup::ofOwnSharedAggregate).toList();
         }
         WindowSearch window = new WindowSearch(view, isExpired);
         return mode == SharingMode.WINDOW ? window.share(requests) : window.shareWithRetained(requests);
@@ -130,7 +130,7 @@ public final class SharingSearch {
         private final WaitLimit waitLimit;
         private final IntRanges connectedSites;
         private final BooleanSupplier isExpired;
-        private final List<Group> groups = new ArrayList<>();
+        private final List<RequestGroup> groups = new ArrayList<>();
         private final List<Request> unserved = new ArrayList<>();
 
         WindowSearch(ClusterView view, BooleanSupplier isExpired) {
@@ -139,35 +139,35 @@ public final class SharingSearch {
             connectedSites = view.connectedSites().values().stream().reduce(IntRanges.EMPTY, IntRanges::union);
         }
 
-        List<Group> shareWithRetained(List<Request> requests) {
+        List<RequestGroup> shareWithRetained(List<Request> requests) {
             for (Request request : requests) {
                 if (isHeld(request.fragment)) {
-                    // A hub fetches the cover only if it has lost the columns since its report.
-                    groups.add(new Group(request.ownCover, List.of(request), 0));
+                    // A hub fetches the shared aggregate only if it has lost the columns since its report.
+                    groups.add(new RequestGroup(request.ownSharedAggregate, List.of(request), 0));
                 } else {
                     assignMatch(findMatch(request, connectedSites, allowsLookups(request)));
                 }
             }
-            share(unserved).forEach(group -> addGroup(group.cover(), group.requests()));
+            share(unserved).forEach(group -> addGroup(group.sharedAggregate(), group.requests()));
             return groups;
         }
 
-        List<Group> share(List<Request> requests) {
+        List<RequestGroup> share(List<Request> requests) {
             if (!mechanisms.contains(Mechanism.WINDOW_SHARING)) {
-                return requests.stream().map(Group::ofOwnCover).toList();
+                return requests.stream().map(RequestGroup::ofOwnSharedAggregate).toList();
             }
             double scanWeight = Math.clamp(
                     (double) (requests.size() - FREE_SCAN_COUNT) / (FULL_COST_SCAN_COUNT - FREE_SCAN_COUNT), 0, 1);
-            List<Group> shared = new ArrayList<>();
-            List<Group> withoutLookups = new ArrayList<>();
+            List<RequestGroup> shared = new ArrayList<>();
+            List<RequestGroup> withoutLookups = new ArrayList<>();
             Map<CandidateGroup, Map<Request, AccessPattern>> candidateGroups = new LinkedHashMap<>();
             for (Request request : requests) {
                 Optional<AccessPattern> pattern =
                         isExpired.getAsBoolean() ? Optional.empty() : analyzer.findPattern(request);
                 if (!allowsLookups(request)) {
-                    withoutLookups.add(Group.ofOwnCover(request));
+                    withoutLookups.add(RequestGroup.ofOwnSharedAggregate(request));
                 } else if (pattern.isEmpty()) {
-                    shared.add(Group.ofOwnCover(request));
+                    shared.add(RequestGroup.ofOwnSharedAggregate(request));
                 } else {
                     candidateGroups
                             .computeIfAbsent(pattern.get().candidateGroup(), _ -> new LinkedHashMap<>())
@@ -175,24 +175,25 @@ public final class SharingSearch {
                 }
             }
             candidateGroups.forEach((candidateGroup, patterns) -> shared.addAll(
-                    new WindowCoverSearch(catalog, costModel, analyzer, waitLimit, scanWeight, candidateGroup, patterns)
+                    new SetCoverSearch(catalog, costModel, analyzer, waitLimit, scanWeight, candidateGroup, patterns)
                             .search(generator, isExpired)));
             withoutLookups.addAll(merger.merge(shared, scanWeight, isExpired));
             return withoutLookups;
         }
 
-        /** While site 0 is offline, a cover with a lookup would make a fragment without one stale. */
+        /** While site 0 is offline, a shared aggregate with a lookup would make a fragment without one stale. */
         private boolean allowsLookups(Request request) {
             return connectedSites.contains(SiteLink.REFERENCE_SITE_ID)
                     || RetainedAggregate.hasLookup(request.fragment.definition());
         }
 
         private void assignMatch(Match match) {
-            Match.GapCover gapCover = match.gapCover;
-            match.assignHeldDates(gapCover == null ? IntRanges.EMPTY : gapCover.dates(), groups::add);
-            if (gapCover != null) {
-                Request part = match.request.createPart(gapCover.dates());
-                RetainedAggregate aggregate = gapCover.aggregate();
+            Match.GapSharedAggregate gapSharedAggregate = match.gapSharedAggregate;
+            match.assignHeldDates(
+                    gapSharedAggregate == null ? IntRanges.EMPTY : gapSharedAggregate.dates(), groups::add);
+            if (gapSharedAggregate != null) {
+                Request part = match.request.createPart(gapSharedAggregate.dates());
+                RetainedAggregate aggregate = gapSharedAggregate.aggregate();
                 if (aggregate == null) {
                     unserved.add(part);
                 } else {
@@ -201,8 +202,8 @@ public final class SharingSearch {
             }
         }
 
-        private void addGroup(Slice cover, List<Request> requests) {
-            groups.add(new Group(cover, requests, retained.add(cover)));
+        private void addGroup(Slice sharedAggregate, List<Request> requests) {
+            groups.add(new RequestGroup(sharedAggregate, requests, retained.add(sharedAggregate)));
         }
     }
 }

@@ -60,7 +60,7 @@ final class PreaggregateBuilder {
                 row -> new DateSize(row.getInt(1), row.getLong(2)));
     }
 
-    /** Returns the cells for each row, for each set of keys, on a sample of whole dates of typical size. */
+    /** Returns the aggregate rows for each row, for each set of keys, on a sample of whole dates of typical size. */
     List<Double> estimateSizeRatios(List<Set<Expression>> keySets) {
         List<DateSize> bySize = dateSizes.stream()
                 .sorted(Comparator.comparingLong(DateSize::rowCount))
@@ -96,7 +96,7 @@ final class PreaggregateBuilder {
         return ratios;
     }
 
-    /** Returns whether every cell's sum of the column fits the stored type. No cell spans two dates. */
+    /** Returns whether every aggregate row's sum of the column fits the stored type. No aggregate row spans two dates. */
     boolean canStoreSums(Expression.Column column) {
         String sql = "SELECT 1 FROM %s GROUP BY %s HAVING sum(abs(CAST(%s AS DOUBLE))) > 0.5e%d LIMIT 1"
                 .formatted(
@@ -109,16 +109,18 @@ final class PreaggregateBuilder {
 
     /** Builds from the smallest of {@code ancestors} that covers the definition, or else from the table's rows. */
     Preaggregate build(long id, AggregateDefinition definition, Collection<Preaggregate> ancestors) {
-        Function<IntRanges, String> cellsSql = ancestors.stream()
-                .sorted(Comparator.comparingLong(Preaggregate::getCellCount))
-                .flatMap(ancestor -> Rollup.fromCells(ancestor.definition(), definition, catalog).stream()
-                        .<Function<IntRanges, String>>map(
-                                rollup -> dates -> toSql(rollup, tables.getCellsSql(ancestor, reader, version, dates))))
+        Function<IntRanges, String> aggregateRowsSql = ancestors.stream()
+                .sorted(Comparator.comparingLong(Preaggregate::getAggregateRowCount))
+                .flatMap(ancestor -> Rollup.fromAggregateRows(ancestor.definition(), definition, catalog).stream()
+                        .<Function<IntRanges, String>>map(rollup ->
+                                dates -> toSql(rollup, tables.getAggregateRowsSql(ancestor, reader, version, dates))))
                 .findFirst()
                 .orElse(dates ->
                         toSql(Rollup.fromRows(definition, null), tables.restrictRows(definition, rowsSql, dates)));
         return tables.build(
-                new Preaggregate(id, reader.getIncarnation(), definition, version, 0, 0), splitDates(), cellsSql);
+                new Preaggregate(id, reader.getIncarnation(), definition, version, 0, 0),
+                splitDates(),
+                aggregateRowsSql);
     }
 
     private String toSql(Rollup rollup, String inputSql) {

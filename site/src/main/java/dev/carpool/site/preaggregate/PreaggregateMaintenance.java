@@ -40,7 +40,7 @@ public final class PreaggregateMaintenance implements AutoCloseable {
     private static final Duration MIN_IDLE_TIME_FOR_EVICTION = Duration.ofHours(1);
     private static final long MAX_INTERVAL_SECONDS = 60;
     private static final long CONFIRMATION_POLL_MS = 100;
-    private static final int MIN_COMPACTED_CELLS = 1000;
+    private static final int MIN_COMPACTED_AGGREGATE_ROWS = 1000;
 
     private final Database database;
     private final Catalog catalog;
@@ -211,7 +211,8 @@ public final class PreaggregateMaintenance implements AutoCloseable {
                 buildInitialSet();
             }
             for (Preaggregate preaggregate : getExisting()) {
-                if (preaggregate.appendedCellCount() > MIN_COMPACTED_CELLS + preaggregate.baseCellCount() / 4) {
+                if (preaggregate.appendedAggregateRowCount()
+                        > MIN_COMPACTED_AGGREGATE_ROWS + preaggregate.baseAggregateRowCount() / 4) {
                     build(preaggregate.definition());
                     retire(preaggregate);
                 }
@@ -246,7 +247,7 @@ public final class PreaggregateMaintenance implements AutoCloseable {
 
         private void buildIfSmall(AggregateDefinition definition) {
             if (getExisting().stream()
-                    .anyMatch(existing -> Rollup.fromCells(existing.definition(), definition, catalog)
+                    .anyMatch(existing -> Rollup.fromAggregateRows(existing.definition(), definition, catalog)
                             .isPresent())) {
                 return;
             }
@@ -259,13 +260,17 @@ public final class PreaggregateMaintenance implements AutoCloseable {
             }
         }
 
-        /** Evicts idle pre-aggregates until a new one fits. Together they have at most as many cells as the table rows. */
-        private boolean makeRoom(long cellCount) {
+        /**
+         * Evicts idle pre-aggregates until a new one fits. Together they have at most as many aggregate rows as the
+         * table rows.
+         */
+        private boolean makeRoom(long aggregateRowCount) {
             while (true) {
                 List<Preaggregate> existing = getExisting();
-                long totalCount =
-                        existing.stream().mapToLong(Preaggregate::getCellCount).sum();
-                if (existing.size() < MAX_COUNT_PER_TABLE && totalCount + cellCount <= statistics.rowCount()) {
+                long totalCount = existing.stream()
+                        .mapToLong(Preaggregate::getAggregateRowCount)
+                        .sum();
+                if (existing.size() < MAX_COUNT_PER_TABLE && totalCount + aggregateRowCount <= statistics.rowCount()) {
                     return true;
                 }
                 Optional<Preaggregate> victim = existing.stream()
@@ -289,7 +294,7 @@ public final class PreaggregateMaintenance implements AutoCloseable {
                 LOG.info(
                         "Built a pre-aggregate of table={} with cell_count={} in elapsed_ms={}: {}",
                         table.name(),
-                        built.getCellCount(),
+                        built.getAggregateRowCount(),
                         TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
                         keys);
             } catch (CarpoolException e) {

@@ -31,7 +31,7 @@ import java.util.stream.Stream;
  * or filter by the date and up to two dimensions, and greedily adds the aggregate that saves those scans the most rows.
  */
 final class PreaggregateSelector {
-    /** The most cells that one pre-aggregate has for each row of its table. */
+    /** The most aggregate rows that one pre-aggregate has for each row of its table. */
     static final double MAX_SIZE_RATIO = 0.45;
 
     private static final double MAX_TOTAL_SIZE_RATIO = 0.7;
@@ -95,7 +95,7 @@ final class PreaggregateSelector {
     /**
      * Returns the definitions to build, the largest first.
      *
-     * @param estimator returns the cells for each row of the table, for each set of keys
+     * @param estimator returns the aggregate rows for each row of the table, for each set of keys
      */
     List<AggregateDefinition> selectDefinitions(Function<List<Set<Expression>>, List<Double>> estimator) {
         Map<Set<Expression>, Double> scanWeights = createScanWeights();

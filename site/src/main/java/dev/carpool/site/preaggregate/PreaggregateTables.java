@@ -5,7 +5,7 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.Json;
 import dev.carpool.core.SqlText;
 import dev.carpool.core.aggregate.AggregateDefinition;
-import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.DateRanges;
 import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.aggregate.Source;
@@ -30,8 +30,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The pre-aggregates in the site's database: a table of cells for each, and a registry that changes in the same
- * transactions. Each cell has the version that added it, so a reader of an earlier state ignores later appends.
+ * The pre-aggregates in the site's database: a table of aggregate rows for each, and a registry that changes in the same
+ * transactions. Each aggregate row has the version that added it, so a reader of an earlier state ignores later appends.
  */
 final class PreaggregateTables {
     private static final Logger LOG = LoggerFactory.getLogger(PreaggregateTables.class);
@@ -106,9 +106,9 @@ final class PreaggregateTables {
                 INSERT INTO %1$s.selections VALUES (%2$d, %3$s)""".formatted(SCHEMA, incarnation, SqlText.quoteLiteral(table)));
     }
 
-    /** Returns the columns of {@link Cells}, with the types in which they are stored. */
+    /** Returns the columns of {@link AggregateRows}, with the types in which they are stored. */
     static List<Column> getColumns(AggregateDefinition definition) {
-        List<Column> columns = new ArrayList<>(Cells.getColumns(definition));
+        List<Column> columns = new ArrayList<>(AggregateRows.getColumns(definition));
         columns.subList(definition.keys().size() + 1, columns.size())
                 .replaceAll(sum -> new Column(
                         sum.name(), SqlType.numeric(SUM_PRECISION, sum.type().scale())));
@@ -117,33 +117,33 @@ final class PreaggregateTables {
 
     Column getDateKey(AggregateDefinition definition) {
         ColumnSchema date = getDateColumn(definition);
-        return Cells.getKeyColumn(definition, definition.keys().indexOf(new Column(date.name(), date.type())));
+        return AggregateRows.getKeyColumn(definition, definition.keys().indexOf(new Column(date.name(), date.type())));
     }
 
     /**
      * Builds and registers a pre-aggregate, with one transaction for each batch of dates.
      *
-     * @param state the result, except for its cell counts
-     * @param cellsSql returns a SELECT of the cells of some dates
+     * @param state the result, except for its aggregate row counts
+     * @param aggregateRowsSql returns a SELECT of the aggregate rows of some dates
      */
-    Preaggregate build(Preaggregate state, List<IntRanges> dateBatches, Function<IntRanges, String> cellsSql) {
+    Preaggregate build(Preaggregate state, List<IntRanges> dateBatches, Function<IntRanges, String> aggregateRowsSql) {
         String columnsSql = getColumns(state.definition()).stream()
                 .map(column -> column.name() + " " + column.type().getDuckDbType())
                 .collect(Collectors.joining(", "));
         database.execute("CREATE TABLE %s (%s, version BIGINT)".formatted(getTableSql(state.id()), columnsSql));
         try {
-            long cellCount = 0;
+            long aggregateRowCount = 0;
             for (IntRanges dates : dateBatches) {
-                String sql = "FROM (%s) WHERE row_count <> 0".formatted(cellsSql.apply(dates));
+                String sql = "FROM (%s) WHERE row_count <> 0".formatted(aggregateRowsSql.apply(dates));
                 if (dates.getSize() > 1) {
                     sql += " ORDER BY " + getDateKey(state.definition()).name();
                 }
                 String sortedSql = sql;
-                cellCount += database.callInTransaction(
-                        connection -> insertCells(connection, state.id(), sortedSql, state.version()));
+                aggregateRowCount += database.callInTransaction(
+                        connection -> insertAggregateRows(connection, state.id(), sortedSql, state.version()));
             }
             Preaggregate built = new Preaggregate(
-                    state.id(), state.incarnation(), state.definition(), state.version(), cellCount, 0);
+                    state.id(), state.incarnation(), state.definition(), state.version(), aggregateRowCount, 0);
             database.runInTransaction(connection -> saveState(connection, built));
             return built;
         } catch (RuntimeException e) {
@@ -152,20 +152,20 @@ final class PreaggregateTables {
         }
     }
 
-    /** Appends the signed cells that lead to a later version. */
+    /** Appends the signed aggregate rows that lead to a later version. */
     Preaggregate advance(Preaggregate old, StoreReader reader, long version) {
         return database.callInTransaction(connection -> {
             Optional<String> differenceSql = findDifferenceSql(old, reader, old.version(), version, IntRanges.ALL);
-            long cellCount = differenceSql.isEmpty()
+            long aggregateRowCount = differenceSql.isEmpty()
                     ? 0
-                    : insertCells(connection, old.id(), "FROM " + differenceSql.get(), version);
+                    : insertAggregateRows(connection, old.id(), "FROM " + differenceSql.get(), version);
             Preaggregate advanced = new Preaggregate(
                     old.id(),
                     old.incarnation(),
                     old.definition(),
                     version,
-                    old.baseCellCount(),
-                    old.appendedCellCount() + cellCount);
+                    old.baseAggregateRowCount(),
+                    old.appendedAggregateRowCount() + aggregateRowCount);
             saveState(connection, advanced);
             return advanced;
         });
@@ -181,15 +181,15 @@ final class PreaggregateTables {
         database.execute("DROP TABLE IF EXISTS " + getTableSql(id));
     }
 
-    /** Returns a relation of signed cells that add up to those at any readable version. */
-    String getCellsSql(Preaggregate preaggregate, StoreReader reader, long version, IntRanges dates) {
+    /** Returns a relation of signed aggregate rows that add up to those at any readable version. */
+    String getAggregateRowsSql(Preaggregate preaggregate, StoreReader reader, long version, IntRanges dates) {
         String storedSql = getStoredSql(preaggregate, 0, preaggregate.version(), dates);
         return findDifferenceSql(preaggregate, reader, preaggregate.version(), version, dates)
                 .map(sql -> "(%s UNION ALL %s)".formatted(storedSql, sql))
                 .orElse(storedSql);
     }
 
-    /** Returns a relation of the cells that the states after afterVersion, up to toVersion, added. They never change. */
+    /** Returns a relation of the aggregate rows that the states after afterVersion, up to toVersion, added. They never change. */
     String getStoredSql(Preaggregate preaggregate, long afterVersion, long toVersion, IntRanges dates) {
         Column dateKey = getDateKey(preaggregate.definition());
         boolean isNullable = getDateColumn(preaggregate.definition()).isNullable();
@@ -201,7 +201,7 @@ final class PreaggregateTables {
                         DateRanges.toPredicateSql(new ColumnSchema(dateKey.name(), dateKey.type(), isNullable), dates));
     }
 
-    /** Returns a relation of the signed cells between two versions, unless the table has not changed since either. */
+    /** Returns a relation of the signed aggregate rows between two versions, unless the table has not changed since either. */
     Optional<String> findDifferenceSql(
             Preaggregate preaggregate, StoreReader reader, long fromVersion, long toVersion, IntRanges dates) {
         String table = preaggregate.getTable();
@@ -231,10 +231,11 @@ final class PreaggregateTables {
                 .orElseThrow();
     }
 
-    private static long insertCells(Connection connection, long id, String cellsSql, long version) throws SQLException {
+    private static long insertAggregateRows(Connection connection, long id, String aggregateRowsSql, long version)
+            throws SQLException {
         try (Statement statement = connection.createStatement()) {
             return statement.executeLargeUpdate(
-                    "INSERT INTO %s SELECT *, %d FROM (%s)".formatted(getTableSql(id), version, cellsSql));
+                    "INSERT INTO %s SELECT *, %d FROM (%s)".formatted(getTableSql(id), version, aggregateRowsSql));
         }
     }
 

@@ -6,7 +6,7 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
-import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.DateRanges;
 import dev.carpool.core.aggregate.HeapSize;
 import dev.carpool.core.aggregate.Measure;
@@ -49,37 +49,40 @@ public final class Preaggregates {
             .build();
     private volatile Map<String, TableStatistics> statistics = Map.of();
 
-    /** The computation of a definition from a pre-aggregate's signed cells. Cells with a row count of 0 can result. */
-    public record Match(long id, long cellCount, Rollup rollup) {}
+    /**
+     * The computation of a definition from a pre-aggregate's signed aggregate rows. Aggregate rows with a row count of
+     * 0 can result.
+     */
+    public record Match(long id, long aggregateRowCount, Rollup rollup) {}
 
     /** A pre-aggregate at one version, with the history that leads there pinned until it is closed. */
-    public final class OpenCells implements AutoCloseable {
+    public final class OpenAggregateRows implements AutoCloseable {
         private final Preaggregate state;
         private final StoreReader reader;
         private final long version;
 
-        private OpenCells(Preaggregate state, StoreReader reader, long version) {
+        private OpenAggregateRows(Preaggregate state, StoreReader reader, long version) {
             this.state = state;
             this.reader = reader;
             this.version = version;
         }
 
-        /** Returns a relation of signed cells that add up to those of some dates. */
+        /** Returns a relation of signed aggregate rows that add up to those of some dates. */
         public String getSql(IntRanges dates) {
-            return tables.getCellsSql(state, reader, version, dates);
+            return tables.getAggregateRowsSql(state, reader, version, dates);
         }
 
-        /** Returns the version that the stored cells had reached when this was opened. */
+        /** Returns the version that the stored aggregate rows had reached when this was opened. */
         public long getStoredVersion() {
             return state.version();
         }
 
-        /** Returns a relation of the cells that were stored after one stored version, or 0, up to another. */
+        /** Returns a relation of the aggregate rows that were stored after one stored version, or 0, up to another. */
         public String getStoredSql(long afterVersion, long toVersion, IntRanges dates) {
             return tables.getStoredSql(state, afterVersion, toVersion, dates);
         }
 
-        /** Returns a relation of the signed cells that lead here from {@link #getStoredVersion} or a later one. */
+        /** Returns a relation of the signed aggregate rows that lead here from {@link #getStoredVersion} or a later one. */
         public Optional<String> findDifferenceSql(long storedVersion, IntRanges dates) {
             return tables.findDifferenceSql(state, reader, storedVersion, version, dates);
         }
@@ -97,11 +100,11 @@ public final class Preaggregates {
             return state.id();
         }
 
-        public long estimateCellCount(IntRanges dates) {
-            return (long) (estimateShare(state.getTable(), dates) * (double) state.getCellCount());
+        public long estimateAggregateRowCount(IntRanges dates) {
+            return (long) (estimateShare(state.getTable(), dates) * (double) state.getAggregateRowCount());
         }
 
-        /** Returns the columns of {@link Cells}, with the types in which they are stored. */
+        /** Returns the columns of {@link AggregateRows}, with the types in which they are stored. */
         public List<Column> getColumns() {
             return PreaggregateTables.getColumns(state.definition());
         }
@@ -119,7 +122,7 @@ public final class Preaggregates {
             Rollup rollup = findRollup(state, Coarsenings.rewrite(definition), definition)
                     .orElseThrow();
             List<Column> columns = PreaggregateTables.getColumns(state.definition());
-            List<Column> wideColumns = Cells.getColumns(state.definition());
+            List<Column> wideColumns = AggregateRows.getColumns(state.definition());
             return new Rollup(
                     definition,
                     rollup.predicate(),
@@ -139,7 +142,7 @@ public final class Preaggregates {
             if (!(expression instanceof Column column)) {
                 return expression.mapChildren(this::toSourceExpression);
             }
-            int index = Cells.getColumns(state.definition()).indexOf(column);
+            int index = AggregateRows.getColumns(state.definition()).indexOf(column);
             return index >= 0 && index < state.definition().keys().size()
                     ? state.definition().keys().get(index)
                     : new Column("$" + column.name(), column.type());
@@ -155,7 +158,7 @@ public final class Preaggregates {
         this.store = store;
         this.catalog = catalog;
         this.tables = tables;
-        // Unlike a hub, a site can look up its own tables from the keys of a cell.
+        // Unlike a hub, a site can look up its own tables from the keys of an aggregate row.
         catalog.subscribe(current -> lookupCatalog = Catalog.of(current.tables().stream()
                 .map(table -> new TableSchema(table.name(), table.columns(), table.primaryKey(), null))
                 .toList()));
@@ -169,9 +172,9 @@ public final class Preaggregates {
         AggregateDefinition rewritten = Coarsenings.rewrite(definition);
         Optional<Match> match = preaggregatesById.values().stream()
                 .filter(preaggregate -> preaggregate.incarnation() == incarnation)
-                .sorted(Comparator.comparingLong(Preaggregate::getCellCount))
+                .sorted(Comparator.comparingLong(Preaggregate::getAggregateRowCount))
                 .flatMap(preaggregate -> findRollup(preaggregate, rewritten, definition).stream()
-                        .map(rollup -> new Match(preaggregate.id(), preaggregate.getCellCount(), rollup)))
+                        .map(rollup -> new Match(preaggregate.id(), preaggregate.getAggregateRowCount(), rollup)))
                 .findFirst();
         match.ifPresent(found -> usedAtNanosById.replace(found.id(), System.nanoTime()));
         return match;
@@ -180,7 +183,7 @@ public final class Preaggregates {
     /** Returns the ids of the pre-aggregates, the smallest first. */
     public List<Long> getIds() {
         return getAll().stream()
-                .sorted(Comparator.comparingLong(Preaggregate::getCellCount))
+                .sorted(Comparator.comparingLong(Preaggregate::getAggregateRowCount))
                 .map(Preaggregate::id)
                 .toList();
     }
@@ -193,19 +196,20 @@ public final class Preaggregates {
                 .collect(Collectors.toSet());
     }
 
-    /** Opens the cells at the version that they hold. */
-    public Optional<OpenCells> openCells(long id) {
-        return Optional.ofNullable(preaggregatesById.get(id)).flatMap(state -> openCells(id, state.version()));
+    /** Opens the aggregate rows at the version that they hold. */
+    public Optional<OpenAggregateRows> openAggregateRows(long id) {
+        return Optional.ofNullable(preaggregatesById.get(id)).flatMap(state -> openAggregateRows(id, state.version()));
     }
 
     /** Returns nothing if the pre-aggregate was dropped after its match, or the history since its version is gone. */
-    public Optional<OpenCells> openCells(long id, long version) {
+    public Optional<OpenAggregateRows> openAggregateRows(long id, long version) {
         Preaggregate state = preaggregatesById.get(id);
         if (state == null) {
             return Optional.empty();
         }
         try {
-            return Optional.of(new OpenCells(state, store.openReader(Math.min(state.version(), version)), version));
+            return Optional.of(
+                    new OpenAggregateRows(state, store.openReader(Math.min(state.version(), version)), version));
         } catch (CarpoolException e) {
             if (e.getCode() != ErrorCode.SNAPSHOT_TOO_OLD) {
                 throw e;
@@ -268,7 +272,7 @@ public final class Preaggregates {
 
     private Optional<Rollup> findRollup(
             Preaggregate preaggregate, AggregateDefinition rewritten, AggregateDefinition original) {
-        return Rollup.fromCells(preaggregate.definition(), rewritten, lookupCatalog)
+        return Rollup.fromAggregateRows(preaggregate.definition(), rewritten, lookupCatalog)
                 .map(rollup -> restoreOrder(rollup, original));
     }
 

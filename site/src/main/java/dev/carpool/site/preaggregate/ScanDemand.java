@@ -1,7 +1,7 @@
 package dev.carpool.site.preaggregate;
 
 import dev.carpool.core.aggregate.AggregateDefinition;
-import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Call;
@@ -45,12 +45,14 @@ public final class ScanDemand {
     }
 
     private static boolean isLocal(Expression expression) {
-        return expression.streamNodes().noneMatch(node -> node instanceof Expression.Lookup || node.equals(Cells.SITE));
+        return expression
+                .streamNodes()
+                .noneMatch(node -> node instanceof Expression.Lookup || node.equals(AggregateRows.SITE));
     }
 
     private static void addKeys(Expression expression, @Nullable Column dateColumn, List<Expression> keys) {
         if (Expressions.streamColumns(expression)
-                .allMatch(column -> column.equals(dateColumn) || column.equals(Cells.SITE))) {
+                .allMatch(column -> column.equals(dateColumn) || column.equals(AggregateRows.SITE))) {
             return;
         }
         if (isLocal(expression) && !(expression instanceof Call call && SELECTING_OPERATORS.contains(call.name()))) {

@@ -37,7 +37,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A site's replica of the reference columns that its transfers look up. A request's stamp says when each column last
- * changed, so the site asks a hub only for a column that it lacks or that changed, and then only for the changed cells.
+ * changed, so the site asks a hub only for a column that it lacks or that changed, and then only for the changed aggregate rows.
  * * <p>A cluster that is restored from a backup keeps the incarnation of site 0, and can lack a commit that the replica has. So
  * after each new connection to a hub, a column is compared with a hub's by checksum before its next use.
  */

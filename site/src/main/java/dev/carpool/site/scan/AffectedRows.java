@@ -2,7 +2,7 @@ package dev.carpool.site.scan;
 
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.SqlText;
-import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.DateRanges;
 import dev.carpool.core.aggregate.LookupJoins;
 import dev.carpool.core.aggregate.Source;
@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 
 /**
  * The source rows whose contribution to a definition can differ between two versions: those that changed, and those
- * with a lookup whose key has changed cells. All other rows contribute equally at both versions.
+ * with a lookup whose key has changed aggregate rows. All other rows contribute equally at both versions.
  */
 final class AffectedRows {
     private final ScanInputs inputs;
@@ -130,7 +130,7 @@ final class AffectedRows {
                 .map(Lookup::key)
                 .distinct()
                 .toList();
-        return !keys.equals(List.of(List.of(Cells.SITE)))
+        return !keys.equals(List.of(List.of(AggregateRows.SITE)))
                 || findChangedKeysSql(table)
                         .filter(sql -> inputs.hasRows("FROM (%s) AS c(k) WHERE k = %d".formatted(sql, inputs.siteId())))
                         .isPresent();
@@ -162,8 +162,9 @@ final class AffectedRows {
     }
 
     /**
-     * Selects the rows that have, or have not, a lookup whose key has changed cells. Evaluating the keys at fromVersion suffices: a key
-     * can differ at toVersion only if a lookup inside it changed, and that lookup selects the row.
+     * Selects the rows that have, or have not, a lookup whose key has changed aggregate rows. Evaluating the keys at
+     * fromVersion suffices: a key can differ at toVersion only if a lookup inside it changed, and that lookup selects
+     * the row.
      */
     private String filterByChangedLookups(String rowsSql, boolean hasChangedLookup) {
         LookupJoins joins = inputs.createJoins(key.fromVersion());

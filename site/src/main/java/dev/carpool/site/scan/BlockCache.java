@@ -1,7 +1,7 @@
 package dev.carpool.site.scan;
 
 import dev.carpool.core.IntRanges;
-import dev.carpool.site.preaggregate.Preaggregates.OpenCells;
+import dev.carpool.site.preaggregate.Preaggregates.OpenAggregateRows;
 import dev.carpool.site.scan.BlockFile.StoredBlock;
 import dev.carpool.storage.columnar.Block;
 import java.nio.file.Path;
@@ -16,13 +16,13 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * The stored cells of pre-aggregates as packed blocks on disk, which read about ten times faster than DuckDB streams
+ * The stored aggregate rows of pre-aggregates as packed blocks on disk, which read about ten times faster than DuckDB streams
  * them. Dates are added as they are read, until the cache is full. It is thread-safe.
  */
 final class BlockCache implements AutoCloseable {
     private static final int ESTIMATED_VALUE_BYTES = 2;
 
-    /** Each append to a pre-aggregate adds a small block. Loading the cells again merges them. */
+    /** Each append to a pre-aggregate adds a small block. Loading the aggregate rows again merges them. */
     private static final int MAX_APPEND_COUNT = 512;
 
     private final Path directory;
@@ -30,7 +30,7 @@ final class BlockCache implements AutoCloseable {
     private final AtomicLong usedBytes = new AtomicLong();
     private final Map<Long, Entry> entriesById = new ConcurrentHashMap<>();
 
-    /** The stored cells of some dates of one pre-aggregate, up to a version. Its monitor guards the changing fields. */
+    /** The stored aggregate rows of some dates of one pre-aggregate, up to a version. Its monitor guards the changing fields. */
     final class Entry {
         final BlockSource source;
         private final long id;
@@ -46,40 +46,44 @@ final class BlockCache implements AutoCloseable {
             this.file = createFile();
         }
 
-        /** Passes on blocks whose rows of some dates add up to the cells. They may have rows of other dates too. */
-        void readBlocks(Connection connection, OpenCells cells, IntRanges readDates, Consumer<Block> output) {
-            Snapshot snapshot = load(connection, cells, readDates);
+        /** Passes on blocks whose rows of some dates add up to the aggregate rows. They may have rows of other dates too. */
+        void readBlocks(
+                Connection connection, OpenAggregateRows aggregateRows, IntRanges readDates, Consumer<Block> output) {
+            Snapshot snapshot = load(connection, aggregateRows, readDates);
             snapshot.blocks().stream()
                     .filter(block -> block.dates().intersects(readDates))
                     .map(file::openBlock)
                     .forEach(output);
             IntRanges missingDates = readDates.subtract(snapshot.dates());
             if (!missingDates.isEmpty()) {
-                source.streamBlocks(connection, cells.getStoredSql(0, snapshot.version(), missingDates), output);
+                source.streamBlocks(
+                        connection, aggregateRows.getStoredSql(0, snapshot.version(), missingDates), output);
             }
-            cells.findDifferenceSql(snapshot.version(), readDates)
+            aggregateRows
+                    .findDifferenceSql(snapshot.version(), readDates)
                     .ifPresent(sql -> source.streamBlocks(connection, sql, output));
         }
 
-        /** Catches up with the appended cells, and adds the missing dates if they fit. */
-        synchronized Snapshot load(Connection connection, OpenCells cells, IntRanges readDates) {
-            if (cells.getStoredVersion() > version) {
+        /** Catches up with the appended aggregate rows, and adds the missing dates if they fit. */
+        synchronized Snapshot load(Connection connection, OpenAggregateRows aggregateRows, IntRanges readDates) {
+            if (aggregateRows.getStoredVersion() > version) {
                 if (!dates.isEmpty()) {
-                    addCells(connection, cells.getStoredSql(version, cells.getStoredVersion(), dates));
+                    addAggregateRows(
+                            connection, aggregateRows.getStoredSql(version, aggregateRows.getStoredVersion(), dates));
                     appendCount++;
                 }
-                version = cells.getStoredVersion();
+                version = aggregateRows.getStoredVersion();
             }
             IntRanges missingDates = readDates.subtract(dates);
-            if (!missingDates.isEmpty() && canHold(cells, readDates)) {
-                addCells(connection, cells.getStoredSql(0, version, missingDates));
+            if (!missingDates.isEmpty() && canHold(aggregateRows, readDates)) {
+                addAggregateRows(connection, aggregateRows.getStoredSql(0, version, missingDates));
                 dates = dates.union(missingDates);
             }
             return new Snapshot(List.copyOf(blocks), dates, version);
         }
 
-        private void addCells(Connection connection, String cellsSql) {
-            blocks.addAll(file.appendBlocks(output -> source.streamBlocks(connection, cellsSql, output)));
+        private void addAggregateRows(Connection connection, String aggregateRowsSql) {
+            blocks.addAll(file.appendBlocks(output -> source.streamBlocks(connection, aggregateRowsSql, output)));
         }
 
         /** A pass that still reads the file fails, and its tasks run in SQL. */
@@ -103,11 +107,13 @@ final class BlockCache implements AutoCloseable {
     }
 
     /** Returns whether some dates of a pre-aggregate are cached, or are estimated to fit. */
-    boolean canHold(OpenCells cells, IntRanges dates) {
-        Entry entry = entriesById.get(cells.getId());
+    boolean canHold(OpenAggregateRows aggregateRows, IntRanges dates) {
+        Entry entry = entriesById.get(aggregateRows.getId());
         IntRanges missingDates = entry == null ? dates : dates.subtract(entry.dates);
         return missingDates.isEmpty()
-                || cells.estimateCellCount(missingDates) * cells.getColumns().size() < estimateFreeValueCount();
+                || aggregateRows.estimateAggregateRowCount(missingDates)
+                                * aggregateRows.getColumns().size()
+                        < estimateFreeValueCount();
     }
 
     /** Returns an empty file, whose size counts towards the cache's limit. */

@@ -6,7 +6,7 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
-import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.HeapSize;
 import dev.carpool.core.aggregate.LookupJoins;
 import dev.carpool.core.aggregate.Measure;
@@ -166,7 +166,7 @@ final class DependencyVerifier {
 
     private static List<String> getColumnNames(Stream<Expression> expressions) {
         return expressions
-                .filter(expression -> expression instanceof Expression.Column && !expression.equals(Cells.SITE))
+                .filter(expression -> expression instanceof Expression.Column && !expression.equals(AggregateRows.SITE))
                 .map(column -> ((Expression.Column) column).name())
                 .toList();
     }

@@ -6,7 +6,7 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
-import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.LookupJoins;
 import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.aggregate.Rollup;
@@ -16,7 +16,7 @@ import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.site.preaggregate.Preaggregates;
-import dev.carpool.site.preaggregate.Preaggregates.OpenCells;
+import dev.carpool.site.preaggregate.Preaggregates.OpenAggregateRows;
 import dev.carpool.site.scan.ScanRoute.Scope;
 import dev.carpool.site.scan.SharedPasses.Target;
 import dev.carpool.storage.ChunkScan;
@@ -66,7 +66,7 @@ final class DerivedRows implements AutoCloseable {
         this.incarnation = task.getIncarnation();
     }
 
-    /** Returns the aggregate whose cells can replace the rows of a source's dated table. */
+    /** Returns the aggregate whose aggregate rows can replace the rows of a source's dated table. */
     static Optional<AggregateDefinition> findDefinition(Source source, Catalog catalog) {
         if (!(source instanceof Source.Derived derived)) {
             return Optional.empty();
@@ -95,8 +95,8 @@ final class DerivedRows implements AutoCloseable {
                 .filter(definition -> context.preaggregates()
                         .findMatch(incarnation, definition)
                         .isPresent())
-                .flatMap(definition ->
-                        computeCells(inputs, definition, version, dates).map(cells -> openRelation(definition, cells)));
+                .flatMap(definition -> computeAggregateRows(inputs, definition, version, dates)
+                        .map(aggregateRows -> openRelation(definition, aggregateRows)));
     }
 
     /** Returns the output of a source that is one aggregate of its dated table, if the engine can compute that. */
@@ -108,16 +108,21 @@ final class DerivedRows implements AutoCloseable {
                         .equals(grouping.definition().source().findDatedTable())) {
             return Optional.empty();
         }
-        return computeCells(inputs, grouping.definition(), version, dates).map(cells -> {
-            LookupJoins joins = inputs.createJoins(version);
-            String outputsSql = IntStream.range(0, derived.columns().size())
-                    .mapToObj(index -> joins.toSql(grouping.outputs().get(index)) + " AS "
-                            + quoteIdentifier(derived.columns().get(index).name()))
-                    .collect(Collectors.joining(", "));
-            String conditionSql = joins.toConjunctionSql(grouping.conjuncts());
-            return "(SELECT %s%s WHERE %s)"
-                    .formatted(outputsSql, joins.getFromSql(openCells(grouping.definition(), cells)), conditionSql);
-        });
+        return computeAggregateRows(inputs, grouping.definition(), version, dates)
+                .map(aggregateRows -> {
+                    LookupJoins joins = inputs.createJoins(version);
+                    String outputsSql = IntStream.range(0, derived.columns().size())
+                            .mapToObj(index -> joins.toSql(grouping.outputs().get(index)) + " AS "
+                                    + quoteIdentifier(
+                                            derived.columns().get(index).name()))
+                            .collect(Collectors.joining(", "));
+                    String conditionSql = joins.toConjunctionSql(grouping.conjuncts());
+                    return "(SELECT %s%s WHERE %s)"
+                            .formatted(
+                                    outputsSql,
+                                    joins.getFromSql(openAggregateRows(grouping.definition(), aggregateRows)),
+                                    conditionSql);
+                });
     }
 
     @Override
@@ -125,18 +130,19 @@ final class DerivedRows implements AutoCloseable {
         scans.forEach(ChunkScan::close);
     }
 
-    private Optional<List<ColumnBatch>> computeCells(
+    private Optional<List<ColumnBatch>> computeAggregateRows(
             ScanInputs inputs, AggregateDefinition definition, long version, IntRanges dates) {
         Scope scope = new Scope(incarnation, key.stamp().incarnation(), definition.source());
         LookupTables tables = context.lookupVersions().createTables(scope, key.getLaterVersion(), inputs, version);
         AtomicReference<List<ColumnBatch>> result = new AtomicReference<>();
-        try (OpenCells cells = context.preaggregates()
+        try (OpenAggregateRows aggregateRows = context.preaggregates()
                 .findMatch(incarnation, definition)
-                .flatMap(match -> context.preaggregates().openCells(match.id(), version))
+                .flatMap(match -> context.preaggregates().openAggregateRows(match.id(), version))
                 .orElse(null)) {
-            if (cells != null) {
-                Target target = new Target(cells.createRollup(definition), dates, tables, isAbandoned, result::set);
-                context.passes().run(connection, scope, cells, List.of(target));
+            if (aggregateRows != null) {
+                Target target =
+                        new Target(aggregateRows.createRollup(definition), dates, tables, isAbandoned, result::set);
+                context.passes().run(connection, scope, aggregateRows, List.of(target));
             } else if (context.rowScans().isShortCachedScan(definition, dates)) {
                 Target target = new Target(Rollup.fromRows(definition, null), dates, tables, isAbandoned, result::set);
                 context.rowScans().scanRows(scope, inputs.withDefinition(definition), version, List.of(target));
@@ -151,13 +157,13 @@ final class DerivedRows implements AutoCloseable {
         return Optional.ofNullable(result.get());
     }
 
-    private String openCells(AggregateDefinition definition, List<ColumnBatch> cells) {
-        ChunkScan scan = ChunkScan.openDecoded(Cells.getColumns(definition), cells);
+    private String openAggregateRows(AggregateDefinition definition, List<ColumnBatch> aggregateRows) {
+        ChunkScan scan = ChunkScan.openDecoded(AggregateRows.getColumns(definition), aggregateRows);
         scans.add(scan);
         return scan.getRelationSql();
     }
 
-    private String openRelation(AggregateDefinition definition, List<ColumnBatch> cells) {
+    private String openRelation(AggregateDefinition definition, List<ColumnBatch> aggregateRows) {
         TableSchema table = context.catalog().getTable(((Source.Table) definition.source()).name());
         String siteColumn = Objects.requireNonNull(table.siteColumn());
         List<String> outputs = new ArrayList<>(List.of("CAST(%d AS %s) AS %s"
@@ -167,17 +173,19 @@ final class DerivedRows implements AutoCloseable {
                         quoteIdentifier(siteColumn))));
         for (int index = 0; index < definition.keys().size(); index++) {
             outputs.add(renameColumn(
-                    Cells.getKeyColumn(definition, index), definition.keys().get(index)));
+                    AggregateRows.getKeyColumn(definition, index),
+                    definition.keys().get(index)));
         }
         for (int index = 0; index < definition.measures().size(); index++) {
             outputs.add(renameColumn(
-                    Cells.getMeasureColumn(definition, index),
+                    AggregateRows.getMeasureColumn(definition, index),
                     definition.measures().get(index).arguments().getFirst()));
         }
-        return "(SELECT %s FROM %s)".formatted(String.join(", ", outputs), openCells(definition, cells));
+        return "(SELECT %s FROM %s)"
+                .formatted(String.join(", ", outputs), openAggregateRows(definition, aggregateRows));
     }
 
-    private static String renameColumn(Column cellColumn, Expression tableColumn) {
-        return cellColumn.name() + " AS " + quoteIdentifier(((Column) tableColumn).name());
+    private static String renameColumn(Column aggregateRowColumn, Expression tableColumn) {
+        return aggregateRowColumn.name() + " AS " + quoteIdentifier(((Column) tableColumn).name());
     }
 }

@@ -9,7 +9,7 @@ import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.site.preaggregate.Preaggregates;
-import dev.carpool.site.preaggregate.Preaggregates.OpenCells;
+import dev.carpool.site.preaggregate.Preaggregates.OpenAggregateRows;
 import dev.carpool.site.scan.SharedPasses.Relation;
 import dev.carpool.site.scan.SharedPasses.Target;
 import dev.carpool.transport.codec.ChunkCodec;
@@ -29,13 +29,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The diffs of one table between two versions. Diffs that need the same rows share a pass at each version, and their
- * cells are compared in Java. The rows are those that {@link CellScanner} would read for each diff by itself.
+ * aggregate rows are compared in Java. The rows are those that {@link AggregateRowScanner} would read for each diff by itself.
  */
 final class DiffBatch {
     private final Context context;
     private final ScanRoute.Batch batch;
     private final SharedPasses passes;
-    private final CellCache cache;
+    private final AggregateRowCache cache;
     private final Map<String, IntRanges> changedDates;
     private final BiConsumer<ScanTask, List<ColumnBatch>> output;
     private final List<Diff> diffs = new ArrayList<>();
@@ -63,16 +63,16 @@ final class DiffBatch {
         boolean isIncremental;
 
         @Nullable
-        CellMap oldCells;
+        AggregateRowMap oldAggregateRows;
 
         @Nullable
-        CellMap newCells;
+        AggregateRowMap newAggregateRows;
 
         @Nullable
-        CellMap removedCells;
+        AggregateRowMap removedAggregateRows;
 
         @Nullable
-        CellMap addedCells;
+        AggregateRowMap addedAggregateRows;
 
         Diff(ScanTask task, ScanInputs inputs, AffectedRows affected) {
             this.affected = affected;
@@ -85,7 +85,7 @@ final class DiffBatch {
     record Context(
             SharedPasses passes,
             RowScans rowScans,
-            CellCache cache,
+            AggregateRowCache cache,
             Preaggregates preaggregates,
             LookupVersions lookupVersions,
             DependencyVerifier verifier) {}
@@ -123,7 +123,7 @@ final class DiffBatch {
         AggregateDefinition definition = key.definition();
         AffectedRows affected = new AffectedRows(inputs, key, changedDates);
         if (affected.isEmpty()) {
-            cache.keepCells(task.getIncarnation(), key);
+            cache.keepAggregateRows(task.getIncarnation(), key);
             output.accept(task, List.of());
             return;
         }
@@ -140,25 +140,28 @@ final class DiffBatch {
                     () -> selectAffectedRows(diff));
             return;
         }
-        if (!CellCache.isUseful(definition, inputs.catalog())) {
+        if (!AggregateRowCache.isUseful(definition, inputs.catalog())) {
             IntRanges dates = getAffectedDates(diff, affected);
-            selectSnapshot(diff, key.fromVersion(), dates, cells -> diff.oldCells = cells);
-            selectSnapshot(diff, key.toVersion(), dates, cells -> diff.newCells = cells);
+            selectSnapshot(diff, key.fromVersion(), dates, aggregateRows -> diff.oldAggregateRows = aggregateRows);
+            selectSnapshot(diff, key.toVersion(), dates, aggregateRows -> diff.newAggregateRows = aggregateRows);
             return;
         }
-        diff.oldCells = cache.findOldCells(task.getIncarnation(), key)
-                .flatMap(chunks -> CellMap.create(definition, ChunkCodec.decodeAll(chunks)))
+        diff.oldAggregateRows = cache.findOldAggregateRows(task.getIncarnation(), key)
+                .flatMap(chunks -> AggregateRowMap.create(definition, ChunkCodec.decodeAll(chunks)))
                 .orElse(null);
-        if (diff.oldCells == null) {
-            selectSnapshot(diff, key.fromVersion(), key.dates(), cells -> diff.oldCells = cells);
+        if (diff.oldAggregateRows == null) {
+            selectSnapshot(
+                    diff, key.fromVersion(), key.dates(), aggregateRows -> diff.oldAggregateRows = aggregateRows);
         }
         Column counted = findCountedColumn(definition).orElse(null);
         if (counted == null) {
-            selectSnapshot(diff, key.toVersion(), key.dates(), cells -> diff.newCells = cells);
+            selectSnapshot(diff, key.toVersion(), key.dates(), aggregateRows -> diff.newAggregateRows = aggregateRows);
         } else {
             diff.isIncremental = true;
-            selectAffectedRows(diff, counted, key.fromVersion(), cells -> diff.removedCells = cells);
-            selectAffectedRows(diff, counted, key.toVersion(), cells -> diff.addedCells = cells);
+            selectAffectedRows(
+                    diff, counted, key.fromVersion(), aggregateRows -> diff.removedAggregateRows = aggregateRows);
+            selectAffectedRows(
+                    diff, counted, key.toVersion(), aggregateRows -> diff.addedAggregateRows = aggregateRows);
         }
     }
 
@@ -166,7 +169,7 @@ final class DiffBatch {
         diffsByPreaggregate.forEach(this::scanPreaggregate);
         selections.forEach(this::scanSelection);
         for (Diff diff : diffs) {
-            computeCells(diff).ifPresent(cells -> output.accept(diff.task, cells));
+            computeAggregateRows(diff).ifPresent(aggregateRows -> output.accept(diff.task, aggregateRows));
         }
     }
 
@@ -188,48 +191,66 @@ final class DiffBatch {
         }
     }
 
-    /** Finding the rows of a changed lookup key scans the table. All cells of a cached pre-aggregate cost less. */
+    /** Finding the rows of a changed lookup key scans the table. All aggregate rows of a cached pre-aggregate cost less. */
     private void scanPreaggregate(long id, List<Diff> members) {
         IntRanges allDates =
                 members.stream().map(diff -> diff.task.getKey().dates()).reduce(IntRanges.EMPTY, IntRanges::union);
-        try (OpenCells oldCells = context.preaggregates()
-                        .openCells(id, batch.fromVersion())
+        try (OpenAggregateRows oldAggregateRows = context.preaggregates()
+                        .openAggregateRows(id, batch.fromVersion())
                         .orElse(null);
-                OpenCells newCells =
-                        context.preaggregates().openCells(id, batch.toVersion()).orElse(null)) {
-            if (oldCells == null || newCells == null || !passes.isCacheable(newCells, allDates)) {
+                OpenAggregateRows newAggregateRows = context.preaggregates()
+                        .openAggregateRows(id, batch.toVersion())
+                        .orElse(null)) {
+            if (oldAggregateRows == null
+                    || newAggregateRows == null
+                    || !passes.isCacheable(newAggregateRows, allDates)) {
                 members.forEach(this::selectAffectedRows);
                 return;
             }
             List<Target> oldTargets = new ArrayList<>();
             List<Target> newTargets = new ArrayList<>();
             for (Diff diff : members) {
-                Rollup rollup = newCells.createRollup(diff.inputs.definition());
+                Rollup rollup = newAggregateRows.createRollup(diff.inputs.definition());
                 IntRanges dates = diff.task.getKey().dates();
-                oldTargets.add(createTarget(diff, rollup, batch.fromVersion(), dates, cells -> diff.oldCells = cells));
-                newTargets.add(createTarget(diff, rollup, batch.toVersion(), dates, cells -> diff.newCells = cells));
+                oldTargets.add(createTarget(
+                        diff,
+                        rollup,
+                        batch.fromVersion(),
+                        dates,
+                        aggregateRows -> diff.oldAggregateRows = aggregateRows));
+                newTargets.add(createTarget(
+                        diff,
+                        rollup,
+                        batch.toVersion(),
+                        dates,
+                        aggregateRows -> diff.newAggregateRows = aggregateRows));
             }
             Connection connection = members.getFirst().inputs.connection();
-            passes.run(connection, batch.scope(), oldCells, oldTargets);
-            passes.run(connection, batch.scope(), newCells, newTargets);
+            passes.run(connection, batch.scope(), oldAggregateRows, oldTargets);
+            passes.run(connection, batch.scope(), newAggregateRows, newTargets);
         }
     }
 
-    private Optional<List<ColumnBatch>> computeCells(Diff diff) {
-        CellMap oldCells = diff.oldCells;
-        CellMap newCells = diff.newCells;
+    private Optional<List<ColumnBatch>> computeAggregateRows(Diff diff) {
+        AggregateRowMap oldAggregateRows = diff.oldAggregateRows;
+        AggregateRowMap newAggregateRows = diff.newAggregateRows;
         TransferKey key = diff.task.getKey();
         try {
-            if (diff.isIncremental && oldCells != null && diff.removedCells != null && diff.addedCells != null) {
-                newCells = oldCells.add(diff.removedCells, -1).add(diff.addedCells, 1);
+            if (diff.isIncremental
+                    && oldAggregateRows != null
+                    && diff.removedAggregateRows != null
+                    && diff.addedAggregateRows != null) {
+                newAggregateRows =
+                        oldAggregateRows.add(diff.removedAggregateRows, -1).add(diff.addedAggregateRows, 1);
             }
-            if (oldCells == null || newCells == null) {
+            if (oldAggregateRows == null || newAggregateRows == null) {
                 return Optional.empty();
             }
-            if (CellCache.isUseful(key.definition(), diff.inputs.catalog())) {
-                cache.putNewCells(diff.task.getIncarnation(), key, ChunkCodec.encodeFast(newCells.toBatches()));
+            if (AggregateRowCache.isUseful(key.definition(), diff.inputs.catalog())) {
+                cache.putNewAggregateRows(
+                        diff.task.getIncarnation(), key, ChunkCodec.encodeFast(newAggregateRows.toBatches()));
             }
-            return Optional.of(newCells.getDiff(oldCells).toBatches());
+            return Optional.of(newAggregateRows.getDiff(oldAggregateRows).toBatches());
         } catch (ArithmeticException e) {
             // SQL has 128-bit sums.
             return Optional.empty();
@@ -244,12 +265,13 @@ final class DiffBatch {
     }
 
     private void selectAffectedRows(Diff diff) {
-        selectAffectedRows(diff, null, batch.fromVersion(), cells -> diff.oldCells = cells);
-        selectAffectedRows(diff, null, batch.toVersion(), cells -> diff.newCells = cells);
+        selectAffectedRows(diff, null, batch.fromVersion(), aggregateRows -> diff.oldAggregateRows = aggregateRows);
+        selectAffectedRows(diff, null, batch.toVersion(), aggregateRows -> diff.newAggregateRows = aggregateRows);
     }
 
     /** With {@code counted}, it also selects the rows that share a counted value with an affected row. */
-    private void selectAffectedRows(Diff diff, @Nullable Column counted, long version, Consumer<CellMap> operand) {
+    private void selectAffectedRows(
+            Diff diff, @Nullable Column counted, long version, Consumer<AggregateRowMap> operand) {
         AffectedRows affected = diff.affected;
         TransferKey key = diff.task.getKey();
         boolean isOnChangedDates = counted != null
@@ -278,13 +300,17 @@ final class DiffBatch {
         addTarget(diff, selection, rowsSql, isOnChangedDates ? getAffectedDates(diff, affected) : key.dates(), operand);
     }
 
-    private void selectSnapshot(Diff diff, long version, IntRanges dates, Consumer<CellMap> operand) {
+    private void selectSnapshot(Diff diff, long version, IntRanges dates, Consumer<AggregateRowMap> operand) {
         Set<Expression> keys = context.rowScans().getPassKey(diff.inputs.definition(), diff.inputs.catalog());
         addTarget(diff, new Selection(version, List.of(keys)), null, dates, operand);
     }
 
     private void addTarget(
-            Diff diff, Selection selection, @Nullable RowsSql rowsSql, IntRanges dates, Consumer<CellMap> operand) {
+            Diff diff,
+            Selection selection,
+            @Nullable RowsSql rowsSql,
+            IntRanges dates,
+            Consumer<AggregateRowMap> operand) {
         selections
                 .computeIfAbsent(selection, _ -> new SelectedRows(diff.inputs, rowsSql, new ArrayList<>()))
                 .targets()
@@ -292,13 +318,15 @@ final class DiffBatch {
                         diff, Rollup.fromRows(diff.inputs.definition(), null), selection.version(), dates, operand));
     }
 
-    private Target createTarget(Diff diff, Rollup rollup, long version, IntRanges dates, Consumer<CellMap> operand) {
+    private Target createTarget(
+            Diff diff, Rollup rollup, long version, IntRanges dates, Consumer<AggregateRowMap> operand) {
         return new Target(
                 rollup,
                 dates,
                 context.lookupVersions()
                         .createTables(batch.scope(), diff.task.getKey().getLaterVersion(), diff.inputs, version),
                 diff.task::isAbandoned,
-                cells -> CellMap.create(rollup.target(), cells).ifPresent(operand));
+                aggregateRows ->
+                        AggregateRowMap.create(rollup.target(), aggregateRows).ifPresent(operand));
     }
 }

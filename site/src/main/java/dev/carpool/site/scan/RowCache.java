@@ -4,7 +4,7 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
-import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.DateRanges;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
@@ -16,7 +16,7 @@ import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.core.statistics.TableStatistics;
 import dev.carpool.site.preaggregate.Preaggregates;
-import dev.carpool.site.preaggregate.Preaggregates.OpenCells;
+import dev.carpool.site.preaggregate.Preaggregates.OpenAggregateRows;
 import dev.carpool.storage.columnar.ValueDictionary;
 import dev.carpool.storage.version.StoreReader;
 import dev.carpool.storage.version.VersionedStore;
@@ -106,7 +106,7 @@ final class RowCache implements AutoCloseable {
         return definition
                 .streamExpressions()
                 .flatMap(Expressions::streamColumns)
-                .filter(column -> !column.equals(Cells.SITE))
+                .filter(column -> !column.equals(AggregateRows.SITE))
                 .distinct()
                 .toList();
     }
@@ -127,11 +127,16 @@ final class RowCache implements AutoCloseable {
     void update(Connection connection) {
         Set<String> tables = new HashSet<>();
         for (long id : preaggregates.getIds().reversed()) {
-            try (OpenCells cells = preaggregates.openCells(id).orElse(null)) {
-                if (cells != null
-                        && cells.getDefinition().source() instanceof Source.Table(String table)
+            try (OpenAggregateRows aggregateRows =
+                    preaggregates.openAggregateRows(id).orElse(null)) {
+                if (aggregateRows != null
+                        && aggregateRows.getDefinition().source() instanceof Source.Table(String table)
                         && tables.add(table)) {
-                    updateTable(connection, table, cells.getStoredVersion(), cells.getRecentDates(CACHED_DATE_SHARE));
+                    updateTable(
+                            connection,
+                            table,
+                            aggregateRows.getStoredVersion(),
+                            aggregateRows.getRecentDates(CACHED_DATE_SHARE));
                 }
             }
         }

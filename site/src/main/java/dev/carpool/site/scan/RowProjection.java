@@ -1,7 +1,7 @@
 package dev.carpool.site.scan;
 
 import dev.carpool.core.aggregate.AggregateDefinition;
-import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
@@ -51,7 +51,7 @@ final class RowProjection {
             }
         }
         if (columnsByExpression.isEmpty()) {
-            addColumn(new Literal("0", Cells.SITE.type()));
+            addColumn(new Literal("0", AggregateRows.SITE.type()));
         }
     }
 
@@ -113,8 +113,8 @@ final class RowProjection {
     }
 
     private Expression rewrite(Expression expression) {
-        if (expression.equals(Cells.SITE)) {
-            return new Literal(Integer.toString(siteId), Cells.SITE.type());
+        if (expression.equals(AggregateRows.SITE)) {
+            return new Literal(Integer.toString(siteId), AggregateRows.SITE.type());
         }
         Column column = columnsByExpression.get(expression);
         return column != null ? column : expression.mapChildren(this::rewrite);

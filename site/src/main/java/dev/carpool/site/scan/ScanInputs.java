@@ -4,7 +4,7 @@ import static dev.carpool.core.SqlText.quoteIdentifier;
 
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
-import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.DateRanges;
 import dev.carpool.core.aggregate.LookupJoins;
 import dev.carpool.core.aggregate.Rollup;
@@ -44,7 +44,7 @@ record ScanInputs(
         return new ScanInputs(connection, siteId, catalog, other, reader, references);
     }
 
-    /** Returns the source's rows on some dates, with {@link Cells#SITE}. */
+    /** Returns the source's rows on some dates, with {@link AggregateRows#SITE}. */
     String getRowsSql(long version, IntRanges dates) {
         return switch (definition.source()) {
             case Source.Table table -> restrictRows(reader.getSnapshotSql(table.name(), version), dates);
@@ -52,28 +52,29 @@ record ScanInputs(
         };
     }
 
-    /** Restricts a relation with the source's columns to some dates, and adds {@link Cells#SITE}. */
+    /** Restricts a relation with the source's columns to some dates, and adds {@link AggregateRows#SITE}. */
     String restrictRows(String relationSql, IntRanges dates) {
         String predicate =
                 definition.source() instanceof Source.Table table ? getDatesSql(table.name(), dates) : "true";
         return addSiteColumn(relationSql, predicate);
     }
 
-    /** Returns a SELECT of the non-empty cells of a roll-up from finer cells, with its lookups at a version. */
-    String getRollupSql(Rollup rollup, String cellsSql, long lookupVersion) {
+    /** Returns a SELECT of the non-empty aggregate rows of a roll-up from finer aggregate rows, with its lookups at a version. */
+    String getRollupSql(Rollup rollup, String aggregateRowsSql, long lookupVersion) {
         return "SELECT * FROM (%s) WHERE row_count > 0"
                 .formatted(rollup.toSql(
-                        addSiteColumn(cellsSql, "true"), catalog, table -> getTableSql(table, lookupVersion)));
+                        addSiteColumn(aggregateRowsSql, "true"), catalog, table -> getTableSql(table, lookupVersion)));
     }
 
-    /** Returns a SELECT of the definition's cells over some rows, with its lookups at a version. */
-    String getCellsSql(String rowsSql, long lookupVersion) {
+    /** Returns a SELECT of the definition's aggregate rows over some rows, with its lookups at a version. */
+    String getAggregateRowsSql(String rowsSql, long lookupVersion) {
         return Rollup.fromRows(definition, null).toSql(rowsSql, catalog, table -> getTableSql(table, lookupVersion));
     }
 
-    /** Returns a SELECT of the non-empty cells at a version. */
-    String getSnapshotCellsSql(long version, IntRanges dates) {
-        return "SELECT * FROM (%s) WHERE row_count > 0".formatted(getCellsSql(getRowsSql(version, dates), version));
+    /** Returns a SELECT of the non-empty aggregate rows at a version. */
+    String getSnapshotAggregateRowsSql(long version, IntRanges dates) {
+        return "SELECT * FROM (%s) WHERE row_count > 0"
+                .formatted(getAggregateRowsSql(getRowsSql(version, dates), version));
     }
 
     <T> T call(Database.ConnectionFunction<T> function) {
@@ -107,7 +108,7 @@ record ScanInputs(
 
     private String addSiteColumn(String relationSql, String predicate) {
         return "(SELECT *, CAST(%d AS INTEGER) AS %s FROM %s AS r WHERE %s)"
-                .formatted(siteId, quoteIdentifier(Cells.SITE.name()), relationSql, predicate);
+                .formatted(siteId, quoteIdentifier(AggregateRows.SITE.name()), relationSql, predicate);
     }
 
     String getTableSql(String table, long version) {

@@ -27,8 +27,8 @@ public record ScanRoute(@Nullable Batch batch, long estimatedNanos) {
 
     /** What a batch reads. */
     public sealed interface Input {
-        /** The cells of a pre-aggregate. */
-        record Cells(long preaggregateId) implements Input {}
+        /** The aggregate rows of a pre-aggregate. */
+        record AggregateRows(long preaggregateId) implements Input {}
 
         /** Rows of the source. Outside the row cache, scans by other keys get a pass of their own. */
         record Rows(Set<Expression> keys) implements Input {}

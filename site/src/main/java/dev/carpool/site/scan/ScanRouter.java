@@ -18,11 +18,11 @@ import java.util.Optional;
 /** Chooses each task's input and batch. It runs no statement, and is thread-safe. */
 final class ScanRouter {
     // Measured CPU times on one core. journal/cold-burst.md has the profile.
-    private static final long PASS_NANOS_PER_CELL = 5;
+    private static final long PASS_NANOS_PER_AGGREGATE_ROW = 5;
     private static final long PASS_NANOS_PER_ROW = 10;
     private static final long SQL_NANOS_PER_ROW = 40;
     private static final long STATEMENT_NANOS = 10_000_000;
-    private static final long NANOS_PER_OUTPUT_CELL = 500;
+    private static final long NANOS_PER_OUTPUT_AGGREGATE_ROW = 500;
 
     /** The assumed number of values of a key that is not a column. */
     private static final int COMPUTED_KEY_VALUE_COUNT = 16;
@@ -52,7 +52,7 @@ final class ScanRouter {
         if (definition.source() instanceof Source.Derived derived) {
             long scanNanos = DerivedRows.findDefinition(derived, catalog)
                     .flatMap(sums -> preaggregates.findMatch(incarnation, sums))
-                    .map(match -> (long) (share * (double) match.cellCount() * PASS_NANOS_PER_CELL))
+                    .map(match -> (long) (share * (double) match.aggregateRowCount() * PASS_NANOS_PER_AGGREGATE_ROW))
                     .orElse(rowCount * SQL_NANOS_PER_ROW);
             return new ScanRoute(null, STATEMENT_NANOS + scanNanos);
         }
@@ -60,7 +60,7 @@ final class ScanRouter {
             boolean isAdditive = definition.isAdditive();
             boolean isShared = definition.keys().stream()
                             .noneMatch(expression -> expression.type().hasDistinctEqualValues())
-                    && (!CellCache.isUseful(definition, catalog)
+                    && (!AggregateRowCache.isUseful(definition, catalog)
                             || DiffBatch.findCountedColumn(definition).isPresent()
                             || rowCount <= MAX_RECOMPUTED_ROW_COUNT);
             return new ScanRoute(
@@ -68,13 +68,16 @@ final class ScanRouter {
                     isAdditive ? 0 : rowCount * PASS_NANOS_PER_ROW);
         }
         Optional<Preaggregates.Match> match = preaggregates.findMatch(incarnation, definition);
-        long inputCount =
-                match.map(found -> (long) (share * (double) found.cellCount())).orElse(rowCount);
-        long outputNanos = estimateOutputCount(key, inputCount) * NANOS_PER_OUTPUT_CELL;
+        long inputCount = match.map(found -> (long) (share * (double) found.aggregateRowCount()))
+                .orElse(rowCount);
+        long outputNanos = estimateOutputCount(key, inputCount) * NANOS_PER_OUTPUT_AGGREGATE_ROW;
         if (match.isPresent()) {
             return new ScanRoute(
-                    createBatch(incarnation, key, new Input.Cells(match.get().id())),
-                    inputCount * PASS_NANOS_PER_CELL + outputNanos);
+                    createBatch(
+                            incarnation,
+                            key,
+                            new Input.AggregateRows(match.get().id())),
+                    inputCount * PASS_NANOS_PER_AGGREGATE_ROW + outputNanos);
         }
         preaggregates.recordMiss(definition, rowCount);
         return new ScanRoute(
@@ -82,7 +85,7 @@ final class ScanRouter {
                 inputCount * PASS_NANOS_PER_ROW + outputNanos);
     }
 
-    /** Assumes independent keys, and at least a few input rows for each cell. It only orders the queue. */
+    /** Assumes independent keys, and at least a few input rows for each aggregate row. It only orders the queue. */
     private long estimateOutputCount(TransferKey key, long inputCount) {
         Map<String, ColumnStatistics> columns = key.definition()
                 .source()
@@ -91,16 +94,16 @@ final class ScanRouter {
                 .map(TableStatistics::columns)
                 .orElse(Map.of());
         Column dateColumn = key.definition().source().findDateColumn(catalog).orElse(null);
-        double cellCount = 1;
+        double aggregateRowCount = 1;
         for (Expression expression : key.definition().keys()) {
             ColumnStatistics statistics = expression instanceof Column column ? columns.get(column.name()) : null;
             long valueCount = statistics == null ? COMPUTED_KEY_VALUE_COUNT : statistics.distinctCount();
-            cellCount *= (double)
+            aggregateRowCount *= (double)
                     (expression.equals(dateColumn)
                             ? Math.min(valueCount, key.dates().getSize())
                             : valueCount);
         }
-        return Math.min((long) cellCount, inputCount / 4);
+        return Math.min((long) aggregateRowCount, inputCount / 4);
     }
 
     /** A task without lookups fits the batch of any reference incarnation. */

@@ -11,7 +11,7 @@ import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.statistics.TableStatistics;
 import dev.carpool.site.preaggregate.Preaggregates;
-import dev.carpool.site.preaggregate.Preaggregates.OpenCells;
+import dev.carpool.site.preaggregate.Preaggregates.OpenAggregateRows;
 import dev.carpool.site.reference.ReferenceView;
 import dev.carpool.storage.Database;
 import dev.carpool.transport.protocol.TransferKey;
@@ -25,7 +25,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
- * Runs made-up scans over a site's large tables, and discards their cells. The JVM otherwise compiles the engine and the
+ * Runs made-up scans over a site's large tables, and discards their aggregate rows. The JVM otherwise compiles the engine and the
  * codec during the first burst, on the core that the burst needs. journal/cold-burst.md has the gain. Not thread-safe.
  */
 public final class ScanWarmUp {
@@ -101,16 +101,18 @@ public final class ScanWarmUp {
         TableStatistics statistics = preaggregates.findStatistics(table).orElseThrow();
         List<TransferKey> keys = new ArrayList<>();
         for (long id : preaggregates.getIds().reversed()) {
-            try (OpenCells cells = preaggregates.openCells(id).orElse(null)) {
-                if (cells != null && cells.getDefinition().source().equals(new Source.Table(table))) {
+            try (OpenAggregateRows aggregateRows =
+                    preaggregates.openAggregateRows(id).orElse(null)) {
+                if (aggregateRows != null
+                        && aggregateRows.getDefinition().source().equals(new Source.Table(table))) {
                     for (int count = Math.ceilDiv(BATCH_SIZE - keys.size(), 2); count > 0; count--) {
                         double share = (double) (MAX_SCANNED_ROW_COUNT >> (3 * random.nextInt(2)))
                                 / (double) statistics.rowCount();
                         keys.add(new TransferKey(
-                                createDefinition(cells.getDefinition(), statistics),
-                                cells.getRecentDates(Math.min(1, share)),
+                                createDefinition(aggregateRows.getDefinition(), statistics),
+                                aggregateRows.getRecentDates(Math.min(1, share)),
                                 0,
-                                cells.getStoredVersion(),
+                                aggregateRows.getStoredVersion(),
                                 TransferKey.ReferenceStamp.NONE));
                     }
                 }

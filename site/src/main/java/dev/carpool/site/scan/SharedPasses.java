@@ -11,7 +11,7 @@ import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
-import dev.carpool.site.preaggregate.Preaggregates.OpenCells;
+import dev.carpool.site.preaggregate.Preaggregates.OpenAggregateRows;
 import dev.carpool.site.scan.ScanRoute.Scope;
 import dev.carpool.storage.CancellationScope;
 import dev.carpool.storage.Database;
@@ -64,7 +64,7 @@ final class SharedPasses {
     /**
      * One aggregate of a pass.
      *
-     * @param output receives the cells, unless the target is abandoned, unsupported or too large for memory
+     * @param output receives the aggregate rows, unless the target is abandoned, unsupported or too large for memory
      */
     record Target(
             Rollup rollup,
@@ -133,10 +133,10 @@ final class SharedPasses {
         run(new PassInput(relation.scope(), source, List.of(IntRanges.ALL), reader), targets);
     }
 
-    void run(Connection connection, Scope scope, OpenCells cells, List<Target> targets) {
-        BlockCache.Entry entry = getCacheEntry(cells);
+    void run(Connection connection, Scope scope, OpenAggregateRows aggregateRows, List<Target> targets) {
+        BlockCache.Entry entry = getCacheEntry(aggregateRows);
         BlockReader reader = (dates, output) ->
-                entry.readBlocks(connection, cells, dates, block -> output.accept(block, IntRanges.ALL));
+                entry.readBlocks(connection, aggregateRows, dates, block -> output.accept(block, IntRanges.ALL));
         run(new PassInput(scope, entry.source, List.of(IntRanges.ALL), reader), targets);
     }
 
@@ -155,27 +155,33 @@ final class SharedPasses {
     }
 
     /** Returns whether a pass over some dates of a pre-aggregate reads the block cache. */
-    boolean isCacheable(OpenCells cells, IntRanges dates) {
-        return blockCache.canHold(cells, dates);
+    boolean isCacheable(OpenAggregateRows aggregateRows, IntRanges dates) {
+        return blockCache.canHold(aggregateRows, dates);
     }
 
     /** Brings a cached pre-aggregate up to date, and adds some dates if they fit. */
-    void preload(Connection connection, OpenCells cells, IntRanges dates) {
-        getCacheEntry(cells).load(connection, cells, dates);
+    void preload(Connection connection, OpenAggregateRows aggregateRows, IntRanges dates) {
+        getCacheEntry(aggregateRows).load(connection, aggregateRows, dates);
     }
 
-    private BlockCache.Entry getCacheEntry(OpenCells cells) {
+    private BlockCache.Entry getCacheEntry(OpenAggregateRows aggregateRows) {
         return blockCache.getEntry(
-                cells.getId(),
+                aggregateRows.getId(),
                 () -> createSource(
-                        cells.getDefinition().source(),
+                        aggregateRows.getDefinition().source(),
                         new RowProjection(
                                 siteId,
-                                cells.getColumns(),
-                                cells.getColumns()
-                                        .subList(0, cells.getDefinition().keys().size())),
-                        cells.getDateKey(),
-                        cells::toSourceExpression));
+                                aggregateRows.getColumns(),
+                                aggregateRows
+                                        .getColumns()
+                                        .subList(
+                                                0,
+                                                aggregateRows
+                                                        .getDefinition()
+                                                        .keys()
+                                                        .size())),
+                        aggregateRows.getDateKey(),
+                        aggregateRows::toSourceExpression));
     }
 
     /** {@code origin} maps an expression of the projection to the same value over the source's rows. */

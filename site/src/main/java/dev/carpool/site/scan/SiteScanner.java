@@ -4,13 +4,13 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
-import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.site.preaggregate.PreaggregateMaintenance;
 import dev.carpool.site.preaggregate.Preaggregates;
-import dev.carpool.site.preaggregate.Preaggregates.OpenCells;
+import dev.carpool.site.preaggregate.Preaggregates.OpenAggregateRows;
 import dev.carpool.site.scan.ScanRoute.Batch;
 import dev.carpool.site.scan.ScanRoute.Input;
 import dev.carpool.site.scan.SharedPasses.Target;
@@ -43,7 +43,7 @@ import org.slf4j.LoggerFactory;
 public final class SiteScanner implements TaskScanner, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SiteScanner.class);
 
-    /** The heap that sorting cells in Java takes. DuckDB sorts those that exceed the memory of a pass. */
+    /** The heap that sorting aggregate rows in Java takes. DuckDB sorts those that exceed the memory of a pass. */
     private static final int SORT_BYTES_PER_VALUE = 20;
 
     private static final int PRELOAD_STEP_COUNT = 10;
@@ -59,10 +59,10 @@ public final class SiteScanner implements TaskScanner, AutoCloseable {
     private final RowCache rowCache;
     private final RowScans rowScans;
     private final DependencyVerifier verifier;
-    private final CellCache cache = new CellCache();
+    private final AggregateRowCache cache = new AggregateRowCache();
     private final ChangedDates changedDates = new ChangedDates();
     private final LookupVersions lookupVersions = new LookupVersions();
-    private final CellScanner scanner;
+    private final AggregateRowScanner scanner;
 
     /** {@code maxPassBytes} limits the heap of the groups in one shared pass, and {@code maxCacheBytes} the block cache on disk. */
     public record Options(
@@ -86,7 +86,7 @@ public final class SiteScanner implements TaskScanner, AutoCloseable {
         rowScans = new RowScans(passes, rowCache, maintenance, options.maxPassBytes());
         router = new ScanRouter(catalog, preaggregates, rowScans);
         verifier = new DependencyVerifier(store, maintenance.getDependencies());
-        scanner = new CellScanner(options.compression(), cache, changedDates, verifier);
+        scanner = new AggregateRowScanner(options.compression(), cache, changedDates, verifier);
     }
 
     /** Throws CANNOT_CONNECT_NOW if the store has another incarnation. */
@@ -121,11 +121,11 @@ public final class SiteScanner implements TaskScanner, AutoCloseable {
     public void updateBlockCache(BooleanSupplier isBusy) {
         List<Long> ids = preaggregates.getIds();
         blockCache.retainEntries(ids);
-        ids.forEach(id -> preloadCells(id, 1));
+        ids.forEach(id -> preloadAggregateRows(id, 1));
         database.run(rowCache::update);
         for (long id : ids) {
             for (int step = 2; step <= PRELOAD_STEP_COUNT && !isBusy.getAsBoolean(); step++) {
-                preloadCells(id, step);
+                preloadAggregateRows(id, step);
             }
         }
     }
@@ -164,14 +164,14 @@ public final class SiteScanner implements TaskScanner, AutoCloseable {
                 return;
             }
             switch (batch.input()) {
-                case Input.Cells(long id) -> scanPreaggregate(connection, batch, id, inputsByTask);
+                case Input.AggregateRows(long id) -> scanPreaggregate(connection, batch, id, inputsByTask);
                 case Input.Rows _ -> scanRows(batch, inputsByTask);
                 case Input.Changes _ -> {
                     DiffBatch diffs = new DiffBatch(
                             new DiffBatch.Context(passes, rowScans, cache, preaggregates, lookupVersions, verifier),
                             batch,
                             getChangedDates(reader, first.getEarlierVersion(), first.getLaterVersion()),
-                            (task, cells) -> completeTask(task, cells, "changes"));
+                            (task, aggregateRows) -> completeTask(task, aggregateRows, "changes"));
                     inputsByTask.forEach(diffs::addTask);
                     diffs.run();
                 }
@@ -210,18 +210,19 @@ public final class SiteScanner implements TaskScanner, AutoCloseable {
             ScanInputs inputs = createInputs(connection, task, reader, usesDerivedRows ? derivedRows : null);
             verifier.verify(inputs, key);
             countScan("sql");
-            try (OpenCells cells = match.flatMap(found -> preaggregates.openCells(found.id(), key.toVersion()))
+            try (OpenAggregateRows aggregateRows = match.flatMap(
+                            found -> preaggregates.openAggregateRows(found.id(), key.toVersion()))
                     .orElse(null)) {
                 task.complete(output -> {
                     if (key.isDiff()) {
                         scanner.scanDiff(inputs, key, output);
-                    } else if (cells == null) {
+                    } else if (aggregateRows == null) {
                         scanner.scanSnapshot(inputs, key, output);
                     } else {
                         Rollup rollup = match.orElseThrow().rollup();
-                        scanner.exportCells(
+                        scanner.exportAggregateRows(
                                 inputs,
-                                inputs.getRollupSql(rollup, cells.getSql(key.dates()), key.toVersion()),
+                                inputs.getRollupSql(rollup, aggregateRows.getSql(key.dates()), key.toVersion()),
                                 output);
                     }
                 });
@@ -229,26 +230,28 @@ public final class SiteScanner implements TaskScanner, AutoCloseable {
         }
     }
 
-    private void preloadCells(long id, int step) {
-        try (OpenCells cells = preaggregates.openCells(id).orElse(null)) {
-            if (cells != null) {
+    private void preloadAggregateRows(long id, int step) {
+        try (OpenAggregateRows aggregateRows =
+                preaggregates.openAggregateRows(id).orElse(null)) {
+            if (aggregateRows != null) {
                 IntRanges dates = step == PRELOAD_STEP_COUNT
                         ? IntRanges.ALL
-                        : cells.getRecentDates((double) step / PRELOAD_STEP_COUNT);
-                database.run(connection -> passes.preload(connection, cells, dates));
+                        : aggregateRows.getRecentDates((double) step / PRELOAD_STEP_COUNT);
+                database.run(connection -> passes.preload(connection, aggregateRows, dates));
             }
         }
     }
 
     private void scanPreaggregate(
             DuckDBConnection connection, Batch batch, long id, Map<ScanTask, ScanInputs> inputsByTask) {
-        try (OpenCells cells = preaggregates.openCells(id, batch.toVersion()).orElse(null)) {
-            if (cells != null) {
+        try (OpenAggregateRows aggregateRows =
+                preaggregates.openAggregateRows(id, batch.toVersion()).orElse(null)) {
+            if (aggregateRows != null) {
                 passes.run(
                         connection,
                         batch.scope(),
-                        cells,
-                        createTargets(batch, inputsByTask, cells::createRollup, "preaggregate"));
+                        aggregateRows,
+                        createTargets(batch, inputsByTask, aggregateRows::createRollup, "preaggregate"));
             }
         }
     }
@@ -278,33 +281,36 @@ public final class SiteScanner implements TaskScanner, AutoCloseable {
                                     batch.scope(), key.getLaterVersion(), entry.getValue(), key.toVersion()),
                             task::isAbandoned,
                             task::yieldCore,
-                            cells -> {
-                                if (CellCache.isUseful(key.definition(), catalog)) {
-                                    cache.putNewCells(task.getIncarnation(), key, ChunkCodec.encodeFast(cells));
+                            aggregateRows -> {
+                                if (AggregateRowCache.isUseful(key.definition(), catalog)) {
+                                    cache.putNewAggregateRows(
+                                            task.getIncarnation(), key, ChunkCodec.encodeFast(aggregateRows));
                                 }
-                                completeTask(task, cells, source);
+                                completeTask(task, aggregateRows, source);
                             });
                 })
                 .toList();
     }
 
-    private void completeTask(ScanTask task, List<ColumnBatch> cells, String source) {
+    private void completeTask(ScanTask task, List<ColumnBatch> aggregateRows, String source) {
         try {
-            task.complete(output -> encodeCells(task.getKey().definition(), cells, output));
+            task.complete(output -> encodeAggregateRows(task.getKey().definition(), aggregateRows, output));
             countScan(source);
         } catch (CarpoolException e) {
             LOG.debug("Cannot write a payload, so its scan runs alone: {}", e.getMessage());
         }
     }
 
-    private void encodeCells(AggregateDefinition definition, List<ColumnBatch> cells, Consumer<byte[]> output) {
-        long valueCount =
-                ColumnBatches.countRows(cells) * Cells.getColumns(definition).size();
-        if (cells.size() <= 1 || valueCount * SORT_BYTES_PER_VALUE <= options.maxPassBytes()) {
-            ChunkIo.encodeCells(ColumnBatches.concatenate(cells), definition, options.compression(), output);
+    private void encodeAggregateRows(
+            AggregateDefinition definition, List<ColumnBatch> aggregateRows, Consumer<byte[]> output) {
+        long valueCount = ColumnBatches.countRows(aggregateRows)
+                * AggregateRows.getColumns(definition).size();
+        if (aggregateRows.size() <= 1 || valueCount * SORT_BYTES_PER_VALUE <= options.maxPassBytes()) {
+            ChunkIo.encodeAggregateRows(
+                    ColumnBatches.concatenate(aggregateRows), definition, options.compression(), output);
         } else {
-            try (ChunkScan scan = ChunkScan.openDecoded(Cells.getColumns(definition), cells)) {
-                database.run(connection -> ChunkIo.exportCells(
+            try (ChunkScan scan = ChunkScan.openDecoded(AggregateRows.getColumns(definition), aggregateRows)) {
+                database.run(connection -> ChunkIo.exportAggregateRows(
                         connection, "FROM " + scan.getRelationSql(), definition, options.compression(), output));
             }
         }

@@ -132,7 +132,7 @@ final class HubSession {
     private PayloadProducer.Result produceResult(SessionRequester requester, SiteRequest request) {
         return switch (request) {
             case Advance advance -> producer.produceAdvance(advance, requester, requester.stream);
-            case Fetch fetch -> producer.produceCells(fetch, requester);
+            case Fetch fetch -> producer.produceAggregateRows(fetch, requester);
             case CopyReferenceTables copy -> producer.produceReferenceCopy(copy, requester);
             case SiteRequest.FetchColumns fetch -> producer.produceColumns(fetch, requester);
             case SiteRequest.GetColumnCosts(String table) -> producer.produceColumnCosts(table, requester);

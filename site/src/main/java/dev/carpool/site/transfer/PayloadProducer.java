@@ -206,7 +206,7 @@ final class PayloadProducer {
     }
 
     /** Returns the spooled payload, or joins its computation, or starts it. */
-    Result produceCells(Fetch fetch, Requester requester) {
+    Result produceAggregateRows(Fetch fetch, Requester requester) {
         SpoolKey key = new SpoolKey(requester.getIncarnation(), fetch.key());
         Optional<Payload> spooled = spool.findPayload(key.toPayloadKey());
         if (spooled.isPresent()) {
@@ -302,7 +302,7 @@ final class PayloadProducer {
             AtomicLong byteCount = new AtomicLong();
             Map<String, IntRanges> changedDates =
                     new TreeMap<>(scanner.getChangedDates(reader, advance.fromVersion(), advance.toVersion()));
-            // While a served column is compared with the source, a hub must not take its cells for unchanged.
+            // While a served column is compared with the source, a hub must not take its aggregate rows for unchanged.
             store.getColumnStates().getStates(ColumnStates.Status.PENDING).stream()
                     .filter(state -> state.firstVersion() != ColumnStates.NO_VERSION)
                     .forEach(state -> changedDates.put(state.table(), IntRanges.ALL));

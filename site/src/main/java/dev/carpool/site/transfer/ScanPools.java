@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
- * The threads on which a site runs DuckDB. Change logs, cell diffs and full scans have separate pools, so that a long
+ * The threads on which a site runs DuckDB. Change logs, aggregate row diffs and full scans have separate pools, so that a long
  * scan never delays a delta. The sessions bound the queues by limiting their pending requests.
  */
 final class ScanPools implements AutoCloseable {
@@ -40,7 +40,7 @@ final class ScanPools implements AutoCloseable {
         return tablePool;
     }
 
-    /** Returns the executor of cell diffs, which has one thread. */
+    /** Returns the executor of aggregate row diffs, which has one thread. */
     Executor getDiffExecutor() {
         return diffPool;
     }

@@ -8,7 +8,7 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Measure;
-import dev.carpool.site.preaggregate.Preaggregates.OpenCells;
+import dev.carpool.site.preaggregate.Preaggregates.OpenAggregateRows;
 import dev.carpool.site.scan.TestingScanSite.Task;
 import dev.carpool.storage.columnar.BlockLayout;
 import java.io.IOException;
@@ -89,7 +89,7 @@ class BlockCacheTest {
                         .forEach(tasks::add);
             }
             site.runTasks(tasks);
-            tasks.forEach(site::verifyCells);
+            tasks.forEach(site::verifyAggregateRows);
             assertThat(tasks.getFirst().isShared).isTrue();
             site.runMaintenance();
         }
@@ -103,19 +103,21 @@ class BlockCacheTest {
     void failedLoadFreesItsDiskSpace() throws IOException {
         Path cacheDirectory = Files.createDirectory(directory.resolve("cache"));
         try (BlockCache cache = new BlockCache(cacheDirectory, 1 << 20);
-                OpenCells cells = site.openSmallestPreaggregate()) {
-            RowProjection projection = new RowProjection(1, cells.getColumns(), List.of(cells.getDateKey()));
+                OpenAggregateRows aggregateRows = site.openSmallestPreaggregate()) {
+            RowProjection projection =
+                    new RowProjection(1, aggregateRows.getColumns(), List.of(aggregateRows.getDateKey()));
             BlockLayout layout = new BlockLayout(
-                    cells.getColumns(),
+                    aggregateRows.getColumns(),
                     projection.getKeyNames(),
-                    cells.getDateKey().name());
+                    aggregateRows.getDateKey().name());
             BlockCache.Entry entry = cache.getEntry(
-                    cells.getId(),
+                    aggregateRows.getId(),
                     () -> new BlockSource(1, projection, layout, () -> {
                         throw new CarpoolException(ErrorCode.QUERY_CANCELED, "Interrupted after the last block");
                     }));
 
-            assertThatThrownBy(() -> site.getDatabase().run(connection -> entry.load(connection, cells, IntRanges.ALL)))
+            assertThatThrownBy(() ->
+                            site.getDatabase().run(connection -> entry.load(connection, aggregateRows, IntRanges.ALL)))
                     .hasMessageContaining("Interrupted");
 
             assertThat(findBlockFiles(cacheDirectory))
@@ -124,11 +126,11 @@ class BlockCacheTest {
         }
     }
 
-    /** Runs a full scan, and verifies its cells. */
+    /** Runs a full scan, and verifies its aggregate rows. */
     private Task runScan(AggregateDefinition definition, long version) {
         Task task = site.createTask(definition, IntRanges.ALL, 0, version);
         site.runTasks(List.of(task));
-        site.verifyCells(task);
+        site.verifyAggregateRows(task);
         return task;
     }
 

@@ -6,7 +6,7 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
-import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.SqlType;
@@ -60,8 +60,8 @@ class SiteScannerTest {
         }
         site.runTasks(tasks);
 
-        tasks.forEach(site::verifyCells);
-        assertThat(countShared(tasks, Input.Cells.class)).isGreaterThan(30);
+        tasks.forEach(site::verifyAggregateRows);
+        assertThat(countShared(tasks, Input.AggregateRows.class)).isGreaterThan(30);
         assertThat(countShared(tasks, Input.Rows.class)).isGreaterThan(10);
     }
 
@@ -85,7 +85,7 @@ class SiteScannerTest {
                     .toList();
             site.runTasks(diffs);
 
-            diffs.forEach(site::verifyCells);
+            diffs.forEach(site::verifyAggregateRows);
             assertThat(countShared(diffs, Input.Changes.class)).isGreaterThan(30);
             if (hasPreaggregates && index == 2) {
                 site.runMaintenance();
@@ -114,7 +114,7 @@ class SiteScannerTest {
 
         site.runTasks(diffs);
 
-        diffs.forEach(site::verifyCells);
+        diffs.forEach(site::verifyAggregateRows);
         assertThat(countShared(diffs, Input.Changes.class)).isGreaterThan(1);
     }
 
@@ -133,7 +133,7 @@ class SiteScannerTest {
 
         site.runTasks(tasks);
 
-        tasks.forEach(site::verifyCells);
+        tasks.forEach(site::verifyAggregateRows);
     }
 
     @Test
@@ -148,12 +148,12 @@ class SiteScannerTest {
 
         site.runTasks(tasks);
 
-        tasks.forEach(site::verifyCells);
+        tasks.forEach(site::verifyAggregateRows);
         // A statement counts as 10 ms, and the rows of two dates would add 0.24 ms.
         assertThat(tasks).allMatch(task -> task.route.estimatedNanos() < 10_015_000);
     }
 
-    /** The last interval splits a receipt across two dates, so the cells of single dates no longer add up. */
+    /** The last interval splits a receipt across two dates, so the aggregate rows of single dates no longer add up. */
     @Test
     void diffsOfAPerReceiptSubqueryEqualSqlWhileTheDateIsProvenAndAfterwards(@TempDir Path directory) {
         site.close();
@@ -178,10 +178,10 @@ class SiteScannerTest {
                                 byReceipt,
                                 List.of(),
                                 List.of(
-                                        Cells.getMeasureColumn(
+                                        AggregateRows.getMeasureColumn(
                                                 byReceipt, byReceipt.measures().indexOf(firstDate)),
-                                        Cells.ROW_COUNT,
-                                        Cells.getMeasureColumn(
+                                        AggregateRows.ROW_COUNT,
+                                        AggregateRows.getMeasureColumn(
                                                 byReceipt, byReceipt.measures().indexOf(sum)))),
                         List.of()));
         AggregateDefinition basketSizes = new AggregateDefinition(
@@ -201,7 +201,7 @@ class SiteScannerTest {
         }
         site.runTasks(diffs);
 
-        diffs.forEach(site::verifyCells);
+        diffs.forEach(site::verifyAggregateRows);
         assertThat(diffs.subList(0, versions.size() + 1)).noneMatch(diff -> diff.chunks.isEmpty());
     }
 
@@ -214,7 +214,7 @@ class SiteScannerTest {
         AggregateDefinition bySite = new AggregateDefinition(
                 TestingScanSite.SALES,
                 List.of(),
-                List.of(new Expression.Lookup("products", "category", List.of(Cells.SITE), SqlType.INTEGER)),
+                List.of(new Expression.Lookup("products", "category", List.of(AggregateRows.SITE), SqlType.INTEGER)),
                 List.of());
         Source source = new Source.Derived(
                 "SELECT category, count(*) FROM \"sales\" s LEFT JOIN \"products\" p ON p.product_id = site_id GROUP BY 1",
@@ -223,7 +223,8 @@ class SiteScannerTest {
                 new Source.DatedInput("sales", List.of()),
                 Long.MAX_VALUE,
                 new Source.Structure(
-                        new Source.Grouping(bySite, List.of(), List.copyOf(Cells.getColumns(bySite))), List.of()));
+                        new Source.Grouping(bySite, List.of(), List.copyOf(AggregateRows.getColumns(bySite))),
+                        List.of()));
         Task diff = site.createTask(
                 new AggregateDefinition(source, List.of(), List.of(category), List.of()),
                 IntRanges.ALL,
@@ -232,7 +233,7 @@ class SiteScannerTest {
 
         site.runTasks(List.of(diff));
 
-        site.verifyCells(diff);
+        site.verifyAggregateRows(diff);
         assertThat(diff.chunks).hasSize(movedId);
     }
 
@@ -253,8 +254,8 @@ class SiteScannerTest {
         site.runTasks(diffs);
 
         assertThat(diffs.get(1).error).hasMessageContaining("convert");
-        site.verifyCells(diffs.getFirst());
-        site.verifyCells(diffs.getLast());
+        site.verifyAggregateRows(diffs.getFirst());
+        site.verifyAggregateRows(diffs.getLast());
     }
 
     @Test
@@ -283,9 +284,11 @@ class SiteScannerTest {
         Task task = site.createTask(definition, IntRanges.ALL, 0, version);
         site.runTasks(List.of(task));
 
-        site.verifyCells(task);
-        assertThat(built).isInstanceOf(Input.Cells.class);
-        assertThat(task.route.batch().input()).isInstanceOf(Input.Cells.class).isNotEqualTo(built);
+        site.verifyAggregateRows(task);
+        assertThat(built).isInstanceOf(Input.AggregateRows.class);
+        assertThat(task.route.batch().input())
+                .isInstanceOf(Input.AggregateRows.class)
+                .isNotEqualTo(built);
     }
 
     @Test
@@ -308,7 +311,7 @@ class SiteScannerTest {
 
         site.runTasks(tasks);
 
-        site.verifyCells(tasks.getFirst());
+        site.verifyAggregateRows(tasks.getFirst());
         assertThat(CarpoolException.from(tasks.getLast().error).getCode()).isEqualTo(ErrorCode.CHECK_VIOLATION);
         assertThat(Stream.of(1L, valid, invalid).map(site::isDateProven)).containsExactly(true, true, false);
     }

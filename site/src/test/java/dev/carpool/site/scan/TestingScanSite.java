@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
-import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
@@ -19,7 +19,7 @@ import dev.carpool.core.expression.Expression.Lookup;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.site.preaggregate.PreaggregateMaintenance;
 import dev.carpool.site.preaggregate.Preaggregates;
-import dev.carpool.site.preaggregate.Preaggregates.OpenCells;
+import dev.carpool.site.preaggregate.Preaggregates.OpenAggregateRows;
 import dev.carpool.site.reference.ReferenceView;
 import dev.carpool.storage.ChunkScan;
 import dev.carpool.storage.Database;
@@ -92,13 +92,13 @@ final class TestingScanSite implements AutoCloseable {
             SqlType.INTEGER,
             false);
     private static final Expression IS_THIRD_DAY = compare(DATE, "=", "1970-01-03");
-    private static final List<Expression> KEYS = List.of(DATE, CATEGORY, CHANNEL, Cells.SITE, HOUR, PRODUCT);
+    private static final List<Expression> KEYS = List.of(DATE, CATEGORY, CHANNEL, AggregateRows.SITE, HOUR, PRODUCT);
     private static final List<Expression> CONJUNCTS = List.of(
             Expressions.isNotNull(new Lookup("products", "product_id", List.of(PRODUCT), SqlType.INTEGER)),
             compare(CATEGORY, "=", "1"),
             compare(CHANNEL, "<>", "till"),
             compare(AMOUNT, "<", "0"),
-            compare(new Lookup("stock", "on_hand", List.of(Cells.SITE, PRODUCT), SqlType.INTEGER), ">", "0"));
+            compare(new Lookup("stock", "on_hand", List.of(AggregateRows.SITE, PRODUCT), SqlType.INTEGER), ">", "0"));
     private static final List<Measure> ADDITIVE_MEASURES = List.of(
             Measure.of(Measure.Kind.SUM, AMOUNT),
             new Measure(Measure.Kind.SUM, List.of(AMOUNT), List.of(IS_THIRD_DAY, compare(CATEGORY, "=", "0"))),
@@ -207,9 +207,11 @@ final class TestingScanSite implements AutoCloseable {
         return database;
     }
 
-    OpenCells openSmallestPreaggregate() {
+    OpenAggregateRows openSmallestPreaggregate() {
         Preaggregates preaggregates = maintenance.getPreaggregates();
-        return preaggregates.openCells(preaggregates.getIds().getFirst()).orElseThrow();
+        return preaggregates
+                .openAggregateRows(preaggregates.getIds().getFirst())
+                .orElseThrow();
     }
 
     long deleteLine(int receiptId, int lineNumber) {
@@ -330,21 +332,21 @@ final class TestingScanSite implements AutoCloseable {
         }
     }
 
-    void verifyCells(Task task) {
+    void verifyAggregateRows(Task task) {
         TransferKey key = task.key;
         assertThat(task.error).isNull();
         try (StoreReader reader = store.openReader(1);
-                ChunkScan cells = ChunkScan.open(Cells.getColumns(key.definition()), task.chunks)) {
+                ChunkScan aggregateRows = ChunkScan.open(AggregateRows.getColumns(key.definition()), task.chunks)) {
             String expectedSql = database.call(connection -> {
                 ScanInputs inputs =
                         new ScanInputs(connection, 1, CATALOG, key.definition(), reader, task.getReferences());
-                String newSql = inputs.getSnapshotCellsSql(key.toVersion(), key.dates());
+                String newSql = inputs.getSnapshotAggregateRowsSql(key.toVersion(), key.dates());
                 return key.isDiff()
-                        ? new CellAlgebra(key.definition())
-                                .getDiffSql(inputs.getSnapshotCellsSql(key.fromVersion(), key.dates()), newSql)
+                        ? new AggregateRowAlgebra(key.definition())
+                                .getDiffSql(inputs.getSnapshotAggregateRowsSql(key.fromVersion(), key.dates()), newSql)
                         : newSql;
             });
-            assertThat(queryRows("FROM " + cells.getRelationSql()))
+            assertThat(queryRows("FROM " + aggregateRows.getRelationSql()))
                     .as("%s, %s", task.route, key)
                     .isEqualTo(queryRows(expectedSql));
         }

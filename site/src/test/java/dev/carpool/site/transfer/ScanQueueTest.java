@@ -43,7 +43,7 @@ class ScanQueueTest implements TaskScanner {
     private static final ScanRoute LIGHT = new ScanRoute(null, 0);
     private static final ScanRoute HEAVY = new ScanRoute(null, 1_000_000_000);
     private static final ScanRoute SHARED = new ScanRoute(
-            new ScanRoute.Batch(new ScanRoute.Scope(1, 0, SOURCE), 0, 1, new ScanRoute.Input.Cells(1)), 0);
+            new ScanRoute.Batch(new ScanRoute.Scope(1, 0, SOURCE), 0, 1, new ScanRoute.Input.AggregateRows(1)), 0);
 
     private final Database database = Database.openInMemory();
     private final ReentrantReadWriteLock statementLock = new ReentrantReadWriteLock();

@@ -86,7 +86,8 @@ final class AggregateBranch {
                                         .flatMap(Relations::streamOperands)
                                         .toList())));
         };
-        this.rows = strategy == CallStrategy.WEIGHTED_PERCENTILE ? mergeCells(partialRows, allocator) : partialRows;
+        this.rows =
+                strategy == CallStrategy.WEIGHTED_PERCENTILE ? mergeAggregateRows(partialRows, allocator) : partialRows;
         this.relation = strategy == CallStrategy.EXPANDED_ROWS ? Partials.expand(rows, allocator) : rows.relation();
         if (strategy == CallStrategy.WEIGHTED_PERCENTILE) {
             addPercentiles(calls);
@@ -132,8 +133,8 @@ final class AggregateBranch {
                         .toList());
     }
 
-    /** Every hub can send a cell for the same value, and grouping these costs a tenth of sorting them. */
-    private static PartialRows mergeCells(PartialRows rows, ColumnAllocator allocator) {
+    /** Every hub can send an aggregate row for the same value, and grouping these costs a tenth of sorting them. */
+    private static PartialRows mergeAggregateRows(PartialRows rows, ColumnAllocator allocator) {
         Set<Column> keys = Relations.getColumns(rows.keys().values());
         keys.retainAll(rows.relation().getOutput());
         if (!(rows.relation() instanceof Relation.Scan)

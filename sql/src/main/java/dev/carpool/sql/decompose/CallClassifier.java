@@ -79,7 +79,7 @@ record CallClassifier(Aggregate aggregate, @Nullable SiteRows siteRows, Catalog 
         boolean countsNulls = call.arguments().size() > 1 && !arguments.stream().allMatch(nullability::isNeverNull);
         boolean isSafe =
                 Stream.concat(keys.stream(), Relations.streamOperands(call)).allMatch(rows::isSafe);
-        // The residual would merge the cells of 0 and -0, which can count the same value.
+        // The residual would merge the aggregate rows of 0 and -0, which can count the same value.
         boolean splitsGroups = keys.stream().anyMatch(key -> key.type().hasDistinctEqualValues());
         return isPerSite && isSafe && !splitsGroups && !countsNulls && !arguments.isEmpty()
                 ? Optional.of(new Measure(Measure.Kind.COUNT_DISTINCT, arguments, getConjuncts(call)))

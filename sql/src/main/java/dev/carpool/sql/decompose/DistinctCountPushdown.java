@@ -1,6 +1,6 @@
 package dev.carpool.sql.decompose;
 
-import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Call;
@@ -85,7 +85,7 @@ record DistinctCountPushdown(ColumnAllocator allocator, Function<Scan, Map<Colum
 
     private static boolean hasFewValues(Expression key) {
         return key instanceof Expression.Lookup
-                || key.equals(Cells.SITE)
+                || key.equals(AggregateRows.SITE)
                 || key.type().equals(SqlType.DATE)
                 || key.type().equals(SqlType.BOOLEAN)
                 || isWholeDayTruncation(key);

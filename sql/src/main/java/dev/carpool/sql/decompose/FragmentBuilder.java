@@ -1,7 +1,7 @@
 package dev.carpool.sql.decompose;
 
 import dev.carpool.core.aggregate.AggregateDefinition;
-import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Fragment;
 import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.catalog.Catalog;
@@ -75,7 +75,7 @@ final class FragmentBuilder {
                         .toList();
     }
 
-    /** No expression of the request may fail. Two cells of one site differ in the value of a requested key. */
+    /** No expression of the request may fail. Two aggregate rows of one site differ in the value of a requested key. */
     PartialRows build(SiteRows rows, PartialRequest request) {
         SourceBinding binding = SourceBinding.of(
                 rows,
@@ -116,13 +116,13 @@ final class FragmentBuilder {
             implied = List.of(ExpressionFactory.or(
                     filters.stream().map(ExpressionFactory::and).toList()));
         }
-        CellColumns cells = new CellColumns(request.keys(), conjuncts);
+        AggregateRowColumns aggregateRows = new AggregateRowColumns(request.keys(), conjuncts);
         PartialRows rows = PartialRows.create(
                 Relations.createEmpty(List.of()),
                 request,
-                cells.keyValues,
-                cells.rowCount,
-                measure -> cells.combineTerms(normalizer.normalize(measure), measure.getType()));
+                aggregateRows.keyValues,
+                aggregateRows.rowCount,
+                measure -> aggregateRows.combineTerms(normalizer.normalize(measure), measure.getType()));
 
         FragmentFilter filter = FragmentFilter.of(
                 conjuncts,
@@ -135,12 +135,12 @@ final class FragmentBuilder {
         AggregateDefinition definition = new AggregateDefinition(
                 binding.source(),
                 filter.predicate(),
-                List.copyOf(cells.keys.keySet()),
-                List.copyOf(cells.measures.keySet()));
+                List.copyOf(aggregateRows.keys.keySet()),
+                List.copyOf(aggregateRows.measures.keySet()));
         List<Column> outputs = Stream.of(
-                        definition.keys().stream().map(cells.keys::get),
-                        Stream.of(cells.rowCount),
-                        definition.measures().stream().map(cells.measures::get))
+                        definition.keys().stream().map(aggregateRows.keys::get),
+                        Stream.of(aggregateRows.rowCount),
+                        definition.measures().stream().map(aggregateRows.measures::get))
                 .flatMap(Function.identity())
                 .toList();
         if (filter.dates().isEmpty() || Predicates.isContradiction(conjuncts)) {
@@ -151,7 +151,7 @@ final class FragmentBuilder {
             fragments.add(fragment);
         }
         readers.computeIfAbsent(fragment, _ -> new HashSet<>()).add(base);
-        List<Column> stored = Cells.getColumns(definition);
+        List<Column> stored = AggregateRows.getColumns(definition);
         return rows.withRelation(new Scan(
                 CompiledQuery.getFragmentName(fragments.indexOf(fragment)),
                 IntStream.range(0, outputs.size())
@@ -182,7 +182,7 @@ final class FragmentBuilder {
     }
 
     /** The keys and measures of one fragment, with the residual's column for each. */
-    private final class CellColumns {
+    private final class AggregateRowColumns {
         private final Map<Expression, Column> keys = new LinkedHashMap<>();
         private final Map<Measure, Column> measures = new LinkedHashMap<>();
         private final Column rowCount = allocator.createColumn(SqlType.BIGINT);
@@ -190,7 +190,7 @@ final class FragmentBuilder {
         private final List<Expression> conjuncts;
 
         /** Leaves out each key that the residual can compute from the others, such as a product's name. */
-        CellColumns(List<Expression> requestedKeys, List<Expression> conjuncts) {
+        AggregateRowColumns(List<Expression> requestedKeys, List<Expression> conjuncts) {
             this.conjuncts = conjuncts;
             requestedKeys.stream()
                     .map(FragmentBuilder::removeInjectiveCasts)

@@ -1,7 +1,7 @@
 package dev.carpool.sql.decompose;
 
 import dev.carpool.core.IntRanges;
-import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.DateBound;
 import dev.carpool.core.aggregate.DateRanges;
 import dev.carpool.core.aggregate.Fragment;
@@ -34,7 +34,7 @@ record FragmentFilter(
         List<Expression> bounds = Predicates.extract(
                 predicate, conjunct -> DateBound.fromConjunct(conjunct).isPresent());
         List<Expression> all = Predicates.concat(predicate, optionalConjuncts);
-        Predicate<Expression> isSiteTerm = term -> Predicates.dependsOnlyOn(term, Cells.SITE, catalog);
+        Predicate<Expression> isSiteTerm = term -> Predicates.dependsOnlyOn(term, AggregateRows.SITE, catalog);
         List<Expression> siteFilter = Predicates.findImplied(all, isSiteTerm);
         predicate.removeIf(isSiteTerm);
         if (date == null) {

@@ -1,7 +1,7 @@
 package dev.carpool.sql.decompose;
 
 import dev.carpool.core.aggregate.AggregateDefinition;
-import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
@@ -66,18 +66,20 @@ final class GroupingFinder {
         for (int index = 0; index < keys.size(); index++) {
             values.put(
                     aggregate.keys().get(index).output(),
-                    Cells.getKeyColumn(definition, definition.keys().indexOf(keys.get(index))));
+                    AggregateRows.getKeyColumn(definition, definition.keys().indexOf(keys.get(index))));
         }
         for (int index = 0; index < measuresByCall.size(); index++) {
             Column output = aggregate.calls().get(index).output();
             values.put(output, toValue(measuresByCall.get(index), definition, output.type()));
         }
-        UnaryOperator<Expression> toCells = expression ->
+        UnaryOperator<Expression> toAggregateRows = expression ->
                 Expressions.replaceColumns(expression, column -> Objects.requireNonNull(values.get(column)));
         return new Source.Grouping(
                 definition,
-                outer.conjuncts().stream().map(toCells).toList(),
-                Relations.getValues(outer.assignments()).stream().map(toCells).toList());
+                outer.conjuncts().stream().map(toAggregateRows).toList(),
+                Relations.getValues(outer.assignments()).stream()
+                        .map(toAggregateRows)
+                        .toList());
     }
 
     /** Returns a call's measure, and the count of its values if it is a sum that can be NULL. Returns none if there is none. */
@@ -120,8 +122,8 @@ final class GroupingFinder {
 
     private static Expression toValue(List<Measure> measures, AggregateDefinition definition, SqlType type) {
         List<Column> columns = measures.stream()
-                .map(measure ->
-                        Cells.getMeasureColumn(definition, definition.measures().indexOf(measure)))
+                .map(measure -> AggregateRows.getMeasureColumn(
+                        definition, definition.measures().indexOf(measure)))
                 .toList();
         Expression value = SourceBinding.castWithoutFailure(columns.getFirst(), type);
         return columns.size() == 1

@@ -1,7 +1,7 @@
 package dev.carpool.sql.decompose;
 
 import dev.carpool.core.aggregate.AggregateDefinition;
-import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Fragment;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.expression.Expression;
@@ -139,7 +139,8 @@ public final class ResidualPartitioner {
             for (int index = 0; index < definition.keys().size(); index++) {
                 Expression key = definition.keys().get(index);
                 Relations.findScanColumn(
-                                scan, Cells.getKeyColumn(definition, index).name())
+                                scan,
+                                AggregateRows.getKeyColumn(definition, index).name())
                         .ifPresent(column -> keys.put(column, key));
             }
         }
@@ -193,7 +194,7 @@ public final class ResidualPartitioner {
                 && call.arguments().size() <= 1;
     }
 
-    /** Returns a scan of the step's results, unless the step needs no exchange of cells or cannot run by itself. */
+    /** Returns a scan of the step's results, unless the step needs no exchange of aggregate rows or cannot run by itself. */
     private Optional<Relation> addStep(Relation partial, Map<Scan, List<Integer>> keys, boolean isDistinctCount) {
         List<Column> output = partial.getOutput().stream().distinct().toList();
         if (keys.values().stream().allMatch(List::isEmpty)
@@ -325,7 +326,7 @@ public final class ResidualPartitioner {
     }
 
     private int getStoredIndex(Scan scan, ScanColumn column) {
-        return Cells.getColumns(
+        return AggregateRows.getColumns(
                         fragments.get(fragmentNames.indexOf(scan.name())).definition())
                 .stream()
                 .map(Column::name)

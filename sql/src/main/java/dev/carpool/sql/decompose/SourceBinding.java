@@ -1,6 +1,6 @@
 package dev.carpool.sql.decompose;
 
-import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.SqlType;
@@ -31,7 +31,7 @@ import java.util.stream.Stream;
  * The {@link Source} of some {@link SiteRows}.
  *
  * @param columns for each column of the query, the source's column
- * @param outerConjuncts conjuncts on {@link Cells#SITE} or on the date column that were moved out of a derived source
+ * @param outerConjuncts conjuncts on {@link AggregateRows#SITE} or on the date column that were moved out of a derived source
  */
 record SourceBinding(Source source, Map<Column, Expression> columns, List<Expression> outerConjuncts) {
     /** A derived source exposes usedColumns only. */
@@ -114,7 +114,7 @@ record SourceBinding(Source source, Map<Column, Expression> columns, List<Expres
     }
 
     private static Expression toSiteValue(Column siteColumn) {
-        return castWithoutFailure(Cells.SITE, siteColumn.type());
+        return castWithoutFailure(AggregateRows.SITE, siteColumn.type());
     }
 
     /** Returns the conjuncts on the site id without which a site contributes no row. */

@@ -161,9 +161,13 @@ final class TopNFinder {
                 new Reduction.TopN(rowCount, SITE_ROWS_PER_ROW * rowCount + EXTRA_SITE_ROW_COUNT, order.isDescending());
         FragmentBuilder builder = new FragmentBuilder(catalog, allocator);
         RelationWriter writer = new RelationWriter(catalog);
-        String cellsSql = toCellsSql(grouping, basis.siteRowCount(), order.isNullsFirst(), builder, writer);
+        String aggregateRowsSql =
+                toAggregateRowsSql(grouping, basis.siteRowCount(), order.isNullsFirst(), builder, writer);
         String rowsSql = toCandidatesSql(
-                cellsSql, rowCount, order.isNullsFirst(), key.value().type().isInteger());
+                aggregateRowsSql,
+                rowCount,
+                order.isNullsFirst(),
+                key.value().type().isInteger());
         return Optional.of(new Reduction(
                 basis,
                 fragmentIndexes,
@@ -173,10 +177,12 @@ final class TopNFinder {
     }
 
     /**
-     * The cells are the site, its values of the other group keys, the key, the score, whether the score is NULL, and
-     * whether the cell is the last of the site's best. A site without such a cell has reported all of its groups.
+     * The aggregate rows are the site, its values of the other group keys, the key, the score, whether the score is NULL, and
+     * whether the aggregate row is the last of the site's best. A site without such an aggregate row has reported all
+     * of its groups.
      */
-    private static String toCandidatesSql(String cellsSql, long rowCount, boolean isNullsFirst, boolean hasRanges) {
+    private static String toCandidatesSql(
+            String aggregateRowsSql, long rowCount, boolean isNullsFirst, boolean hasRanges) {
         String keysSql = """
             SELECT k FROM "$groups" WHERE high >= coalesce((FROM "$cutoff"), high) OR (%b AND may_be_null)""".formatted(isNullsFirst);
         return """
@@ -198,11 +204,11 @@ final class TopNFinder {
             "$cutoff" AS (SELECT low FROM "$groups" WHERE NOT may_be_null ORDER BY low DESC LIMIT 1 OFFSET %2$d)
             (%4$s) UNION ALL SELECT NULL, NULL, NULL
             WHERE EXISTS (FROM "$totals" WHERE unreported_high >= coalesce((FROM "$cutoff"), unreported_high))
-              OR EXISTS (FROM "$cells" WHERE %3$b AND is_null AND is_last)""".formatted(cellsSql, rowCount - 1, isNullsFirst, KeyQueries.toSetSql(keysSql, hasRanges));
+              OR EXISTS (FROM "$cells" WHERE %3$b AND is_null AND is_last)""".formatted(aggregateRowsSql, rowCount - 1, isNullsFirst, KeyQueries.toSetSql(keysSql, hasRanges));
     }
 
-    /** Builds the fragment of each site's best groups and its worst one, and returns a SELECT of its cells. */
-    private String toCellsSql(
+    /** Builds the fragment of each site's best groups and its worst one, and returns a SELECT of its aggregate rows. */
+    private String toAggregateRowsSql(
             Grouping grouping,
             long siteRowCount,
             boolean isNullsFirst,
@@ -218,7 +224,7 @@ final class TopNFinder {
         Expression isNull = ExpressionFactory.or(grouping.terms().stream()
                 .map(term -> ExpressionFactory.isNull(term.call().output()))
                 .toList());
-        // The key breaks ties, so that the cells are a function of the snapshot.
+        // The key breaks ties, so that the aggregate rows are a function of the snapshot.
         WindowCall rank = new WindowCall(
                 allocator.createColumn(SqlType.BIGINT),
                 "row_number() OVER (ORDER BY " + (isNullsFirst ? "{2} DESC, " : "") + "{0} DESC, {1})",
@@ -238,7 +244,7 @@ final class TopNFinder {
 
         Column site = allocator.createColumn(SqlType.INTEGER);
         Set<Column> siteColumns = Set.copyOf(Predicates.concat(rows.siteColumns(), List.of(site)));
-        PartialRows cells = builder.build(
+        PartialRows aggregateRows = builder.build(
                 new SiteRows(source, siteColumns, List.of()),
                 PartialRequest.ofKeys(Predicates.concat(
                         Predicates.concat(List.of(site), grouping.siteValues()), source.getOutput())));
@@ -247,12 +253,12 @@ final class TopNFinder {
                         .mapToObj(index -> (index == 0 ? "ORDER BY {" : ", {") + index + "}")
                         .collect(Collectors.joining("", "dense_rank() OVER (", ")")),
                 SqlType.BIGINT,
-                grouping.siteValues().stream().map(cells::getKey).toArray(Expression[]::new));
+                grouping.siteValues().stream().map(aggregateRows::getKey).toArray(Expression[]::new));
         return writer.toQuerySql(
-                cells.relation(),
+                aggregateRows.relation(),
                 Predicates.concat(
-                        List.of(cells.getKey(site), siteGroup),
-                        source.getOutput().stream().map(cells::getKey).toList()),
+                        List.of(aggregateRows.getKey(site), siteGroup),
+                        source.getOutput().stream().map(aggregateRows::getKey).toList()),
                 List.of());
     }
 

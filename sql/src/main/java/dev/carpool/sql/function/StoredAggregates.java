@@ -15,7 +15,7 @@ public final class StoredAggregates {
 
     /**
      * Returns whether a definition may call a function of {@link PostgresFunctions}. The correction of such a function changes
-     * the cells, but not the definition that identifies them.
+     * the aggregate rows, but not the definition that identifies them.
      */
     public static boolean callsJavaFunction(AggregateDefinition definition) {
         return Json.toText(definition).contains(JavaCall.SQL_FUNCTION_NAME + "(");

@@ -1,7 +1,7 @@
 package dev.carpool.storage.columnar;
 
 import dev.carpool.core.IntRanges;
-import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.transport.codec.ColumnBatch;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -10,8 +10,8 @@ import java.util.function.Predicate;
 
 /**
  * One run of a plan, for one thread at a time. Dictionaries may grow between blocks. After an {@link
- * UnsupportedAggregationException}, its state is undefined. Its results have the columns of {@link Cells}, and omit a cell
- * whose counts and sums are all 0.
+ * UnsupportedAggregationException}, its state is undefined. Its results have the columns of {@link AggregateRows}, and
+ * omit an aggregate row whose counts and sums are all 0.
  */
 public final class Aggregation extends BlockScan {
     private static final int BATCH_ROWS = 131_072;
@@ -50,22 +50,25 @@ public final class Aggregation extends BlockScan {
         return groups.getByteCount() + accumulators.getByteCount();
     }
 
-    /** Returns the cells so far. */
+    /** Returns the aggregate rows so far. */
     public List<ColumnBatch> finish() {
         return finishUndatedBlocks().stream().map(ColumnBlock::toBatch).toList();
     }
 
-    /** Returns the cells of one site as a block, with the counts and sums multiplied by sign. */
+    /** Returns the aggregate rows of one site as a block, with the counts and sums multiplied by sign. */
     public ColumnBlock finishBlock(int sign) {
         return toBlock(accumulators.findNonEmptyGroups(), sign, plan.findDateKey());
     }
 
-    /** Returns the cells of any sites as non-empty blocks without a date column. */
+    /** Returns the aggregate rows of any sites as non-empty blocks without a date column. */
     public List<ColumnBlock> finishUndatedBlocks() {
-        int[] cells = accumulators.findNonEmptyGroups();
+        int[] aggregateRows = accumulators.findNonEmptyGroups();
         List<ColumnBlock> blocks = new ArrayList<>();
-        for (int start = 0; start < cells.length; start += BATCH_ROWS) {
-            blocks.add(toBlock(Arrays.copyOfRange(cells, start, Math.min(cells.length, start + BATCH_ROWS)), 1, -1));
+        for (int start = 0; start < aggregateRows.length; start += BATCH_ROWS) {
+            blocks.add(toBlock(
+                    Arrays.copyOfRange(aggregateRows, start, Math.min(aggregateRows.length, start + BATCH_ROWS)),
+                    1,
+                    -1));
         }
         return blocks;
     }
@@ -137,11 +140,12 @@ public final class Aggregation extends BlockScan {
         return (int) rejectedCount;
     }
 
-    private ColumnBlock toBlock(int[] cells, int sign, int dateIndex) {
-        List<long[]> columns = groups.readKeys(plan.steps.keys(), cells);
+    private ColumnBlock toBlock(int[] aggregateRows, int sign, int dateIndex) {
+        List<long[]> columns = groups.readKeys(plan.steps.keys(), aggregateRows);
         for (int termIndex = 0; termIndex < plan.steps.terms().size(); termIndex++) {
-            columns.add(accumulators.readTerm(termIndex, cells, sign));
+            columns.add(accumulators.readTerm(termIndex, aggregateRows, sign));
         }
-        return ColumnBlock.pack(siteId, cells.length, plan.outputNames, columns, plan::findOutputDictionary, dateIndex);
+        return ColumnBlock.pack(
+                siteId, aggregateRows.length, plan.outputNames, columns, plan::findOutputDictionary, dateIndex);
     }
 }

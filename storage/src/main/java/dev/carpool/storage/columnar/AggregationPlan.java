@@ -1,7 +1,7 @@
 package dev.carpool.storage.columnar;
 
 import dev.carpool.core.IntRanges;
-import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.expression.Expression.Column;
@@ -67,8 +67,9 @@ public final class AggregationPlan {
         this.tables = tables;
         this.steps = steps;
         this.maxBytes = maxBytes;
-        outputNames =
-                Cells.getColumns(rollup.target()).stream().map(Column::name).toList();
+        outputNames = AggregateRows.getColumns(rollup.target()).stream()
+                .map(Column::name)
+                .toList();
     }
 
     /** Starts an aggregation without rows. */
@@ -76,7 +77,7 @@ public final class AggregationPlan {
         return new Aggregation(this, _ -> false);
     }
 
-    /** Returns the cells of rows whose keys are all different, without a hash table. */
+    /** Returns the aggregate rows of rows whose keys are all different, without a hash table. */
     public ColumnBatch projectRows(Block block, IntRanges dates) {
         Projection projection = new Projection(this);
         projection.scanBlock(block, dates);
@@ -145,7 +146,7 @@ public final class AggregationPlan {
     private BlockLayout getOutputLayout(int dateIndex) {
         Set<String> codedNames = new HashSet<>();
         Map<String, ValueDictionary> dictionaries = new HashMap<>();
-        dictionaries.put(Cells.SITE.name(), layout.getDictionary(Cells.SITE.name()));
+        dictionaries.put(AggregateRows.SITE.name(), layout.getDictionary(AggregateRows.SITE.name()));
         for (int index = 0; index < steps.keys().size(); index++) {
             ValueDictionary dictionary = findOutputDictionary(index);
             if (dictionary != null) {
@@ -156,7 +157,7 @@ public final class AggregationPlan {
             }
         }
         return new BlockLayout(
-                Cells.getColumns(rollup.target()),
+                AggregateRows.getColumns(rollup.target()),
                 codedNames,
                 dateIndex < 0 ? null : outputNames.get(dateIndex),
                 column -> dictionaries.computeIfAbsent(column.name(), _ -> new ValueDictionary(column.type())));

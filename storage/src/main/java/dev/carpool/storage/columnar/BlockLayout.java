@@ -2,7 +2,7 @@ package dev.carpool.storage.columnar;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
-import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.ColumnVector;
@@ -16,7 +16,7 @@ import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The columns that a scan finds in a set of blocks besides {@link Cells#SITE}, and their dictionaries. */
+/** The columns that a scan finds in a set of blocks besides {@link AggregateRows#SITE}, and their dictionaries. */
 public final class BlockLayout {
     final List<String> names;
     final @Nullable String dateName;
@@ -28,7 +28,7 @@ public final class BlockLayout {
      * @param keyNames the columns to read as dictionary codes: those that rows are grouped or filtered by, unless they are
      *     nearly unique. The others are read as numbers, and as codes only where DuckDB must evaluate an expression.
      * @param dateName the date column, by which scans skip rows; null if there is none
-     * @param dictionaryFactory returns the dictionary of a column, or of {@link Cells#SITE}. Layouts that share a
+     * @param dictionaryFactory returns the dictionary of a column, or of {@link AggregateRows#SITE}. Layouts that share a
      *     dictionary share the evaluation of expressions over it.
      */
     public BlockLayout(
@@ -39,7 +39,7 @@ public final class BlockLayout {
         this.names = columns.stream().map(Column::name).toList();
         this.dateName = dateName;
         codedNames = new HashSet<>(keyNames);
-        dictionaries.put(Cells.SITE.name(), dictionaryFactory.apply(Cells.SITE));
+        dictionaries.put(AggregateRows.SITE.name(), dictionaryFactory.apply(AggregateRows.SITE));
         for (Column column : columns) {
             dictionaries.put(column.name(), dictionaryFactory.apply(column));
             if (!ValueDictionary.isOrderedInteger(column.type())) {
@@ -108,6 +108,6 @@ public final class BlockLayout {
 
     /** Returns whether a column has one value in each run of a block's {@link DateRuns}. */
     boolean isConstant(String name) {
-        return name.equals(dateName) || name.equals(Cells.SITE.name());
+        return name.equals(dateName) || name.equals(AggregateRows.SITE.name());
     }
 }

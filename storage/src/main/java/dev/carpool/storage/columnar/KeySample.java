@@ -3,7 +3,10 @@ package dev.carpool.storage.columnar;
 import java.util.Arrays;
 import java.util.List;
 
-/** A sample of cells by the hash of one key column, so it has either all or none of the cells with equal keys. */
+/**
+ * A sample of aggregate rows by the hash of one key column, so it has either all or none of the aggregate rows with
+ * equal keys.
+ */
 public final class KeySample {
 
     private static final int HASH_BITS = 20;
@@ -15,11 +18,11 @@ public final class KeySample {
     private final int keyIndex;
     private final long[] words = new long[(1 << HASH_BITS) / Long.SIZE];
 
-    /** The sample includes every key of requiredCells. */
-    public KeySample(int keyIndex, List<ColumnBlock> requiredCells) {
+    /** The sample includes every key of requiredAggregateRows. */
+    public KeySample(int keyIndex, List<ColumnBlock> requiredAggregateRows) {
         this.keyIndex = keyIndex;
         Arrays.fill(words, 0, words.length / SAMPLING_INTERVAL, -1L);
-        for (ColumnBlock block : requiredCells) {
+        for (ColumnBlock block : requiredAggregateRows) {
             for (long hash : block.computeHashes(keyIndex)) {
                 int bit = toBitIndex(hash);
                 words[bit >>> 6] |= 1L << bit;

@@ -1,6 +1,6 @@
 package dev.carpool.storage.columnar;
 
-import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.catalog.SqlType;
@@ -249,6 +249,6 @@ final class PlanCompiler {
     /** Returns null if the expression reads several columns. A constant is a function of the site. */
     static @Nullable Column findOnlyColumn(Expression expression) {
         List<Column> columns = Expressions.streamColumns(expression).distinct().toList();
-        return columns.size() > 1 ? null : columns.isEmpty() ? Cells.SITE : columns.getFirst();
+        return columns.size() > 1 ? null : columns.isEmpty() ? AggregateRows.SITE : columns.getFirst();
     }
 }

@@ -9,11 +9,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** Makes a cell of each row of one block that passes a plan's filters. It is not thread-safe. */
+/** Makes an aggregate row of each row of one block that passes a plan's filters. It is not thread-safe. */
 final class Projection extends BlockScan {
 
     private final long[][] columns;
-    private int cellCount;
+    private int aggregateRowCount;
 
     Projection(AggregationPlan plan) {
         super(plan, 1);
@@ -23,12 +23,13 @@ final class Projection extends BlockScan {
     ColumnBatch toBatch() {
         List<ColumnVector> vectors = new ArrayList<>();
         for (int index = 0; index < columns.length; index++) {
-            long[] values =
-                    columns[index].length == cellCount ? columns[index] : Arrays.copyOf(columns[index], cellCount);
+            long[] values = columns[index].length == aggregateRowCount
+                    ? columns[index]
+                    : Arrays.copyOf(columns[index], aggregateRowCount);
             ValueDictionary dictionary = plan.findOutputDictionary(index);
             vectors.add(dictionary == null ? PackedColumn.wrapNumbers(values) : dictionary.decode(values));
         }
-        return new ColumnBatch(cellCount, vectors);
+        return new ColumnBatch(aggregateRowCount, vectors);
     }
 
     @Override
@@ -43,19 +44,19 @@ final class Projection extends BlockScan {
 
     @Override
     void addSelection(long[] values, long[] scratch) {
-        if (cellCount + cursor.count > columns[0].length) {
-            resizeColumns(2 * cellCount + cursor.count);
+        if (aggregateRowCount + cursor.count > columns[0].length) {
+            resizeColumns(2 * aggregateRowCount + cursor.count);
         }
         int columnIndex = 0;
         for (KeySource key : plan.steps.keys()) {
             evaluateKey(key, values);
-            System.arraycopy(values, 0, columns[columnIndex++], cellCount, cursor.count);
+            System.arraycopy(values, 0, columns[columnIndex++], aggregateRowCount, cursor.count);
         }
         for (Term term : plan.steps.terms()) {
             evaluateTerm(term, values, scratch);
-            System.arraycopy(values, 0, columns[columnIndex++], cellCount, cursor.count);
+            System.arraycopy(values, 0, columns[columnIndex++], aggregateRowCount, cursor.count);
         }
-        cellCount += cursor.count;
+        aggregateRowCount += cursor.count;
     }
 
     private void resizeColumns(int capacity) {

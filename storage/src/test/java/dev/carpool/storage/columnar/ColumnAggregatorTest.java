@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
-import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.DateRanges;
 import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.aggregate.Measure.Kind;
@@ -73,7 +73,7 @@ class ColumnAggregatorTest {
             RECEIPT,
             UNITS,
             RATE,
-            Cells.SITE,
+            AggregateRows.SITE,
             CATEGORY,
             NAME,
             PARENT,
@@ -88,7 +88,7 @@ class ColumnAggregatorTest {
             compare(CHANNEL, "<>", "c1"),
             compare(UNITS, "<", "0"),
             compare(DAY, ">", "1970-01-04"),
-            compare(Cells.SITE, "<>", "2"),
+            compare(AggregateRows.SITE, "<>", "2"),
             Expressions.isNotNull(PARENT),
             Expressions.isNotNull(AMOUNT),
             createCall("or", "({0} OR {1})", SqlType.BOOLEAN, compare(CATEGORY, "=", "1"), compare(UNITS, ">", "2")));
@@ -156,7 +156,7 @@ class ColumnAggregatorTest {
         }
         for (int index = 0; index < rollups.size(); index++) {
             Rollup rollup = rollups.get(index);
-            assertThat(readCells(rollup, aggregations.get(index).finish()))
+            assertThat(readAggregateRows(rollup, aggregations.get(index).finish()))
                     .as("%s on %s", rollup, dates.get(index))
                     .isEqualTo(computeWithSql(rollup, dates.get(index), new Products(1 + index % 2)));
         }
@@ -217,7 +217,7 @@ class ColumnAggregatorTest {
         Aggregation aggregation = aggregator.plan(rollup, layout, null).start();
         aggregation.add(addRows(1, 50, 1, "h % 2 * 92233720368547758.07"), IntRanges.ALL);
         aggregation.add(addRows(2, 50, 1, "h % 3 * 92233720368547758.07"), IntRanges.ALL);
-        assertThat(readCells(rollup, aggregation.finish()))
+        assertThat(readAggregateRows(rollup, aggregation.finish()))
                 .hasSize(3)
                 .isEqualTo(computeWithSql(rollup, IntRanges.ALL, new Products(1)));
     }
@@ -342,7 +342,7 @@ class ColumnAggregatorTest {
     }
 
     private List<String> computeWithSql(Rollup rollup, IntRanges dates, LookupTables tables) {
-        String isEffective = Cells.getColumns(rollup.target()).stream()
+        String isEffective = AggregateRows.getColumns(rollup.target()).stream()
                 .skip(rollup.keys().size())
                 .limit(rollup.weight() == null ? 1 : Long.MAX_VALUE)
                 .map(column -> column.name() + " <> 0")
@@ -359,8 +359,8 @@ class ColumnAggregatorTest {
                 .formatted(DateRanges.toPredicateSql(new ColumnSchema("day", SqlType.DATE, false), dates));
     }
 
-    private List<String> readCells(Rollup rollup, List<ColumnBatch> batches) {
-        return readBatches(Cells.getColumns(rollup.target()), batches);
+    private List<String> readAggregateRows(Rollup rollup, List<ColumnBatch> batches) {
+        return readBatches(AggregateRows.getColumns(rollup.target()), batches);
     }
 
     private List<String> readBatches(List<Column> columns, List<ColumnBatch> batches) {

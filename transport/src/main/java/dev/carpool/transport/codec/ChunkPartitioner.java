@@ -56,7 +56,7 @@ public final class ChunkPartitioner {
     /** A sorted key is encoded as small differences. Rows with a composite key tend to be in the order of its parts already. */
     private static int[] orderRows(ColumnBatch batch, List<Integer> keyIndexes) {
         if (keyIndexes.size() == 1 && batch.columns().get(keyIndexes.getFirst()) instanceof ColumnVector.Longs key) {
-            return CellOrder.sortRows(new ColumnBatch(batch.rowCount(), List.of(key)), 1, _ -> false);
+            return AggregateRowOrder.sortRows(new ColumnBatch(batch.rowCount(), List.of(key)), 1, _ -> false);
         }
         return IntStream.range(0, batch.rowCount()).toArray();
     }

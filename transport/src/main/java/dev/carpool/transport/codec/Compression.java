@@ -11,7 +11,7 @@ public enum Compression {
     COMPACT;
 
     /**
-     * Returns the compression of the cells that sites send. FAST is off by default since it sends up to three times the
+     * Returns the compression of the aggregate rows that sites send. FAST is off by default since it sends up to three times the
      * bytes. It encodes about five times faster, so turn it on when cold waits matter more than bytes and sites have
      * little CPU. See journal/chunk-codec.md.
      */

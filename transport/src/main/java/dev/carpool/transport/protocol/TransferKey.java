@@ -7,7 +7,7 @@ import java.util.List;
 /**
  * Determines the content of an aggregate transfer from one incarnation of a site.
  *
- * @param fromVersion 0 for the cells at toVersion; otherwise the cells that differ between the two versions
+ * @param fromVersion 0 for the aggregate rows at toVersion; otherwise the aggregate rows that differ between the two versions
  */
 public record TransferKey(
         AggregateDefinition definition, IntRanges dates, long fromVersion, long toVersion, ReferenceStamp stamp) {

@@ -34,7 +34,7 @@ class ChunkCodecTest {
             }
             ColumnBatch unsorted = new ColumnBatch(rowCount, columns);
             ColumnBatch batch = unsorted.selectRows(
-                    CellOrder.sortRows(unsorted, random.nextInt(columns.size() + 1), key -> key == 0));
+                    AggregateRowOrder.sortRows(unsorted, random.nextInt(columns.size() + 1), key -> key == 0));
             List<ColumnVector> given =
                     random.nextInt(4) > 0 ? List.of() : List.of(createColumn(random, rowCount, batch.columns()));
             List<List<Object>> expected = toLists(batch);
@@ -49,20 +49,20 @@ class ChunkCodecTest {
     }
 
     @Test
-    void cellsAreSortedByTheLargestKeyThatIsNotADate() {
+    void aggregateRowsAreSortedByTheLargestKeyThatIsNotADate() {
         BitSet nulls = new BitSet();
         nulls.set(2);
-        ColumnBatch cells = new ColumnBatch(
+        ColumnBatch aggregateRows = new ColumnBatch(
                 4,
                 List.of(
                         ColumnVector.Longs.of(13, 12, 11, 10),
                         new ColumnVector.Longs(new long[] {-5, -5, 0, 7}, nulls),
                         new ColumnVector.Texts(List.of("a", "b", "c", "d"))));
 
-        assertThat(toLists(cells.selectRows(CellOrder.sortRows(cells, 2, key -> key == 0)))
+        assertThat(toLists(aggregateRows.selectRows(AggregateRowOrder.sortRows(aggregateRows, 2, key -> key == 0)))
                         .getLast())
                 .containsExactly("c", "b", "a", "d");
-        assertThat(toLists(cells.selectRows(CellOrder.sortRows(cells, 2, _ -> false)))
+        assertThat(toLists(aggregateRows.selectRows(AggregateRowOrder.sortRows(aggregateRows, 2, _ -> false)))
                         .getLast())
                 .containsExactly("d", "c", "b", "a");
     }
@@ -105,7 +105,7 @@ class ChunkCodecTest {
     }
 
     @Test
-    void oneCellCostsAFewBytes() {
+    void oneAggregateRowCostsAFewBytes() {
         ColumnBatch batch = new ColumnBatch(1, List.of(ColumnVector.Longs.of(3), ColumnVector.Longs.of(1299)));
         assertThat(ChunkCodec.encode(batch, Compression.COMPACT).length).isLessThanOrEqualTo(14);
     }

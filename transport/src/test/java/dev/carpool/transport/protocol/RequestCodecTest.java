@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
-import dev.carpool.core.aggregate.Cells;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.SqlType;
@@ -101,7 +101,7 @@ class RequestCodecTest {
         AggregateDefinition definition = new AggregateDefinition(
                 source,
                 List.of(new Call(">", "({0} > {1})", List.of(AMOUNT, literal), SqlType.BOOLEAN, false)),
-                List.of(new Lookup("sites", "region", List.of(Cells.SITE), SqlType.TEXT)),
+                List.of(new Lookup("sites", "region", List.of(AggregateRows.SITE), SqlType.TEXT)),
                 List.of(Measure.of(Measure.Kind.SUM, AMOUNT)));
         ReferenceStamp stamp = new ReferenceStamp(VERSION - 5, List.of(1L));
         return new SiteRequest.Fetch(

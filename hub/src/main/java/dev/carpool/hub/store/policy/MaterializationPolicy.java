@@ -76,27 +76,30 @@ public final class MaterializationPolicy {
             long materializedBytes,
             double overlapBytes,
             double observedSeconds,
-            List<PartHistory> parts) {}
+            @JsonProperty("parts") List<PartitionHistory> partitions) {}
 
     /** The misses of one part. */
-    public record PartHistory(
-            ColumnPart part, @JsonProperty("funded_bytes") long creditedBytes, long missedBytes, long penaltyBytes) {}
+    public record PartitionHistory(
+            @JsonProperty("part") ColumnPartition partition,
+            @JsonProperty("funded_bytes") long creditedBytes,
+            long missedBytes,
+            long penaltyBytes) {}
 
     /** The last range of a table grows and is divided, so only the first date identifies a part. */
     private record Key(String table, String column, int firstDate) {}
 
     private static final class Entry {
-        private ColumnPart part;
+        private ColumnPartition partition;
         private double creditedBytes;
         private final RecentCost missedBytes = new RecentCost();
         private final RecentCost penaltyBytes = new RecentCost();
 
-        Entry(ColumnPart part) {
-            this.part = part;
+        Entry(ColumnPartition partition) {
+            this.partition = partition;
         }
 
         double getUncreditedBytes() {
-            return Math.max(0, part.byteCount() - creditedBytes);
+            return Math.max(0, partition.byteCount() - creditedBytes);
         }
 
         boolean isFullyCredited() {
@@ -111,18 +114,18 @@ public final class MaterializationPolicy {
     }
 
     /** Records an aggregate transfer at a snapshot version, which the missing parts together would have avoided. */
-    public synchronized void recordMiss(List<ColumnPart> missingParts, long byteCount, long version) {
-        List<Entry> missed = getEntries(missingParts);
+    public synchronized void recordMiss(List<ColumnPartition> missingPartitions, long byteCount, long version) {
+        List<Entry> missed = getEntries(missingPartitions);
         overlapBytes -= MIN_OVERLAP_SHARE * (double) byteCount;
         double creditedShare = Math.min(1, byteCount / Math.max(1, sumUncreditedBytes(missed)));
-        double totalBytes = (double) ColumnPart.sumBytes(missingParts);
+        double totalBytes = (double) ColumnPartition.sumBytes(missingPartitions);
         for (Entry entry : missed) {
             entry.creditedBytes += creditedShare * entry.getUncreditedBytes();
-            double partBytes = (double) entry.part.byteCount();
+            double partitionBytes = (double) entry.partition.byteCount();
             entry.missedBytes.addCost(
-                    version, (double) byteCount * partBytes / totalBytes, partBytes / getPredictionFactor());
+                    version, (double) byteCount * partitionBytes / totalBytes, partitionBytes / getPredictionFactor());
             entry.penaltyBytes.addCost(
-                    version, MISS_PENALTY_BYTES * partBytes / totalBytes, partBytes / getPredictionFactor());
+                    version, MISS_PENALTY_BYTES * partitionBytes / totalBytes, partitionBytes / getPredictionFactor());
         }
     }
 
@@ -130,33 +133,34 @@ public final class MaterializationPolicy {
      * Decides about an aggregate of a known size that has not crossed the link yet. Returns true if the missing parts
      * are to be transferred in its place, and otherwise records the miss.
      */
-    public synchronized boolean replaceOrRecordMiss(List<ColumnPart> missingParts, long byteCount, long version) {
-        if (creditReplacement(missingParts, byteCount, byteCount)) {
+    public synchronized boolean replaceOrRecordMiss(
+            List<ColumnPartition> missingPartitions, long byteCount, long version) {
+        if (creditReplacement(missingPartitions, byteCount, byteCount)) {
             return true;
         }
-        recordMiss(missingParts, byteCount, version);
+        recordMiss(missingPartitions, byteCount, version);
         return false;
     }
 
     /** The same before the site has computed the aggregate. An estimate gives no credit, since it may be wrong. */
-    public synchronized boolean replaceEstimatedMiss(List<ColumnPart> missingParts, long estimatedBytes) {
-        return creditReplacement(missingParts, estimatedBytes, 0);
+    public synchronized boolean replaceEstimatedMiss(List<ColumnPartition> missingPartitions, long estimatedBytes) {
+        return creditReplacement(missingPartitions, estimatedBytes, 0);
     }
 
     /** Forgets the parts that the hub no longer lacks, and returns the others. */
-    public synchronized List<ColumnPart> retainParts(Predicate<ColumnPart> isMissing) {
-        entries.values().removeIf(entry -> !isMissing.test(entry.part));
-        return entries.values().stream().map(entry -> entry.part).toList();
+    public synchronized List<ColumnPartition> retainPartitions(Predicate<ColumnPartition> isMissing) {
+        entries.values().removeIf(entry -> !isMissing.test(entry.partition));
+        return entries.values().stream().map(entry -> entry.partition).toList();
     }
 
     /** Takes over new estimates of parts, and returns those to transfer in the background now. */
-    public synchronized List<ColumnPart> selectDueParts(List<ColumnPart> estimatedParts) {
-        var _ = getEntries(estimatedParts);
-        creditPredictedParts(entry -> entry.missedBytes.getCost(), 1);
-        creditPredictedParts(entry -> entry.penaltyBytes.getCost(), BUDGET_PER_SAVED_BYTE / PENALTY_BUDGET_SHARE);
+    public synchronized List<ColumnPartition> selectDuePartitions(List<ColumnPartition> estimatedPartitions) {
+        var _ = getEntries(estimatedPartitions);
+        creditPredictedPartitions(entry -> entry.missedBytes.getCost(), 1);
+        creditPredictedPartitions(entry -> entry.penaltyBytes.getCost(), BUDGET_PER_SAVED_BYTE / PENALTY_BUDGET_SHARE);
         return entries.values().stream()
                 .filter(Entry::isFullyCredited)
-                .map(entry -> entry.part)
+                .map(entry -> entry.partition)
                 .toList();
     }
 
@@ -167,8 +171,8 @@ public final class MaterializationPolicy {
     }
 
     /** Forgets the misses of parts that cannot be materialized. */
-    public synchronized void forgetParts(List<ColumnPart> parts) {
-        parts.forEach(part -> entries.remove(toKey(part)));
+    public synchronized void forgetPartitions(List<ColumnPartition> partitions) {
+        partitions.forEach(partition -> entries.remove(toKey(partition)));
     }
 
     /** Lets the misses age. */
@@ -188,8 +192,8 @@ public final class MaterializationPolicy {
                 overlapBytes,
                 observedSeconds,
                 entries.values().stream()
-                        .map(entry -> new PartHistory(
-                                entry.part,
+                        .map(entry -> new PartitionHistory(
+                                entry.partition,
                                 Math.round(entry.creditedBytes),
                                 Math.round(entry.missedBytes.getCost()),
                                 Math.round(entry.penaltyBytes.getCost())))
@@ -202,21 +206,21 @@ public final class MaterializationPolicy {
         observedSeconds = history.observedSeconds();
         overlapBytes = history.overlapBytes();
         entries.clear();
-        for (PartHistory stored : history.parts()) {
-            Entry entry = new Entry(stored.part());
+        for (PartitionHistory stored : history.partitions()) {
+            Entry entry = new Entry(stored.partition());
             entry.creditedBytes = (double) stored.creditedBytes();
             entry.missedBytes.setCost((double) stored.missedBytes());
             entry.penaltyBytes.setCost((double) stored.penaltyBytes());
-            entries.put(toKey(stored.part()), entry);
+            entries.put(toKey(stored.partition()), entry);
         }
     }
 
     @GuardedBy("this")
-    private boolean creditReplacement(List<ColumnPart> parts, long aggregateBytes, long avoidedBytes) {
-        if (parts.isEmpty() || ColumnPart.sumBytes(parts) > MAX_FOREGROUND_RATIO * aggregateBytes) {
+    private boolean creditReplacement(List<ColumnPartition> partitions, long aggregateBytes, long avoidedBytes) {
+        if (partitions.isEmpty() || ColumnPartition.sumBytes(partitions) > MAX_FOREGROUND_RATIO * aggregateBytes) {
             return false;
         }
-        List<Entry> missed = getEntries(parts);
+        List<Entry> missed = getEntries(partitions);
         double requiredBytes = sumUncreditedBytes(missed) - (double) avoidedBytes;
         if (requiredBytes > Math.max(0, budgetBytes + sumMovableBytes(entries.values()) - sumMovableBytes(missed))) {
             return false;
@@ -232,17 +236,17 @@ public final class MaterializationPolicy {
      * @param weight the bytes of the budget that each byte of a part takes
      */
     @GuardedBy("this")
-    private void creditPredictedParts(ToDoubleFunction<Entry> getRecentCost, double weight) {
+    private void creditPredictedPartitions(ToDoubleFunction<Entry> getRecentCost, double weight) {
         double predictionFactor = getPredictionFactor();
         ToDoubleFunction<List<Entry>> getPredictedRatio = group -> predictionFactor
                 * group.stream().mapToDouble(getRecentCost).sum()
                 / group.stream()
-                        .mapToDouble(entry -> (double) entry.part.byteCount())
+                        .mapToDouble(entry -> (double) entry.partition.byteCount())
                         .sum();
         List<List<Entry>> ranges = new ArrayList<>(entries.values().stream()
                 .filter(entry ->
                         !entry.isFullyCredited() && getPredictedRatio.applyAsDouble(List.of(entry)) >= JOINING_SHARE)
-                .collect(Collectors.groupingBy(entry -> Map.entry(entry.part.table(), entry.part.dates())))
+                .collect(Collectors.groupingBy(entry -> Map.entry(entry.partition.table(), entry.partition.dates())))
                 .values());
         ranges.sort(Comparator.comparingDouble(getPredictedRatio).reversed());
         if (ranges.isEmpty() || getPredictedRatio.applyAsDouble(ranges.getFirst()) < 1) {
@@ -295,11 +299,11 @@ public final class MaterializationPolicy {
     }
 
     @GuardedBy("this")
-    private List<Entry> getEntries(List<ColumnPart> parts) {
+    private List<Entry> getEntries(List<ColumnPartition> partitions) {
         List<Entry> result = new ArrayList<>();
-        for (ColumnPart part : parts) {
-            Entry entry = entries.computeIfAbsent(toKey(part), _ -> new Entry(part));
-            entry.part = part;
+        for (ColumnPartition partition : partitions) {
+            Entry entry = entries.computeIfAbsent(toKey(partition), _ -> new Entry(partition));
+            entry.partition = partition;
             result.add(entry);
         }
         return result;
@@ -309,7 +313,7 @@ public final class MaterializationPolicy {
         return entries.stream().mapToDouble(Entry::getUncreditedBytes).sum();
     }
 
-    private static Key toKey(ColumnPart part) {
-        return new Key(part.table(), part.column(), part.dates().getStart(0));
+    private static Key toKey(ColumnPartition partition) {
+        return new Key(partition.table(), partition.column(), partition.dates().getStart(0));
     }
 }

@@ -1,0 +1,80 @@
+package dev.carpool.hub.execute;
+
+import dev.carpool.core.Checksums;
+import dev.carpool.hub.link.Freshness;
+import dev.carpool.protocol.PartialResult;
+import dev.carpool.protocol.PartialResultReply;
+import dev.carpool.protocol.RunQuery;
+import dev.carpool.transport.codec.ChunkCodec;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.util.Base64;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * The aggregate rows of a {@link PartialResult}. Aggregate rows of different partial results may have the same keys.
+ *
+ * @param chunks empty for a large partial result that has only been announced
+ */
+record PartialResultData(
+        PartialResult partialResult,
+        List<byte[]> chunks,
+        String digest,
+        long byteCount,
+        Freshness freshness,
+        RunQuery.InputProfile profile) {
+    /** A partial result up to this size travels in the stream, so its receiver reserves this much before it knows the size. */
+    static final long MAX_INLINE_BYTES = 64 << 10;
+
+    static PartialResultData create(
+            PartialResult partialResult, List<byte[]> chunks, Freshness freshness, RunQuery.InputProfile profile) {
+        return new PartialResultData(
+                partialResult, chunks, computeDigest(chunks), ChunkCodec.getByteCount(chunks), freshness, profile);
+    }
+
+    /** Returns the aggregate rows of a reply to a request that was sent at {@code sentAtNanos}, or throws its failure. */
+    static PartialResultData fromReply(PartialResult partialResult, PartialResultReply reply, long sentAtNanos) {
+        PartialResultReply.Summary summary = reply.summary();
+        if (summary == null) {
+            throw new Replies.FailureException(Objects.requireNonNull(reply.failure()));
+        }
+        return new PartialResultData(
+                partialResult,
+                reply.chunks(),
+                summary.digest(),
+                summary.byteCount(),
+                Replies.toFreshness(summary.confirmation(), sentAtNanos),
+                summary.profile().add(new RunQuery.InputProfile(0, summary.byteCount(), 0, 0)));
+    }
+
+    PartialResultReply toReply(long receivedAtNanos) {
+        return new PartialResultReply(
+                chunks,
+                new PartialResultReply.Summary(
+                        digest, byteCount, profile, Replies.toConfirmation(freshness, receivedAtNanos)),
+                null);
+    }
+
+    boolean isLarge() {
+        return byteCount > MAX_INLINE_BYTES;
+    }
+
+    PartialResultData toAnnouncement() {
+        return isLarge() ? withChunks(List.of()) : this;
+    }
+
+    PartialResultData withChunks(List<byte[]> newChunks) {
+        return new PartialResultData(partialResult, newChunks, digest, byteCount, freshness, profile);
+    }
+
+    private static String computeDigest(List<byte[]> chunks) {
+        MessageDigest digest = Checksums.createSha256();
+        for (byte[] chunk : chunks) {
+            digest.update(
+                    ByteBuffer.allocate(Integer.BYTES).putInt(chunk.length).array());
+            digest.update(chunk);
+        }
+        return Base64.getEncoder().encodeToString(digest.digest());
+    }
+}

@@ -1,0 +1,104 @@
+package dev.carpool.hub.execute;
+
+import dev.carpool.core.aggregate.AggregateRows;
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.hub.compute.WorkerPool;
+import dev.carpool.protocol.OpenWindow;
+import dev.carpool.protocol.PartialResult;
+import dev.carpool.protocol.RunQuery;
+import dev.carpool.transport.codec.ChunkCodec;
+import dev.carpool.transport.codec.ChunkPartitioner;
+import dev.carpool.transport.codec.ColumnBatch;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * Divides the aggregate rows of a window's partial results into partitions, on the workers.
+ *
+ * @param keyHashFetcher returns the chunks of {@link KeyFilter#encodeHashes} from all hubs that have aggregate rows of a source
+ */
+record PartialResultPartitioner(
+        OpenWindow.Plan plan,
+        WorkerPool workers,
+        WorkerPool.Priority priority,
+        Function<PartialResult.KeySource, CompletableFuture<List<byte[]>>> keyHashFetcher) {
+    /** The aggregate rows of a task whose output is much smaller than its input. With more, its arrays outgrow a core's cache. */
+    private static final int LARGE_TASK_AGGREGATE_ROWS = 500_000;
+
+    /** Returns all partitions that differ from the given one only in their index. */
+    CompletableFuture<List<PartialResultData>> partitionAggregateRows(
+            PartialResultData whole, PartialResult.Partition partition) {
+        List<SqlType> types = AggregateRows.getTypes(plan.fragments()
+                .get(whole.partialResult().fragmentIndex())
+                .slice()
+                .definition());
+        CompletableFuture<List<List<List<byte[]>>>> results = switch (partition.format()) {
+            case AGGREGATE_ROWS -> partitionRows(whole, partition);
+            case DISTINCT_VALUES ->
+                runTasks(
+                        whole,
+                        partition,
+                        LARGE_TASK_AGGREGATE_ROWS,
+                        chunks -> DistinctPartitioner.partitionChunks(chunks, types, partition));
+            case KEY_HASHES ->
+                runTasks(
+                        whole,
+                        partition,
+                        Integer.MAX_VALUE,
+                        chunks -> List.of(List.of(KeyFilter.encodeHashes(chunks, partition.keyIndexes()))));
+        };
+        return results.thenApply(groups -> IntStream.range(0, partition.count())
+                .mapToObj(index -> collectPartition(whole, partition.withIndex(index), groups))
+                .toList());
+    }
+
+    private CompletableFuture<List<List<List<byte[]>>>> partitionRows(
+            PartialResultData whole, PartialResult.Partition partition) {
+        Function<List<ColumnBatch>, List<List<byte[]>>> partitioner = batches -> ChunkPartitioner.partitionBatches(
+                batches, partition.keyIndexes(), partition.readIndexes(), partition.count());
+        PartialResult.KeySource source = partition.filter();
+        if (source == null) {
+            return runTasks(whole, partition, 0, chunks -> partitioner.apply(ChunkCodec.decodeAll(chunks)));
+        }
+        return keyHashFetcher
+                .apply(source)
+                .thenCompose(hashes -> submitTask(0, () -> new KeyFilter(hashes, partition.keyIndexes())))
+                .thenCompose(filter -> runTasks(
+                        whole,
+                        partition,
+                        LARGE_TASK_AGGREGATE_ROWS,
+                        chunks -> partitioner.apply(chunks.stream()
+                                .map(chunk -> filter.filterRows(ChunkCodec.decode(chunk)))
+                                .toList())));
+    }
+
+    private <T> CompletableFuture<List<T>> runTasks(
+            PartialResultData whole,
+            PartialResult.Partition partition,
+            int minAggregateRowCount,
+            Function<List<byte[]>, T> work) {
+        return Replies.collectAll(
+                ChunkPartitioner.groupChunks(whole.chunks(), partition.count(), minAggregateRowCount).stream()
+                        .map(chunks -> submitTask(whole.profile().aggregateRowCount(), () -> work.apply(chunks)))
+                        .toList());
+    }
+
+    private <T> CompletableFuture<T> submitTask(long inputRowCount, Supplier<T> work) {
+        return WorkerPool.callWithPriority(priority, () -> workers.submit(inputRowCount, work));
+    }
+
+    private static PartialResultData collectPartition(
+            PartialResultData whole, PartialResult.Partition partition, List<List<List<byte[]>>> groups) {
+        List<byte[]> chunks = groups.stream()
+                .flatMap(group -> group.get(partition.index()).stream())
+                .toList();
+        return PartialResultData.create(
+                whole.partialResult().withPartition(partition),
+                chunks,
+                whole.freshness(),
+                new RunQuery.InputProfile(ChunkCodec.getRowCount(chunks), 0, 0, 0));
+    }
+}

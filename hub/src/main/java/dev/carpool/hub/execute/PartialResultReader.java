@@ -1,0 +1,186 @@
+package dev.carpool.hub.execute;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.Slice;
+import dev.carpool.core.query.WindowPlan.FragmentPlan;
+import dev.carpool.hub.compute.WorkerPool;
+import dev.carpool.hub.store.AggregateStore;
+import dev.carpool.protocol.Failure;
+import dev.carpool.protocol.OpenWindow;
+import dev.carpool.protocol.PartialResult;
+import dev.carpool.protocol.RunQuery;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Computes a window's partial results from this hub's store, on whose shared aggregates it holds the leases. It is
+ * thread-safe.
+ */
+final class PartialResultReader {
+    private static final Logger LOG = LoggerFactory.getLogger(PartialResultReader.class);
+
+    /** Converts the planner's estimate of a transfer to the aggregate rows that the hub must merge. */
+    private static final int TRANSFER_BYTES_PER_AGGREGATE_ROW = 4;
+
+    private final OpenWindow window;
+    private final OpenWindow.Plan plan;
+    private final HubWindow.Services services;
+    private final PartialResultCache cache;
+
+    private final PartialResultPartitioner partitioner;
+    private final TransferAccounting transferAccounting;
+    private final long arrivalNanos = System.nanoTime();
+
+    @GuardedBy("this")
+    private final Map<Integer, AggregateStore.SharedAggregateLease> leases = new HashMap<>();
+
+    @GuardedBy("this")
+    private final BitSet releasedSharedAggregates = new BitSet();
+
+    PartialResultReader(
+            OpenWindow window,
+            OpenWindow.Plan plan,
+            HubWindow.Services services,
+            PartialResultCache cache,
+            Function<PartialResult.KeySource, CompletableFuture<List<byte[]>>> keyHashFetcher) {
+        this.window = window;
+        this.plan = plan;
+        this.services = services;
+        this.cache = cache;
+        transferAccounting = new TransferAccounting(plan);
+        partitioner =
+                new PartialResultPartitioner(plan, services.resources().workers(), getPriority(0), keyHashFetcher);
+        acquireLeases(window.siteAssignment().getOrDefault(services.hubName(), IntRanges.EMPTY));
+    }
+
+    WorkerPool.Priority getPriority(long baseRowCount) {
+        return new WorkerPool.Priority(!window.isBurst(), arrivalNanos, baseRowCount);
+    }
+
+    CompletableFuture<PartialResultData> readPartialResult(PartialResult partialResult) {
+        PartialResult.Partition partition = partialResult.partition();
+        if (partition == null) {
+            return cache.getAggregateRows(
+                            partialResult, () -> evaluateFragment(partialResult).thenApply(List::of))
+                    .thenApply(List::getFirst);
+        }
+        // The aggregate rows are divided once, and all partitions are cached under the first.
+        PartialResult first = partialResult.withPartition(partition.withIndex(0));
+        return cache.getAggregateRows(
+                        first,
+                        () -> readPartialResult(partialResult.withPartition(null))
+                                .thenCompose(whole -> partitioner.partitionAggregateRows(whole, partition)))
+                .thenApply(partitions -> partitions.get(partition.index()));
+    }
+
+    /** Returns the bytes that crossed site links for each released shared aggregate. */
+    Map<Integer, Long> releaseSharedAggregates(Collection<Integer> sharedAggregateIndexes) {
+        Map<Integer, AggregateStore.SharedAggregateLease> released = new HashMap<>();
+        synchronized (this) {
+            for (int index : sharedAggregateIndexes) {
+                releasedSharedAggregates.set(index);
+                Optional.ofNullable(leases.remove(index)).ifPresent(lease -> released.put(index, lease));
+            }
+        }
+        Map<Integer, Long> transferredBytes = new HashMap<>();
+        released.forEach((index, lease) -> {
+            transferredBytes.put(index, lease.getTransferredBytes());
+            lease.close();
+        });
+        return transferredBytes;
+    }
+
+    /**
+     * Leases the shared aggregates that are read at some sites, unless they have a lease or are released. A lease knows
+     * the fragments of all sites, so after a failover it requests the same shared transfers as the failed hub, which
+     * the sites have spooled.
+     */
+    private synchronized void acquireLeases(IntRanges sites) {
+        Map<Integer, List<Slice>> slicesBySharedAggregate = new TreeMap<>();
+        for (FragmentPlan fragment : plan.fragments()) {
+            int index = fragment.sharedAggregateIndex();
+            if (!leases.containsKey(index) && !releasedSharedAggregates.get(index)) {
+                slicesBySharedAggregate
+                        .computeIfAbsent(index, _ -> new ArrayList<>())
+                        .add(fragment.slice());
+            }
+        }
+        slicesBySharedAggregate
+                .values()
+                .removeIf(slices ->
+                        slices.stream().noneMatch(slice -> slice.sites().intersects(sites)));
+        List<AggregateStore.SharedAggregateDemand> demands = new ArrayList<>();
+        slicesBySharedAggregate.forEach((index, slices) -> demands.add(new AggregateStore.SharedAggregateDemand(
+                plan.sharedAggregates().get(index), slices, siteId -> transferAccounting.getQueryIds(index, siteId))));
+        Iterator<AggregateStore.SharedAggregateLease> acquired =
+                services.store().acquire(demands, window.version()).iterator();
+        for (int index : slicesBySharedAggregate.keySet()) {
+            leases.put(index, acquired.next());
+        }
+    }
+
+    /** A shared aggregate has no lease yet if this hub reads it only at sites that it has taken over. */
+    private synchronized AggregateStore.SharedAggregateLease getLease(int sharedAggregateIndex, IntRanges sites) {
+        if (releasedSharedAggregates.get(sharedAggregateIndex)) {
+            throw Replies.createReleasedError();
+        }
+        if (!leases.containsKey(sharedAggregateIndex)) {
+            acquireLeases(sites);
+        }
+        return Objects.requireNonNull(leases.get(sharedAggregateIndex));
+    }
+
+    private CompletableFuture<PartialResultData> evaluateFragment(PartialResult partialResult) {
+        FragmentPlan fragment = plan.fragments().get(partialResult.fragmentIndex());
+
+        AggregateStore.SharedAggregateLease lease = getLease(fragment.sharedAggregateIndex(), partialResult.sites());
+        return WorkerPool.callWithPriority(
+                        getPriority(fragment.unsharedBytesPerSite()
+                                / TRANSFER_BYTES_PER_AGGREGATE_ROW
+                                * partialResult.sites().getSize()),
+                        () -> lease.read(fragment.withSlice(restrictSites(fragment.slice(), partialResult.sites()))))
+                .handle((aggregateRows, error) -> {
+                    if (error != null) {
+                        throw toSharedError(error, partialResult.fragmentIndex());
+                    }
+
+                    long siteLinkBytes = lease.getTransferredBytes();
+                    return PartialResultData.create(
+                            partialResult,
+                            aggregateRows.chunks(),
+                            aggregateRows.freshness(),
+                            new RunQuery.InputProfile(
+                                    aggregateRows.aggregateRowCount(),
+                                    0,
+                                    siteLinkBytes,
+                                    lease.getChargedBytes(partialResult.sites())));
+                });
+    }
+
+    private static CarpoolException toSharedError(Throwable error, int fragmentIndex) {
+        Failure cause = Replies.toFailure(error);
+        Failure reported = cause.withFragmentIndex(fragmentIndex);
+        if (!reported.message().equals(cause.message())) {
+            LOG.info("A shared transfer failed: fragment_index={}, cause={}", fragmentIndex, cause.message());
+        }
+        return new Replies.FailureException(reported);
+    }
+
+    private static Slice restrictSites(Slice slice, IntRanges sites) {
+        return new Slice(slice.definition(), slice.sites().intersect(sites), slice.dates());
+    }
+}

@@ -1,0 +1,254 @@
+package dev.carpool.hub.store;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.ColumnDemand;
+import dev.carpool.core.aggregate.Slice;
+import dev.carpool.core.catalog.ColumnSchema;
+import dev.carpool.core.query.WindowPlan.FragmentPlan;
+import dev.carpool.core.query.WindowPlan.SharedAggregate;
+import dev.carpool.hub.compute.FragmentEvaluator;
+import dev.carpool.hub.compute.FragmentEvaluator.AggregateRowInput;
+import dev.carpool.hub.compute.FragmentEvaluator.RowInput;
+import dev.carpool.hub.link.Freshness;
+import dev.carpool.hub.link.ReferenceStore.ReferenceSnapshot;
+import dev.carpool.hub.link.SitesUnavailableException;
+import dev.carpool.hub.store.AggregateStore.FragmentAggregateRows;
+import dev.carpool.hub.store.AggregateStore.SharedAggregateDemand;
+import dev.carpool.hub.store.ReadGroups.SharedAggregateReads;
+import dev.carpool.hub.store.SiteReader.SiteInput;
+import dev.carpool.storage.EvaluationErrors;
+import dev.carpool.transport.codec.ChunkCodec;
+import io.micrometer.core.instrument.Metrics;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads the fragments of one shared aggregate at one version. Each read waits only for its own sites and dates. */
+final class SharedAggregateReader implements AggregateStore.SharedAggregateLease {
+    private static final Logger LOG = LoggerFactory.getLogger(SharedAggregateReader.class);
+
+    /** Each attempt drops the damaged segments that it meets, which may not be all of them. */
+    private static final int MAX_CORRUPTION_RETRIES = 3;
+
+    private final StoreServices services;
+    private final SiteRegistry sites;
+    private final AggregateDefinition sharedAggregate;
+    private final Slice sharedAggregateSlice;
+    private final ReadContext context;
+    private final SiteReader siteReader;
+    private final SharedAggregateReads sharedAggregateReads;
+
+    /** The sites that count as unavailable whether or not they are connected. */
+    private final IntRanges deferredSites;
+
+    SharedAggregateReader(
+            StoreServices services,
+            SiteRegistry sites,
+            SharedAggregateDemand demand,
+            long version,
+            SharedAggregateReads sharedAggregateReads,
+            IntRanges deferredSites) {
+        this.sharedAggregateReads = sharedAggregateReads;
+        this.deferredSites = deferredSites;
+        this.services = services;
+        this.sites = sites;
+        this.sharedAggregateSlice = demand.sharedAggregate().slice();
+        this.sharedAggregate = sharedAggregateSlice.definition();
+        this.context = new ReadContext(version, demand.queryIdsBySite());
+        this.siteReader = new SiteReader(services, demand, context, sharedAggregateReads, true);
+    }
+
+    @Override
+    public CompletableFuture<FragmentAggregateRows> read(FragmentPlan fragment) {
+        if (fragment.slice().sites().intersects(deferredSites)) {
+            return CompletableFuture.failedFuture(
+                    new SitesUnavailableException(fragment.slice().sites().intersect(deferredSites), 0));
+        }
+        return StoreServices.startTask(() -> {
+            for (int attempt = 0; ; attempt++) {
+                try {
+                    return readWithFallback(fragment);
+                } catch (CancellationException e) {
+                    throw context.createClosedException();
+                } catch (CarpoolException e) {
+                    if (e.getCode() != ErrorCode.DATA_CORRUPTED || attempt == MAX_CORRUPTION_RETRIES) {
+                        throw e;
+                    }
+                    fragment.slice().sites().stream()
+                            .forEach(siteId ->
+                                    sites.getSite(siteId).maintenance().dropDamagedData());
+                }
+            }
+        });
+    }
+
+    @Override
+    public long getTransferredBytes() {
+        return context.getTransferredBytes();
+    }
+
+    @Override
+    public long getChargedBytes(IntRanges siteIds) {
+        return context.getChargedBytes(siteIds);
+    }
+
+    @Override
+    public void close() {
+        context.close();
+    }
+
+    /**
+     * A shared aggregate may fail because of what only its other fragments need. The fragment is then its own shared
+     * aggregate.
+     */
+    private FragmentAggregateRows readWithFallback(FragmentPlan fragment) {
+        try {
+            return readAggregateRows(fragment, sharedAggregate, siteReader);
+        } catch (CarpoolException e) {
+            Slice slice = fragment.slice();
+            boolean isIsolated = EvaluationErrors.dependsOnInput(e);
+            // A diff can overflow where the aggregate rows do not, but a size limit would only be reached again.
+            if (isIsolated
+                    ? e.getCode() == ErrorCode.PROGRAM_LIMIT_EXCEEDED && slice.equals(sharedAggregateSlice)
+                    : !mayLackOtherColumn(slice, e)) {
+                throw e;
+            }
+            LOG.debug("A fragment is read without its cover: {}", e.getMessage());
+            SharedAggregate ownSharedAggregate = new SharedAggregate(
+                    slice,
+                    List.of(),
+                    fragment.unsharedBytesPerSite() * slice.sites().getSize());
+            return readAggregateRows(
+                    fragment,
+                    slice.definition(),
+                    new SiteReader(
+                            services,
+                            new SharedAggregateDemand(ownSharedAggregate, List.of(slice)),
+                            context,
+                            sharedAggregateReads,
+                            !isIsolated));
+        }
+    }
+
+    /** A site may lack a column, or still be reading it. */
+    private boolean mayLackOtherColumn(Slice slice, CarpoolException error) {
+        return error.getCode() == ErrorCode.UNDEFINED_COLUMN
+                ? readsOtherColumn(slice, _ -> true)
+                : error instanceof SitesUnavailableException unavailable
+                        && services.gateway().getConnectedSites().containsAll(unavailable.getSites())
+                        && readsOtherColumn(slice, column -> column.addedVersion() > 0);
+    }
+
+    /** Returns whether the shared aggregate reads a matching column that the slice does not. */
+    private boolean readsOtherColumn(Slice slice, Predicate<ColumnSchema> filter) {
+        Map<String, Set<String>> ownColumns = slice.definition().getReadColumns();
+        return sharedAggregate.getReadColumns().entrySet().stream()
+                .anyMatch(entry -> entry.getValue().stream()
+                        .filter(name -> !ownColumns
+                                .getOrDefault(entry.getKey(), Set.of())
+                                .contains(name))
+                        .map(services.catalog().getTable(entry.getKey())::getColumn)
+                        .anyMatch(filter));
+    }
+
+    private FragmentAggregateRows readAggregateRows(
+            FragmentPlan fragment, AggregateDefinition readSharedAggregate, SiteReader reader) {
+        Slice slice = fragment.slice();
+        CompletableFuture<ReferenceSnapshot> referenceRequest = slice.definition().getReadColumns().keySet().stream()
+                        .anyMatch(table -> services.catalog().getTable(table).isReference())
+                ? services.references().open(context.version())
+                : null;
+        IntRanges connectedSites = services.gateway().getConnectedSites();
+        List<SiteInput> inputs = readSites(reader, slice, connectedSites);
+        ReferenceSnapshot references = referenceRequest == null ? null : context.await(referenceRequest);
+        if (references != null) {
+            references.checkReadable(slice.definition().getReadColumns());
+        }
+        List<RowInput> rows =
+                inputs.stream().flatMap(input -> input.rows().stream()).toList();
+        List<AggregateRowInput> aggregateRows =
+                inputs.stream().flatMap(input -> input.aggregateRows().stream()).toList();
+        List<byte[]> chunks = services.evaluator()
+                .evaluate(
+                        new FragmentEvaluator.Request(
+                                slice.definition(), rows, readSharedAggregate, aggregateRows, references),
+                        context::isClosed);
+        String source = inputs.stream().anyMatch(SiteInput::neededSite)
+                ? "site"
+                : aggregateRows.isEmpty() ? "columns" : "aggregate";
+        Metrics.counter("carpool.store.reads", "source", source).increment(fragment.queryCount());
+        recordSavings(fragment, ChunkCodec.getByteCount(chunks));
+        Freshness freshness = Stream.concat(
+                        inputs.stream().map(SiteInput::freshness),
+                        Stream.ofNullable(references).map(ReferenceSnapshot::getFreshness))
+                .reduce(Freshness::merge)
+                .orElseThrow();
+        return new FragmentAggregateRows(
+                chunks,
+                ChunkCodec.getRowCount(chunks),
+                freshness.addUnreachableSites(slice.sites().subtract(connectedSites)));
+    }
+
+    private List<SiteInput> readSites(SiteReader reader, Slice slice, IntRanges connectedSites) {
+        ColumnDemand demand = ColumnDemand.of(slice.definition(), services.catalog());
+        Map<Integer, CompletableFuture<SiteInput>> requests = new LinkedHashMap<>();
+        slice.sites().stream()
+                .forEach(siteId -> requests.put(
+                        siteId,
+                        reader.readSite(
+                                sites.getSite(siteId), demand, slice.dates(), connectedSites.contains(siteId))));
+        List<SiteInput> inputs = new ArrayList<>();
+        List<SiteStore> unreachableSites = new ArrayList<>();
+        requests.forEach((siteId, request) -> {
+            try {
+                inputs.add(context.await(request));
+            } catch (CarpoolException e) {
+                if (e.getCode() != ErrorCode.CONNECTION_FAILURE || e instanceof SitesUnavailableException) {
+                    throw e;
+                }
+                unreachableSites.add(sites.getSite(siteId).store());
+            }
+        });
+        if (!unreachableSites.isEmpty()) {
+            throw new SitesUnavailableException(
+                    IntRanges.from(unreachableSites.stream().mapToInt(site -> site.siteId)),
+                    findReadableVersion(reader, unreachableSites, demand, slice.dates()));
+        }
+        return inputs;
+    }
+
+    /** An unreachable site cannot replace a damaged segment, so only verified segments make a version readable. */
+    private long findReadableVersion(
+            SiteReader reader, List<SiteStore> unreachableSites, ColumnDemand demand, IntRanges dates) {
+        LongSupplier findVersion = () -> reader.findReadableVersion(
+                unreachableSites.stream().map(SiteStore::getState).toList(), demand, dates);
+        if (findVersion.getAsLong() == 0) {
+            return 0;
+        }
+        unreachableSites.forEach(
+                site -> sites.getSite(site.siteId).maintenance().verifyChecksums());
+        return findVersion.getAsLong();
+    }
+
+    /** No site's part of a fragment is larger than the whole, which bounds the error of the planner's estimate. */
+    private void recordSavings(FragmentPlan fragment, long resultBytes) {
+        long siteBytes = Math.min(fragment.unsharedBytesPerSite(), resultBytes + Materializer.REQUEST_BYTES);
+        fragment.slice().sites().stream()
+                .forEach(siteId -> sites.getSite(siteId)
+                        .store()
+                        .policy
+                        .recordSavings(context.computeSavings(siteId, siteBytes, fragment.queryCount())));
+    }
+}

@@ -1,0 +1,118 @@
+package dev.carpool.site.scan;
+
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.AggregateRows;
+import dev.carpool.core.aggregate.Measure.Kind;
+import dev.carpool.core.expression.Expression.Column;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Combines SELECTs of one definition's aggregate rows, key by key. Each result has the columns of {@link AggregateRows}. */
+final class AggregateRowAlgebra {
+    private final AggregateDefinition definition;
+    private final List<Column> keys;
+    private final List<Value> values = new ArrayList<>();
+
+    /** The row count or a measure. */
+    private record Value(Column column, Kind kind) {
+        boolean isExtremum() {
+            return kind == Kind.MIN || kind == Kind.MAX;
+        }
+
+        /** Returns the value in one operand's aggregate row, or that of an empty group. */
+        String getSql(int operand) {
+            String sql = "min(CASE WHEN operand = %d THEN c.%s END)".formatted(operand, column.name());
+            return isExtremum() ? sql : "coalesce(" + sql + ", 0)";
+        }
+
+        /** Returns the comparison by which an added extremum replaces a removed one. An equal one may differ in text. */
+        String getReplacementOperator() {
+            return (kind == Kind.MIN ? "<" : ">") + (column.type().hasDistinctEqualValues() ? "" : "=");
+        }
+
+        String getIdentitySql(int operand) {
+            return column.type().toIdentitySql(getSql(operand));
+        }
+    }
+
+    AggregateRowAlgebra(AggregateDefinition definition) {
+        this.definition = definition;
+        keys = IntStream.range(0, definition.keys().size())
+                .mapToObj(index -> AggregateRows.getKeyColumn(definition, index))
+                .toList();
+        values.add(new Value(AggregateRows.ROW_COUNT, Kind.COUNT));
+        for (int index = 0; index < definition.measures().size(); index++) {
+            values.add(new Value(
+                    AggregateRows.getMeasureColumn(definition, index),
+                    definition.measures().get(index).kind()));
+        }
+    }
+
+    /**
+     * Returns the aggregate rows that differ: signed differences if the definition is additive, and otherwise the new
+     * aggregate rows.
+     */
+    String getDiffSql(String oldSql, String newSql) {
+        return combineOperands(
+                List.of(oldSql, newSql),
+                value -> definition.isAdditive() ? value.getSql(1) + " - " + value.getSql(0) : value.getSql(1),
+                values.stream()
+                        .map(value -> value.getIdentitySql(0) + " IS DISTINCT FROM " + value.getIdentitySql(1))
+                        .collect(Collectors.joining(" OR ")));
+    }
+
+    /**
+     * Returns the aggregate rows that result from replacing some rows. It is right only if {@link #findLostExtremaSql} has no
+     * rows.
+     *
+     * @param operands the aggregate rows of: all old rows; the removed rows; the added rows; and, if there is a distinct count,
+     *     the old and the new rows that have the counted values of a removed or added row
+     */
+    String getUpdatedAggregateRowsSql(List<String> operands) {
+        Function<Value, String> updatedSql = value -> switch (value.kind()) {
+            case SUM, COUNT -> "%s - %s + %s".formatted(value.getSql(0), value.getSql(1), value.getSql(2));
+            case COUNT_DISTINCT -> "%s - %s + %s".formatted(value.getSql(0), value.getSql(3), value.getSql(4));
+            case MIN -> "least(%s, %s)".formatted(value.getSql(0), value.getSql(2));
+            case MAX -> "greatest(%s, %s)".formatted(value.getSql(0), value.getSql(2));
+        };
+        return combineOperands(operands, updatedSql, updatedSql.apply(values.getFirst()) + " > 0");
+    }
+
+    /** Returns the aggregate rows in which a removed row held a minimum or a maximum that no added row reaches. */
+    Optional<String> findLostExtremaSql(String oldSql, String removedSql, String addedSql) {
+        String conditionSql = values.stream()
+                .filter(Value::isExtremum)
+                .map(value -> "(%1$s = %2$s AND (%3$s %4$s %1$s) IS NOT TRUE)"
+                        .formatted(value.getSql(0), value.getSql(1), value.getSql(2), value.getReplacementOperator()))
+                .collect(Collectors.joining(" OR "));
+        return conditionSql.isEmpty()
+                ? Optional.empty()
+                : Optional.of(
+                        combineOperands(List.of(oldSql, removedSql, addedSql), value -> value.getSql(0), conditionSql));
+    }
+
+    private String combineOperands(List<String> operands, Function<Value, String> valueSql, String havingSql) {
+        Stream<String> outputs = values.stream()
+                .map(value -> "CAST(%s AS %s) AS %s"
+                        .formatted(
+                                valueSql.apply(value),
+                                value.column().type().getDuckDbType(),
+                                value.column().name()));
+        return "SELECT %s FROM (%s) AS c GROUP BY (%s) HAVING %s"
+                .formatted(
+                        Stream.concat(keys.stream().map(Column::name), outputs).collect(Collectors.joining(", ")),
+                        IntStream.range(0, operands.size())
+                                .mapToObj(index ->
+                                        "SELECT *, %d AS operand FROM (%s)".formatted(index, operands.get(index)))
+                                .collect(Collectors.joining(" UNION ALL ")),
+                        keys.stream()
+                                .map(key -> key.type().toGroupingSql(key.name()))
+                                .collect(Collectors.joining(", ")),
+                        havingSql);
+    }
+}
