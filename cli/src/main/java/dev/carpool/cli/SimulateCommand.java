@@ -3,7 +3,7 @@ package dev.carpool.cli;
 import dev.carpool.bench.planning.PlanningSimulation;
 import dev.carpool.bench.planning.SimulatedChain;
 import dev.carpool.bench.workload.TraceQuery;
-import dev.carpool.core.config.ClusterSettings;
+import dev.carpool.core.config.PlannerSettings;
 import dev.carpool.core.config.Settings;
 import dev.carpool.planner.share.Mechanism;
 import java.io.IOException;
@@ -61,7 +61,7 @@ final class SimulateCommand implements Callable<Integer> {
             for (String mode : sharingModes) {
                 for (long budgetMs : budgetsMs) {
                     PlanningSimulation.Report report = createSimulation(chain, trace, budgetMs)
-                            .run(new Settings(Map.of("sharing", mode)).get(ClusterSettings.SHARING), mechanisms);
+                            .run(new Settings(Map.of("sharing", mode)).get(PlannerSettings.SHARING), mechanisms);
                     System.out.printf(
                             "sharing=%s budget_ms=%d: slowest window %d ms (compile %d, plan %d); %d transfers; estimated kB %d, by hour %s%n",
                             mode,

@@ -5,7 +5,8 @@ import dev.carpool.core.ComponentStack;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Node;
 import dev.carpool.core.catalog.LiveCatalog;
-import dev.carpool.core.config.ClusterSettings;
+import dev.carpool.core.config.HubComputeSettings;
+import dev.carpool.core.config.HubStoreSettings;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
@@ -84,7 +85,7 @@ public final class HubNode implements Node {
         Routes routes = new Routes().addMetrics();
         ProcessFile processFile = components.push(ProcessFile.open());
         Settings settings = config.settings();
-        long threadCount = settings.get(ClusterSettings.HUB_THREADS);
+        long threadCount = settings.get(HubComputeSettings.HUB_THREADS);
         DatabaseMemory databaseMemory = DatabaseMemory.from(settings);
         Database database = openDatabase(
                 1, databaseMemory.serialMib(), config.dataDirectory().resolve("spill"));
@@ -102,7 +103,7 @@ public final class HubNode implements Node {
         ObservedSiteGateway gateway = new ObservedSiteGateway(links.getGateway());
         ReferenceStore references = gateway.observeReferences(links.getReferenceStore());
 
-        WorkerPool workers = components.push(new WorkerPool(settings.get(ClusterSettings.RETENTION_WORKER_COUNT)));
+        WorkerPool workers = components.push(new WorkerPool(settings.get(HubStoreSettings.RETENTION_WORKER_COUNT)));
         FragmentEvaluator evaluator =
                 components.push(new FragmentEvaluator(config.catalog(), database, workers, memory, settings));
         HubStore store = components.push(HubStore.start(

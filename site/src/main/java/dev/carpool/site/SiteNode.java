@@ -4,9 +4,10 @@ import dev.carpool.core.ComponentStack;
 import dev.carpool.core.Node;
 import dev.carpool.core.SourceHealth;
 import dev.carpool.core.catalog.LiveCatalog;
-import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.Settings;
+import dev.carpool.core.config.SiteSettings;
+import dev.carpool.core.config.SourceSettings;
 import dev.carpool.site.postgres.PostgresSource;
 import dev.carpool.site.source.EmbeddedSource;
 import dev.carpool.site.source.SchemaStatus;
@@ -95,7 +96,7 @@ public final class SiteNode implements Node {
                 .formatted(Math.max(64, config.dataDirectory().toFile().getUsableSpace() >> 21)));
         database.run(PostgresFunctions::install);
         SiteSource source = components.push(config.settings()
-                .findQualified(ClusterSettings.SOURCE, config.siteId())
+                .findQualified(SourceSettings.SOURCE, config.siteId())
                 .<SiteSource>map(url -> PostgresSource.start(config, settingWriter, database, url))
                 .orElseGet(() -> EmbeddedSource.open(config, database)));
         VersionedStore store = source.getStore();
@@ -155,8 +156,8 @@ public final class SiteNode implements Node {
 
         return new Database.Options(
                 config.dataDirectory().resolve("site.duckdb"),
-                settings.get(ClusterSettings.SITE_THREAD_COUNT),
-                settings.get(ClusterSettings.SITE_MEMORY_LIMIT_MIB),
+                settings.get(SiteSettings.SITE_THREAD_COUNT),
+                settings.get(SiteSettings.SITE_MEMORY_LIMIT_MIB),
                 config.dataDirectory().resolve("spill"));
     }
 

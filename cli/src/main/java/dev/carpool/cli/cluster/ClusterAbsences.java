@@ -2,9 +2,9 @@ package dev.carpool.cli.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.carpool.core.config.AbsentTables;
-import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.Settings;
 import dev.carpool.core.config.SiteLink;
+import dev.carpool.core.config.SourceSettings;
 import dev.carpool.site.postgres.PostgresSource.AbsenceDeclaration;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -51,7 +51,7 @@ public final class ClusterAbsences {
                     names.add(name.asText());
                     valuesBySiteId.put(siteId, String.join(",", names));
                 }
-                if (settings.findQualified(ClusterSettings.SOURCE, siteId).isPresent()
+                if (settings.findQualified(SourceSettings.SOURCE, siteId).isPresent()
                         && (!site.path("connected").asBoolean() || site.hasNonNull("stall_cause"))) {
                     output.accept("Pending: site %d is disconnected or stalled, so its absences may be unknown"
                             .formatted(siteId));

@@ -6,10 +6,10 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.TableSchema;
-import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.Privileges;
 import dev.carpool.core.config.Role;
 import dev.carpool.core.config.Settings;
+import dev.carpool.core.config.SourceSettings;
 import dev.carpool.core.config.User.UserRole;
 import dev.carpool.gateway.session.Session;
 import java.io.IOException;
@@ -173,7 +173,7 @@ public record ClusterSpec(
                 "Setting " + String.join(", ", unknownKeys)
                         + " does not exist; docs/configuration.md lists the settings");
         parsed.checkValues();
-        for (String siteId : parsed.getQualifiers(ClusterSettings.SOURCE)) {
+        for (String siteId : parsed.getQualifiers(SourceSettings.SOURCE)) {
             require(
                     sites.stream().anyMatch(site -> siteId.equals(Integer.toString(site.siteId()))),
                     "Setting source.%s does not name a site of the cluster".formatted(siteId));

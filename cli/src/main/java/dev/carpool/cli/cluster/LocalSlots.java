@@ -1,6 +1,6 @@
 package dev.carpool.cli.cluster;
 
-import dev.carpool.core.config.ClusterSettings;
+import dev.carpool.core.config.SourceSettings;
 import dev.carpool.site.postgres.SourceSlot;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -21,7 +21,7 @@ final class LocalSlots {
             if (siteId != null) {
                 NodeFile.read(directory.getNodeFile(node.name()))
                         .settings()
-                        .findQualified(ClusterSettings.SOURCE, siteId)
+                        .findQualified(SourceSettings.SOURCE, siteId)
                         .ifPresent(url -> slots.add(new SourceSlot(url, siteId)));
             }
         }

@@ -6,9 +6,9 @@ import dev.carpool.cli.wan.LinkProfile;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.config.AbsentTables;
-import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.Settings;
 import dev.carpool.core.config.SiteLink;
+import dev.carpool.core.config.SourceSettings;
 import dev.carpool.storage.schema.SchemaParser;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -119,15 +119,15 @@ final class LocalSpecBuilder {
         boolean declaresSiteColumns = declared.tables().stream()
                 .filter(table -> !isReferenceByName.getOrDefault(table.name(), true))
                 .allMatch(hasSiteColumn);
-        SortedSet<String> referenceTables = new TreeSet<>(settings.get(ClusterSettings.REFERENCE_TABLES));
-        List<String> sourceSiteIds = settings.getQualifiers(ClusterSettings.SOURCE);
+        SortedSet<String> referenceTables = new TreeSet<>(settings.get(SourceSettings.REFERENCE_TABLES));
+        List<String> sourceSiteIds = settings.getQualifiers(SourceSettings.SOURCE);
         boolean hasReferenceSource = sourceSiteIds.contains(Integer.toString(SiteLink.REFERENCE_SITE_ID));
         boolean hasOtherSource = sourceSiteIds.size() > (hasReferenceSource ? 1 : 0);
         for (TableSchema table : declared.tables()) {
             String name = table.name();
             boolean isInferred = !isReferenceByName.containsKey(name)
                     && !referenceTables.contains(name)
-                    && !settings.getQualifiers(ClusterSettings.SITE_COLUMN).contains(name)
+                    && !settings.getQualifiers(SourceSettings.SITE_COLUMN).contains(name)
                     && declaresSiteColumns
                     && !hasSiteColumn.test(table);
             ClusterSpec.require(
@@ -237,7 +237,7 @@ final class LocalSpecBuilder {
         if (directory != null) {
             tables.addAll(findTableFiles(directory, parseTableNames(options)));
         }
-        tables.addAll(new Settings(options.settings()).get(ClusterSettings.REFERENCE_TABLES));
+        tables.addAll(new Settings(options.settings()).get(SourceSettings.REFERENCE_TABLES));
         if (tables.isEmpty()) {
             tables.addAll(inferReferenceTables(options, importDirectories.values()));
             if (!tables.isEmpty()) {
@@ -256,7 +256,7 @@ final class LocalSpecBuilder {
     private static List<String> inferReferenceTables(LocalClusterOptions options, Collection<Path> importDirectories)
             throws IOException {
         Settings settings = new Settings(options.settings());
-        boolean hasReferenceSource = settings.findQualified(ClusterSettings.SOURCE, SiteLink.REFERENCE_SITE_ID)
+        boolean hasReferenceSource = settings.findQualified(SourceSettings.SOURCE, SiteLink.REFERENCE_SITE_ID)
                 .isPresent();
         if (!hasReferenceSource && options.settings().keySet().stream().anyMatch(SOURCE_SETTING.asMatchPredicate())) {
             // The table's rows may be in the sites' databases, which need no site column.

@@ -1,8 +1,8 @@
 package dev.carpool.coordinator.audit;
 
 import dev.carpool.coordinator.CoordinatorPeers;
-import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.NodeConfig;
+import dev.carpool.core.config.QueryLogSettings;
 import dev.carpool.transport.rpc.MethodId;
 import java.io.IOException;
 import java.util.HashMap;
@@ -39,7 +39,7 @@ public final class AuditLog implements AutoCloseable {
         nodeName = config.name();
         records = new RecordLog(
                 "audit",
-                config.settings().get(ClusterSettings.AUDIT_MAX_MIB),
+                config.settings().get(QueryLogSettings.AUDIT_MAX_MIB),
                 MethodId.SEARCH_AUDIT,
                 true,
                 config,

@@ -9,8 +9,8 @@ import dev.carpool.coordinator.log.Submission;
 import dev.carpool.coordinator.schedule.QueryScheduler;
 import dev.carpool.core.Json;
 import dev.carpool.core.SqlText;
-import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.NodeConfig;
+import dev.carpool.core.config.QueryLogSettings;
 import dev.carpool.transport.rpc.MethodId;
 import java.io.IOException;
 import java.time.Duration;
@@ -58,7 +58,7 @@ public final class QueryHistory implements QueryLog.OutcomeListener, AutoCloseab
     public QueryHistory(NodeConfig config, CoordinatorPeers peers) {
         records = new RecordLog(
                 "history",
-                config.settings().get(ClusterSettings.HISTORY_MAX_MIB),
+                config.settings().get(QueryLogSettings.HISTORY_MAX_MIB),
                 MethodId.SEARCH_HISTORY,
                 false,
                 config,

@@ -6,8 +6,8 @@ import dev.carpool.coordinator.log.QueryRecord;
 import dev.carpool.coordinator.log.Submission;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.Json;
-import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.NodeConfig;
+import dev.carpool.core.config.QueryLogSettings;
 import dev.carpool.transport.rpc.MethodId;
 import java.io.IOException;
 import java.util.Map;
@@ -25,7 +25,7 @@ public final class SubmissionArchive implements AutoCloseable {
     SubmissionArchive(NodeConfig config, CoordinatorPeers peers) {
         records = new RecordLog(
                 "submissions",
-                Math.ceilDiv(config.settings().get(ClusterSettings.HISTORY_MAX_MIB), 4),
+                Math.ceilDiv(config.settings().get(QueryLogSettings.HISTORY_MAX_MIB), 4),
                 MethodId.SEARCH_SUBMISSIONS,
                 false,
                 config,

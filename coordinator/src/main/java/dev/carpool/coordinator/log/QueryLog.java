@@ -2,10 +2,10 @@ package dev.carpool.coordinator.log;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
-import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
+import dev.carpool.core.config.QueryLogSettings;
 import dev.carpool.core.config.RestoreDetector;
 import dev.carpool.core.config.Topology;
 import dev.carpool.protocol.CommitIndexStore;
@@ -107,11 +107,11 @@ public final class QueryLog implements AutoCloseable {
     }
 
     private QueryLog(NodeConfig config, LiveTopology topology, OutcomeListener outcomeListener) throws IOException {
-        long snapshotEntryCount = config.settings().get(ClusterSettings.RAFT_SNAPSHOT_ENTRIES);
+        long snapshotEntryCount = config.settings().get(QueryLogSettings.RAFT_SNAPSHOT_ENTRIES);
         appendTimeout = Collections.max(List.of(
                 MIN_APPEND_TIMEOUT,
                 config.settings()
-                        .get(ClusterSettings.RAFT_ELECTION_TIMEOUT)
+                        .get(QueryLogSettings.RAFT_ELECTION_TIMEOUT)
                         .multipliedBy(ELECTION_TIMEOUTS_PER_APPEND)));
         nodeName = config.name();
         this.topology = topology;

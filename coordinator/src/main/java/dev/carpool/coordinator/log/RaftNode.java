@@ -5,10 +5,10 @@ import dev.carpool.coordinator.log.RaftTransport.Payload;
 import dev.carpool.coordinator.log.RecoveryGate.PeerPosition;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
-import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
+import dev.carpool.core.config.QueryLogSettings;
 import dev.carpool.protocol.CommitIndexStore;
 import dev.carpool.protocol.CommitMark;
 import dev.carpool.transport.rpc.MethodId;
@@ -172,7 +172,7 @@ final class RaftNode implements AutoCloseable {
                 : CLOCK_EPOCH.until(Instant.now()).toSeconds();
         stateMachine.setMinTerm(Math.max(clockTerm, rollbackDetector.getMinTerm()));
         RaftProperties properties =
-                createProperties(config, config.settings().get(ClusterSettings.RAFT_SNAPSHOT_ENTRIES));
+                createProperties(config, config.settings().get(QueryLogSettings.RAFT_SNAPSHOT_ENTRIES));
         RaftServer server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(config.name()))
                 .setGroup(RaftGroup.valueOf(GROUP_ID, toRaftPeers(topology.get().coordinators())))
@@ -479,7 +479,7 @@ final class RaftNode implements AutoCloseable {
         RaftServerConfigKeys.setStorageDir(
                 properties, List.of(getDirectory(config).toFile()));
         long timeoutMs =
-                config.settings().get(ClusterSettings.RAFT_ELECTION_TIMEOUT).toMillis();
+                config.settings().get(QueryLogSettings.RAFT_ELECTION_TIMEOUT).toMillis();
         RaftServerConfigKeys.Rpc.setTimeoutMin(properties, toDuration(timeoutMs));
         RaftServerConfigKeys.Rpc.setTimeoutMax(properties, toDuration(timeoutMs * 3 / 2));
         // A starting node has no leader to wait for, and its pre-vote does not disturb one.

@@ -1,6 +1,6 @@
 package dev.carpool.coordinator.query;
 
-import dev.carpool.core.config.ClusterSettings;
+import dev.carpool.core.config.QuerySettings;
 import dev.carpool.core.config.Settings;
 import java.time.Duration;
 import java.util.Collection;
@@ -45,9 +45,9 @@ final class AdmissionController {
     record Load(long timeNanos, long finishedCount, int blockedCount, List<Long> activeQueryIds) {}
 
     AdmissionController(Settings settings, Supplier<Map<String, Integer>> activeSlotsByUser, Load initialLoad) {
-        this.maxSlotCount = settings.get(ClusterSettings.ADMISSION_MAX_ACTIVE_QUERIES);
-        this.maxBacklog = settings.get(ClusterSettings.ADMISSION_MAX_BACKLOG);
-        this.targetBacklog = settings.get(ClusterSettings.ADMISSION_TARGET_BACKLOG);
+        this.maxSlotCount = settings.get(QuerySettings.ADMISSION_MAX_ACTIVE_QUERIES);
+        this.maxBacklog = settings.get(QuerySettings.ADMISSION_MAX_BACKLOG);
+        this.targetBacklog = settings.get(QuerySettings.ADMISSION_TARGET_BACKLOG);
         this.detector = new OverloadDetector(settings);
         this.activeSlotsByUser = activeSlotsByUser;
         this.load = initialLoad;

@@ -1,6 +1,6 @@
 package dev.carpool.coordinator.query;
 
-import dev.carpool.core.config.ClusterSettings;
+import dev.carpool.core.config.QuerySettings;
 import dev.carpool.core.config.Settings;
 import java.time.Duration;
 import java.util.Collections;
@@ -43,7 +43,7 @@ final class OverloadDetector {
     private record Cohort(long startNanos, long lastQueryId, int queryCount) {}
 
     OverloadDetector(Settings settings) {
-        burstQueryCount = settings.get(ClusterSettings.ADMISSION_BURST_QUERIES);
+        burstQueryCount = settings.get(QuerySettings.ADMISSION_BURST_QUERIES);
     }
 
     /** Records that the backlog is within its target. */

@@ -16,8 +16,9 @@ import dev.carpool.coordinator.schedule.ResultReader;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.CatalogSnapshot;
-import dev.carpool.core.config.ClusterSettings;
+import dev.carpool.core.config.ClusterStateSettings;
 import dev.carpool.core.config.NodeConfig;
+import dev.carpool.core.config.QueryLogSettings;
 import dev.carpool.core.config.Settings;
 import dev.carpool.core.config.User;
 import dev.carpool.core.config.User.UserRole;
@@ -94,8 +95,8 @@ public final class QueryService implements AutoCloseable {
         pageReader = new PageReader(resultReader, System::nanoTime);
         recomputer = new ResultRecomputer(log, archive, this::commitRecomputation, clock);
         this.clock = clock;
-        maxClockSkew = settings.get(ClusterSettings.QUERY_MAX_CLOCK_SKEW);
-        retentionLimit = new RetentionLimit(log.getTable(), settings.get(ClusterSettings.QUERY_MAX_RETAINED));
+        maxClockSkew = settings.get(ClusterStateSettings.QUERY_MAX_CLOCK_SKEW);
+        retentionLimit = new RetentionLimit(log.getTable(), settings.get(QueryLogSettings.QUERY_MAX_RETAINED));
         admission = new AdmissionController(settings, log.getTable()::getActiveSlotsByUser, createLoad(log, 0));
         compiler = new CompilerPool(config.catalog());
         namespaces = new Namespaces(
@@ -103,7 +104,7 @@ public final class QueryService implements AutoCloseable {
                 catalog,
                 log,
                 (sql, context) -> CarpoolException.joinOrThrow(compiler.describe(sql, context)));
-        Duration retention = settings.get(ClusterSettings.QUERY_RETENTION);
+        Duration retention = settings.get(QueryLogSettings.QUERY_RETENTION);
         runner = new QueryRunner(
                 log,
                 compiler,

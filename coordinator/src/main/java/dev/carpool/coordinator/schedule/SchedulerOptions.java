@@ -1,7 +1,9 @@
 package dev.carpool.coordinator.schedule;
 
 import dev.carpool.core.SharingMode;
-import dev.carpool.core.config.ClusterSettings;
+import dev.carpool.core.config.ClusterStateSettings;
+import dev.carpool.core.config.PlannerSettings;
+import dev.carpool.core.config.SchedulerSettings;
 import dev.carpool.core.config.Settings;
 import java.time.Duration;
 
@@ -28,19 +30,19 @@ record SchedulerOptions(
         long minPartitionedAggregateRows,
         TransferLimit transferLimit) {
     static SchedulerOptions from(Settings settings) {
-        SharingMode sharing = settings.get(ClusterSettings.SHARING);
+        SharingMode sharing = settings.get(PlannerSettings.SHARING);
         return new SchedulerOptions(
                 sharing,
-                settings.get(ClusterSettings.WINDOW_MIN_GAP),
-                settings.get(ClusterSettings.WINDOW_MAX),
-                settings.get(ClusterSettings.WINDOW_PLANNING_BUDGET),
-                settings.get(ClusterSettings.SCHEDULER_MAX_RUNNING_QUERIES),
-                settings.get(ClusterSettings.SNAPSHOT_INTERVAL),
-                settings.get(ClusterSettings.SCHEDULER_HUB_TIMEOUT),
-                settings.get(ClusterSettings.QUERY_MAX_CLOCK_SKEW),
-                settings.get(ClusterSettings.SITE_MAX_CLOCK_SKEW),
-                settings.get(ClusterSettings.PLANNER_MIN_REDUCTION_BYTES),
-                settings.get(ClusterSettings.HUB_MIN_PARTITIONED_AGGREGATE_ROWS),
+                settings.get(SchedulerSettings.WINDOW_MIN_GAP),
+                settings.get(SchedulerSettings.WINDOW_MAX),
+                settings.get(PlannerSettings.WINDOW_PLANNING_BUDGET),
+                settings.get(SchedulerSettings.SCHEDULER_MAX_RUNNING_QUERIES),
+                settings.get(SchedulerSettings.SNAPSHOT_INTERVAL),
+                settings.get(ClusterStateSettings.SCHEDULER_HUB_TIMEOUT),
+                settings.get(ClusterStateSettings.QUERY_MAX_CLOCK_SKEW),
+                settings.get(ClusterStateSettings.SITE_MAX_CLOCK_SKEW),
+                settings.get(PlannerSettings.PLANNER_MIN_REDUCTION_BYTES),
+                settings.get(SchedulerSettings.HUB_MIN_PARTITIONED_AGGREGATE_ROWS),
                 TransferLimit.from(settings));
     }
 }

@@ -7,7 +7,9 @@ import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Fragment;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.aggregate.Source;
-import dev.carpool.core.config.ClusterSettings;
+import dev.carpool.core.config.HubComputeSettings;
+import dev.carpool.core.config.QuerySettings;
+import dev.carpool.core.config.SchedulerSettings;
 import dev.carpool.core.config.Settings;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.planner.ClusterView;
@@ -33,9 +35,9 @@ record TransferLimit(long maxSiteMib, long maxFragmentMib, long maxResultMib) {
 
     static TransferLimit from(Settings settings) {
         return new TransferLimit(
-                settings.get(ClusterSettings.QUERY_MAX_SITE_TRANSFER_MIB),
-                settings.get(ClusterSettings.HUB_MAX_FRAGMENT_MIB),
-                settings.get(ClusterSettings.RESULT_MAX_MIB));
+                settings.get(SchedulerSettings.QUERY_MAX_SITE_TRANSFER_MIB),
+                settings.get(HubComputeSettings.HUB_MAX_FRAGMENT_MIB),
+                settings.get(QuerySettings.RESULT_MAX_MIB));
     }
 
     /** Runs on the planner's thread. A derived source, such as the first rows of each site, has no usable estimate. */

@@ -15,7 +15,7 @@ public final class AbsentTables {
     private AbsentTables() {}
 
     public static String getKey(int siteId) {
-        return ClusterSettings.ABSENT_TABLES.getKey() + "." + siteId;
+        return SourceSettings.ABSENT_TABLES.getKey() + "." + siteId;
     }
 
     public static String getName(TableSchema table, ColumnSchema column) {
@@ -25,15 +25,15 @@ public final class AbsentTables {
     /** Returns a new, sorted set. */
     public static Set<String> getNames(Settings settings, int siteId) {
         Set<String> names = new TreeSet<>(
-                settings.findQualified(ClusterSettings.ABSENT_TABLES, siteId).orElse(List.of()));
+                settings.findQualified(SourceSettings.ABSENT_TABLES, siteId).orElse(List.of()));
         names.remove("");
         return names;
     }
 
     /** Throws unless each declaration is of a site that follows PostgreSQL, and has only names of that site's tables. */
     public static void checkSettings(Settings settings, Catalog catalog) {
-        Set<String> sourceSiteIds = Set.copyOf(settings.getQualifiers(ClusterSettings.SOURCE));
-        for (String qualifier : settings.getQualifiers(ClusterSettings.ABSENT_TABLES)) {
+        Set<String> sourceSiteIds = Set.copyOf(settings.getQualifiers(SourceSettings.SOURCE));
+        for (String qualifier : settings.getQualifiers(SourceSettings.ABSENT_TABLES)) {
             if (!sourceSiteIds.contains(qualifier)) {
                 throw new CarpoolException(
                         ErrorCode.CONFIG_FILE_ERROR,

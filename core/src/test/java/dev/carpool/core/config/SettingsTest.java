@@ -63,13 +63,13 @@ class SettingsTest {
                 "mdy"));
 
         assertThat(settings.getUnknownKeys()).containsExactly("sharing.1", "site_column");
-        assertThat(settings.findQualified(ClusterSettings.IMPORT_DATE_ORDER, 1)).contains("DMY");
-        assertThat(settings.findQualified(ClusterSettings.IMPORT_DATE_ORDER, 2)).contains("MDY");
+        assertThat(settings.findQualified(SourceSettings.IMPORT_DATE_ORDER, 1)).contains("DMY");
+        assertThat(settings.findQualified(SourceSettings.IMPORT_DATE_ORDER, 2)).contains("MDY");
     }
 
     @Test
     void derivesADefaultFromAnotherSetting() {
-        assertThat(new Settings(Map.of("sharing", "window")).get(ClusterSettings.WINDOW_MIN_GAP))
+        assertThat(new Settings(Map.of("sharing", "window")).get(SchedulerSettings.WINDOW_MIN_GAP))
                 .isEqualTo(Duration.ofMillis(250));
     }
 }

@@ -5,8 +5,8 @@ import dev.carpool.coordinator.audit.AuditLog;
 import dev.carpool.coordinator.query.QueryService;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
-import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.NodeConfig;
+import dev.carpool.core.config.QuerySettings;
 import dev.carpool.gateway.catalog.CatalogDatabase;
 import dev.carpool.gateway.session.Session;
 import dev.carpool.gateway.session.StatementAudit;
@@ -57,7 +57,7 @@ public final class PostgresServer implements AutoCloseable {
         logins = new OpenLogins(users);
         audit = services.audit();
         tls = TlsContexts.createServerContext(config.tls());
-        maxConnectionCount = config.settings().get(ClusterSettings.POSTGRES_MAX_CONNECTIONS);
+        maxConnectionCount = config.settings().get(QuerySettings.POSTGRES_MAX_CONNECTIONS);
         listener = new ServerSocket();
         listener.bind(new InetSocketAddress(config.listenHost(), config.postgresPort()), 4096);
     }

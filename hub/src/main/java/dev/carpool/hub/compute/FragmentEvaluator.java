@@ -8,7 +8,8 @@ import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
-import dev.carpool.core.config.ClusterSettings;
+import dev.carpool.core.config.HubComputeSettings;
+import dev.carpool.core.config.PlannerSettings;
 import dev.carpool.core.config.Settings;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.hub.link.ReferenceStore.ReferenceSnapshot;
@@ -95,9 +96,9 @@ public final class FragmentEvaluator implements AutoCloseable {
         this.database = database;
         this.workers = workers;
         this.memory = memory;
-        caches = new ComputeCaches(memory, settings.get(ClusterSettings.SHARING) == SharingMode.FULL);
+        caches = new ComputeCaches(memory, settings.get(PlannerSettings.SHARING) == SharingMode.FULL);
         maxAggregationBytes = memory.getCapacityBytes() / 4 / workers.getWorkerCount();
-        maxResultMib = settings.get(ClusterSettings.HUB_MAX_FRAGMENT_MIB);
+        maxResultMib = settings.get(HubComputeSettings.HUB_MAX_FRAGMENT_MIB);
         memoryGuard = DatabaseMemory.from(settings).createGuard(database);
         aggregator = new ColumnAggregator(database, catalog, caches, maxAggregationBytes);
     }

@@ -3,10 +3,11 @@ package dev.carpool.hub.execute;
 import com.sun.management.OperatingSystemMXBean;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.Catalog;
-import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
+import dev.carpool.core.config.QueryLogSettings;
+import dev.carpool.core.config.QuerySettings;
 import dev.carpool.core.config.Settings;
 import dev.carpool.hub.compute.WorkerPool;
 import dev.carpool.hub.link.ReferenceStore;
@@ -115,8 +116,8 @@ public final class HubExecutor implements AutoCloseable {
         resultLog = ResultLog.open(
                 new ResultLog.Options(
                         config.dataDirectory().resolve("results"),
-                        settings.get(ClusterSettings.QUERY_RETENTION).plus(RETENTION_MARGIN),
-                        settings.get(ClusterSettings.RESULT_DISK_MIB) << 20),
+                        settings.get(QueryLogSettings.QUERY_RETENTION).plus(RETENTION_MARGIN),
+                        settings.get(QuerySettings.RESULT_DISK_MIB) << 20),
                 nanoClock);
         repairer = new ResultRepairer(
                 config.name(),
@@ -137,7 +138,7 @@ public final class HubExecutor implements AutoCloseable {
                 resources.serial,
                 resources.parallel,
                 () -> 2 * resources.workers.getIdleCount() > resources.workers.getWorkerCount(),
-                settings.get(ClusterSettings.RESULT_MAX_MIB) << 20,
+                settings.get(QuerySettings.RESULT_MAX_MIB) << 20,
                 DatabaseMemory.from(settings).createGuard(resources.serial));
         InputLoader loader = new InputLoader(resources.memory, resources.workers);
         services = new QueryExecution.Services(

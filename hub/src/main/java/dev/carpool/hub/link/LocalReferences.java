@@ -5,7 +5,7 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.catalog.ColumnStates;
-import dev.carpool.core.config.ClusterSettings;
+import dev.carpool.core.config.HubLinkSettings;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.replica.HistorySchema;
@@ -55,7 +55,7 @@ final class LocalReferences {
         this.catalog = config.catalog();
         this.database = database;
         this.schema = new HistorySchema(database);
-        this.historyMicros = TimeUnit.MICROSECONDS.convert(config.settings().get(ClusterSettings.REFERENCE_RETENTION));
+        this.historyMicros = TimeUnit.MICROSECONDS.convert(config.settings().get(HubLinkSettings.REFERENCE_RETENTION));
         this.files = new ReferenceFiles(config.dataDirectory().resolve("reference"));
         catalog.subscribe(this::applyCatalog);
     }

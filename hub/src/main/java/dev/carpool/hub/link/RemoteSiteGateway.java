@@ -4,7 +4,7 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.SourceHealth;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.catalog.Catalog;
-import dev.carpool.core.config.ClusterSettings;
+import dev.carpool.core.config.ClusterStateSettings;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.statistics.TableStatistics;
@@ -45,7 +45,7 @@ final class RemoteSiteGateway implements SiteGateway {
             HighWaterMarks marks,
             ReplicatedReferenceStore references) {
         this.catalog = config.catalog();
-        this.maxClockSkew = config.settings().get(ClusterSettings.QUERY_MAX_CLOCK_SKEW);
+        this.maxClockSkew = config.settings().get(ClusterStateSettings.QUERY_MAX_CLOCK_SKEW);
         this.topology = topology;
         this.marks = marks;
         this.sites = sites;

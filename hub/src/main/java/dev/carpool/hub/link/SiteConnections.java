@@ -5,7 +5,7 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.CatalogSnapshot;
-import dev.carpool.core.config.ClusterSettings;
+import dev.carpool.core.config.HubLinkSettings;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.SiteLink;
@@ -93,7 +93,7 @@ final class SiteConnections implements ConnectionListener {
         this.highWaterMarks = highWaterMarks;
         this.markExchange = markExchange;
         markIntervalNanos =
-                config.settings().get(ClusterSettings.HUB_HIGH_WATER_INTERVAL).toNanos();
+                config.settings().get(HubLinkSettings.HUB_HIGH_WATER_INTERVAL).toNanos();
         this.topology = topology;
         topology.subscribe(this::applyTopology);
         // A site receives the catalog before its handshake, so after reconnecting it knows every name in a request.

@@ -3,7 +3,7 @@ package dev.carpool.hub.memory;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import dev.carpool.core.config.ClusterSettings;
+import dev.carpool.core.config.HubComputeSettings;
 import dev.carpool.core.config.Settings;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -99,7 +99,7 @@ public final class MemoryPool {
     /** Returns a pool of {@code hub.pool_mib}. */
     public static MemoryPool create(Settings settings) {
 
-        return new MemoryPool(settings.get(ClusterSettings.HUB_POOL_MIB) << 20);
+        return new MemoryPool(settings.get(HubComputeSettings.HUB_POOL_MIB) << 20);
     }
 
     public long getCapacityBytes() {

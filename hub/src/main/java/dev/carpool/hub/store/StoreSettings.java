@@ -1,7 +1,8 @@
 package dev.carpool.hub.store;
 
 import dev.carpool.core.SharingMode;
-import dev.carpool.core.config.ClusterSettings;
+import dev.carpool.core.config.HubStoreSettings;
+import dev.carpool.core.config.PlannerSettings;
 import dev.carpool.core.config.Settings;
 import dev.carpool.hub.store.policy.MaterializationPolicy;
 import java.time.Duration;
@@ -40,14 +41,14 @@ record StoreSettings(
 
     static StoreSettings from(Settings settings) {
         Materialization materialization =
-                Materialization.valueOf(settings.get(ClusterSettings.RETENTION_MATERIALIZATION));
-        boolean isRetaining = settings.get(ClusterSettings.SHARING) == SharingMode.FULL;
+                Materialization.valueOf(settings.get(PlannerSettings.RETENTION_MATERIALIZATION));
+        boolean isRetaining = settings.get(PlannerSettings.SHARING) == SharingMode.FULL;
         return new StoreSettings(
                 isRetaining,
                 isRetaining ? materialization : Materialization.NEVER,
-                settings.get(ClusterSettings.RETENTION_BUDGET_MIB) << 20,
-                settings.get(ClusterSettings.RETENTION_HISTORY),
-                settings.get(ClusterSettings.RETENTION_SUBSCRIPTION_TIMEOUT),
+                settings.get(HubStoreSettings.RETENTION_BUDGET_MIB) << 20,
+                settings.get(HubStoreSettings.RETENTION_HISTORY),
+                settings.get(HubStoreSettings.RETENTION_SUBSCRIPTION_TIMEOUT),
                 SEGMENT_ROW_COUNT);
     }
 }

@@ -5,8 +5,8 @@ import dev.carpool.core.catalog.ColumnStates;
 import dev.carpool.core.catalog.ColumnStates.Status;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.config.AbsentTables;
-import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.Settings;
+import dev.carpool.core.config.SourceSettings;
 import dev.carpool.storage.version.StoreOptions;
 import dev.carpool.storage.version.VersionedStore;
 import java.time.Duration;
@@ -39,7 +39,7 @@ final class Absences {
         this.options = options;
         this.store = store;
         this.additions = new AwaitedAdditions(options.withCatalog(store.getCatalog()), store.getSourcePosition());
-        this.rolloutTimeout = settings.get(ClusterSettings.SCHEMA_ROLLOUT_TIMEOUT);
+        this.rolloutTimeout = settings.get(SourceSettings.SCHEMA_ROLLOUT_TIMEOUT);
         this.declaredNames = AbsentTables.getNames(settings, options.siteId());
     }
 

@@ -6,8 +6,8 @@ import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.TableSchema;
-import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.NodeConfig;
+import dev.carpool.core.config.SiteSettings;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.core.statistics.TableStatistics;
 import dev.carpool.storage.Database;
@@ -90,7 +90,7 @@ public final class PreaggregateMaintenance implements AutoCloseable {
 
     public static PreaggregateMaintenance create(NodeConfig config, Database database, VersionedStore store) {
         return new PreaggregateMaintenance(
-                database, config.catalog(), store, config.settings().get(ClusterSettings.SITE_PREAGGREGATE_MIN_ROWS));
+                database, config.catalog(), store, config.settings().get(SiteSettings.SITE_PREAGGREGATE_MIN_ROWS));
     }
 
     /** Runs a round once the import is confirmed, and then at intervals that are well within the history's retention. */

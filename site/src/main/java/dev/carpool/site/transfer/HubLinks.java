@@ -5,11 +5,11 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.SourceHealth;
 import dev.carpool.core.WriteTracker;
 import dev.carpool.core.catalog.LiveCatalog;
-import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.Settings;
+import dev.carpool.core.config.SiteSettings;
 import dev.carpool.site.ledger.ByteLedger;
 import dev.carpool.site.preaggregate.PreaggregateMaintenance;
 import dev.carpool.storage.Database;
@@ -90,16 +90,16 @@ public final class HubLinks implements AutoCloseable {
         ledger = new ByteLedger(
                 config.dataDirectory().resolve("ledger"),
                 config.name(),
-                settings.get(ClusterSettings.LEDGER_RETENTION),
+                settings.get(SiteSettings.LEDGER_RETENTION),
                 InstantSource.system());
         spool = new Spool(
                 config.dataDirectory().resolve("spool"),
                 new Spool.Limits(
-                        settings.get(ClusterSettings.TRANSFER_SPOOL_MIB) << 20,
-                        settings.get(ClusterSettings.TRANSFER_MAX_MIB) << 20,
-                        settings.get(ClusterSettings.TRANSFER_SPOOL_EXPIRY)),
+                        settings.get(SiteSettings.TRANSFER_SPOOL_MIB) << 20,
+                        settings.get(SiteSettings.TRANSFER_MAX_MIB) << 20,
+                        settings.get(SiteSettings.TRANSFER_SPOOL_EXPIRY)),
                 InstantSource.system());
-        pools = new ScanPools(settings.get(ClusterSettings.SITE_SCAN_THREADS));
+        pools = new ScanPools(settings.get(SiteSettings.SITE_SCAN_THREADS));
         maintenance = PreaggregateMaintenance.create(config, database, store);
         producer = new PayloadProducer(config, database, store, maintenance, pools, spool);
         topology = new LiveTopology(config);

@@ -5,9 +5,10 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.ColumnStates;
-import dev.carpool.core.config.ClusterSettings;
+import dev.carpool.core.config.ClusterStateSettings;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.SiteLink;
+import dev.carpool.core.config.SiteSettings;
 import dev.carpool.site.preaggregate.PreaggregateMaintenance;
 import dev.carpool.site.preaggregate.Preaggregates;
 import dev.carpool.site.reference.ReferenceReplica;
@@ -105,7 +106,7 @@ final class PayloadProducer {
         this.pools = pools;
         this.spool = spool;
         this.closer = new VersionCloser(
-                store, pools.getCloseExecutor(), config.settings().get(ClusterSettings.SITE_MAX_CLOCK_SKEW));
+                store, pools.getCloseExecutor(), config.settings().get(ClusterStateSettings.SITE_MAX_CLOCK_SKEW));
         this.scanner = new SiteScanner(
                 database,
                 catalog,
@@ -116,7 +117,7 @@ final class PayloadProducer {
                         Compression.forTransfers(config.settings()),
                         Runtime.getRuntime().maxMemory() / 4 / pools.getScanThreadCount(),
                         config.dataDirectory(),
-                        config.settings().get(ClusterSettings.SITE_BLOCK_CACHE_MIB) << 20));
+                        config.settings().get(SiteSettings.SITE_BLOCK_CACHE_MIB) << 20));
         this.replica = new ReferenceReplica(catalog, database, pools.getChangeExecutor(), store::getOldestVersion);
         ScanQueue.Context context = new ScanQueue.Context(
                 database,
@@ -124,7 +125,7 @@ final class PayloadProducer {
                 scanner,
                 spool,
                 new ScanJournal(config.dataDirectory().resolve("running-scans"), System::nanoTime),
-                NativeMemoryGuard.create(config.settings().get(ClusterSettings.SITE_MEMORY_LIMIT_MIB)),
+                NativeMemoryGuard.create(config.settings().get(SiteSettings.SITE_MEMORY_LIMIT_MIB)),
                 System::nanoTime,
                 Runtime.getRuntime().availableProcessors(),
                 pools::isApplyingChanges);

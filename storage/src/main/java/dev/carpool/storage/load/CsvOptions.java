@@ -1,7 +1,7 @@
 package dev.carpool.storage.load;
 
-import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.Settings;
+import dev.carpool.core.config.SourceSettings;
 import java.nio.charset.Charset;
 import org.jspecify.annotations.Nullable;
 
@@ -34,14 +34,14 @@ public record CsvOptions(
 
     public static CsvOptions of(Settings settings, int siteId) {
         return new CsvOptions(
-                settings.findQualified(ClusterSettings.IMPORT_ENCODING, siteId).orElseThrow(),
-                settings.findQualified(ClusterSettings.IMPORT_DECIMAL_SEPARATOR, siteId)
+                settings.findQualified(SourceSettings.IMPORT_ENCODING, siteId).orElseThrow(),
+                settings.findQualified(SourceSettings.IMPORT_DECIMAL_SEPARATOR, siteId)
                         .map(DecimalSeparator::valueOf)
                         .orElse(null),
-                settings.findQualified(ClusterSettings.IMPORT_DATE_ORDER, siteId)
+                settings.findQualified(SourceSettings.IMPORT_DATE_ORDER, siteId)
                         .map(DateOrder::valueOf)
                         .orElse(null),
-                settings.findQualified(ClusterSettings.IMPORT_EMPTY_ROWS, siteId)
+                settings.findQualified(SourceSettings.IMPORT_EMPTY_ROWS, siteId)
                         .map(EmptyRows::valueOf)
                         .orElse(null));
     }

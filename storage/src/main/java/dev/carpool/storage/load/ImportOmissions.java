@@ -1,7 +1,7 @@
 package dev.carpool.storage.load;
 
-import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.Settings;
+import dev.carpool.core.config.SourceSettings;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -17,7 +17,7 @@ public record ImportOmissions(boolean isRecovery, List<String> emptyTables, List
 
     /** Returns the omissions of a table's first import. */
     public static ImportOmissions of(Settings settings) {
-        return new ImportOmissions(false, List.of(), settings.get(ClusterSettings.IMPORT_IGNORED_FIELDS));
+        return new ImportOmissions(false, List.of(), settings.get(SourceSettings.IMPORT_IGNORED_FIELDS));
     }
 
     /** Adds what a recovery request has declared. */

@@ -7,8 +7,8 @@ import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.DateKeys;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.TableSchema;
-import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.Settings;
+import dev.carpool.core.config.SourceSettings;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -24,7 +24,7 @@ import java.util.stream.Collectors;
  * partitions and other objects.
  */
 public final class SchemaParser {
-    private static final String DEFAULT_SITE_COLUMN = Settings.EMPTY.get(ClusterSettings.SITE_COLUMN);
+    private static final String DEFAULT_SITE_COLUMN = Settings.EMPTY.get(SourceSettings.SITE_COLUMN);
     private static final Set<String> SKIPPED_STATEMENTS = Set.of(
             "create",
             "alter",
@@ -53,7 +53,7 @@ public final class SchemaParser {
 
     private SchemaParser(String ddl, Settings settings) {
         this.tokens = new DdlCursor(ddl);
-        this.excludedNames = settings.get(ClusterSettings.SCHEMA_EXCLUDE);
+        this.excludedNames = settings.get(SourceSettings.SCHEMA_EXCLUDE);
     }
 
     /** Parses a script. Every table outside {@code referenceTables} is a site table. */
@@ -67,7 +67,7 @@ public final class SchemaParser {
                 throw createConfigurationError("Reference table \"%s\" is not in the schema".formatted(name));
             }
         }
-        for (String name : settings.getQualifiers(ClusterSettings.SITE_COLUMN)) {
+        for (String name : settings.getQualifiers(SourceSettings.SITE_COLUMN)) {
             if (!names.contains(name) || referenceTables.contains(name)) {
                 throw createConfigurationError(
                         "Setting site_column.%s does not name a site table of the schema".formatted(name));
@@ -99,7 +99,7 @@ public final class SchemaParser {
     }
 
     public static String getSiteColumnName(String tableName, Settings settings) {
-        return settings.findQualified(ClusterSettings.SITE_COLUMN, tableName).orElseThrow();
+        return settings.findQualified(SourceSettings.SITE_COLUMN, tableName).orElseThrow();
     }
 
     private void readStatement() {
@@ -202,7 +202,7 @@ public final class SchemaParser {
                 .toList();
         if (!unknownNames.isEmpty()) {
             throw createConfigurationError("Setting %s names no table or column of the schema: %s"
-                    .formatted(ClusterSettings.SCHEMA_EXCLUDE.getKey(), unknownNames));
+                    .formatted(SourceSettings.SCHEMA_EXCLUDE.getKey(), unknownNames));
         }
         if (tables.isEmpty()) {
             throw createConfigurationError("The schema has no CREATE TABLE statement");
@@ -225,7 +225,7 @@ public final class SchemaParser {
                     problems.getFirst().getCode(),
                     problems.stream().map(CarpoolException::getMessage).collect(Collectors.joining("\n"))
                             + "\ndocs/sources.md lists what is supported. To load the schema without some items, set %s=TABLE,TABLE.COLUMN"
-                                    .formatted(ClusterSettings.SCHEMA_EXCLUDE.getKey()));
+                                    .formatted(SourceSettings.SCHEMA_EXCLUDE.getKey()));
         }
     }
 

@@ -3,10 +3,11 @@ package dev.carpool.storage.version;
 import dev.carpool.core.WriteTracker;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.TableSchema;
-import dev.carpool.core.config.ClusterSettings;
+import dev.carpool.core.config.ClusterStateSettings;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.Settings;
 import dev.carpool.core.config.SiteLink;
+import dev.carpool.core.config.SiteSettings;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -55,9 +56,9 @@ public record StoreOptions(
                 markerFile,
                 siteId,
                 catalog,
-                settings.get(ClusterSettings.SITE_HISTORY_RETENTION),
-                settings.get(ClusterSettings.SITE_MAX_CLOCK_SKEW),
-                settings.get(ClusterSettings.SITE_IDEMPOTENCY_KEY_COUNT),
+                settings.get(SiteSettings.SITE_HISTORY_RETENTION),
+                settings.get(ClusterStateSettings.SITE_MAX_CLOCK_SKEW),
+                settings.get(SiteSettings.SITE_IDEMPOTENCY_KEY_COUNT),
                 InstantSource.system(),
                 false,
                 new WriteTracker());

@@ -1,7 +1,7 @@
 package dev.carpool.transport.codec;
 
-import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.Settings;
+import dev.carpool.core.config.SiteSettings;
 
 /** The trade between bytes and CPU for one chunk. The decoder reads either. */
 public enum Compression {
@@ -16,6 +16,6 @@ public enum Compression {
      * little CPU. See journal/chunk-codec.md.
      */
     public static Compression forTransfers(Settings settings) {
-        return valueOf(settings.get(ClusterSettings.TRANSFER_COMPRESSION));
+        return valueOf(settings.get(SiteSettings.TRANSFER_COMPRESSION));
     }
 }

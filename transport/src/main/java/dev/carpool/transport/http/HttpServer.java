@@ -2,9 +2,9 @@ package dev.carpool.transport.http;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
-import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.Role;
+import dev.carpool.core.config.TransportSettings;
 import dev.carpool.transport.EventLoops;
 import dev.carpool.transport.TcpListener;
 import dev.carpool.transport.security.LiveUsers;
@@ -41,7 +41,7 @@ public final class HttpServer implements AutoCloseable {
         if (config.role() == Role.SITE) {
             routes.add("DELETE", "/v1/users/{name}", Access.OPERATOR, request -> removeUser(users, request));
         }
-        int maxBodyBytes = config.settings().get(ClusterSettings.HTTP_MAX_BODY_BYTES);
+        int maxBodyBytes = config.settings().get(TransportSettings.HTTP_MAX_BODY_BYTES);
         HttpConnection.Shared shared = new HttpConnection.Shared(
                 routes, users, config.siteId(), maxBodyBytes, new BodyBudget(maxBodyBytes), connectionLimit);
         return new HttpServer(TcpListener.bind(config.role(), config.listenHost(), config.httpPort(), channel -> {

@@ -1,7 +1,7 @@
 package dev.carpool.transport.rpc;
 
-import dev.carpool.core.config.ClusterSettings;
 import dev.carpool.core.config.Settings;
+import dev.carpool.core.config.TransportSettings;
 import java.time.Duration;
 
 /**
@@ -19,13 +19,13 @@ public record Liveness(Duration activePingInterval, Duration idlePingInterval, D
         return new Liveness(
                 Duration.ofMillis(500),
                 Duration.ofMillis(500),
-                settings.get(ClusterSettings.RPC_BACKBONE_READ_TIMEOUT));
+                settings.get(TransportSettings.RPC_BACKBONE_READ_TIMEOUT));
     }
 
     static Liveness forSiteLink(Settings settings) {
         return new Liveness(
                 Duration.ofSeconds(2),
-                settings.get(ClusterSettings.RPC_SITE_LINK_IDLE_PING_INTERVAL),
-                settings.get(ClusterSettings.RPC_SITE_LINK_READ_TIMEOUT));
+                settings.get(TransportSettings.RPC_SITE_LINK_IDLE_PING_INTERVAL),
+                settings.get(TransportSettings.RPC_SITE_LINK_READ_TIMEOUT));
     }
 }

@@ -1,0 +1,23 @@
+package dev.carpool.core.config;
+
+import static dev.carpool.core.config.SettingGroup.getCoreCount;
+import static dev.carpool.core.config.SettingType.ofInteger;
+import static dev.carpool.core.config.SettingType.ofMebibytes;
+import static dev.carpool.core.config.SettingType.ofSeconds;
+
+import java.time.Duration;
+
+/** Declares the settings of the data that hubs retain. */
+public final class HubStoreSettings {
+    static final SettingGroup GROUP = new SettingGroup();
+
+    public static final Setting<Long> RETENTION_BUDGET_MIB =
+            GROUP.define("retention.budget_mib", ofMebibytes(0), "32768");
+    public static final Setting<Duration> RETENTION_HISTORY = GROUP.define("retention.history_s", ofSeconds(0), "3600");
+    public static final Setting<Duration> RETENTION_SUBSCRIPTION_TIMEOUT =
+            GROUP.define("retention.subscription_timeout_s", ofSeconds(0), "600");
+    public static final Setting<Integer> RETENTION_WORKER_COUNT = GROUP.define(
+            "retention.worker_count", ofInteger(1, 1024), "cores, 2 to 16", _ -> Math.clamp(getCoreCount(), 2, 16));
+
+    private HubStoreSettings() {}
+}

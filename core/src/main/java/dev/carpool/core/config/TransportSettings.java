@@ -1,0 +1,22 @@
+package dev.carpool.core.config;
+
+import static dev.carpool.core.config.SettingType.ofInteger;
+import static dev.carpool.core.config.SettingType.ofMillis;
+
+import java.time.Duration;
+
+/** Declares the settings of RPC connections and HTTP servers. */
+public final class TransportSettings {
+    static final SettingGroup GROUP = new SettingGroup();
+
+    public static final Setting<Integer> HTTP_MAX_BODY_BYTES =
+            GROUP.define("http.max_body_bytes", ofInteger(0, 1 << 30), "16777216");
+    public static final Setting<Duration> RPC_BACKBONE_READ_TIMEOUT =
+            GROUP.define("rpc.backbone.read_timeout_ms", ofMillis(10), "2000");
+    public static final Setting<Duration> RPC_SITE_LINK_READ_TIMEOUT =
+            GROUP.define("rpc.site_link.read_timeout_ms", ofMillis(10), "8000");
+    public static final Setting<Duration> RPC_SITE_LINK_IDLE_PING_INTERVAL =
+            GROUP.define("rpc.site_link.idle_ping_interval_ms", ofMillis(10), "45000");
+
+    private TransportSettings() {}
+}
