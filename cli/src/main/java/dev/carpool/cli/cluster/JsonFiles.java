@@ -36,7 +36,7 @@ public final class JsonFiles {
     public static void putSettings(Path file, Map<String, String> settings) throws IOException {
         ObjectNode fields = read(file, ObjectNode.class);
         settings.forEach(fields.withObjectProperty("settings")::put);
-        write(file, fields);
+        write(file.toRealPath(), fields);
     }
 
     static void checkFormatVersion(int actualVersion, int expectedVersion) {
