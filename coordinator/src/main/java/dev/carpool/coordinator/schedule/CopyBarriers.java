@@ -1,5 +1,8 @@
 package dev.carpool.coordinator.schedule;
 
+import dev.carpool.coordinator.cluster.ClusterState;
+import dev.carpool.coordinator.loop.EventLoop;
+import dev.carpool.coordinator.loop.HubCalls;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.protocol.Failure;
@@ -25,7 +28,7 @@ final class CopyBarriers {
 
     private final EventLoop loop;
     private final HubCalls calls;
-    private final HubMonitor monitor;
+    private final ClusterState cluster;
     private final VersionSequence versions;
     private final CopyOrderLog log;
     private final Map<String, Map<Integer, Long>> reportedCopyIdsByHub = new TreeMap<>();
@@ -34,10 +37,10 @@ final class CopyBarriers {
     private long nextBarrierNanos;
     private boolean isAppending;
 
-    CopyBarriers(EventLoop loop, HubCalls calls, HubMonitor monitor, VersionSequence versions, CopyOrderLog log) {
+    CopyBarriers(EventLoop loop, HubCalls calls, ClusterState cluster, VersionSequence versions, CopyOrderLog log) {
         this.loop = loop;
         this.calls = calls;
-        this.monitor = monitor;
+        this.cluster = cluster;
         this.versions = versions;
         this.log = log;
         nextBarrierNanos = loop.getNanos();
@@ -57,7 +60,7 @@ final class CopyBarriers {
 
     /** The owner calls it periodically, with the sites of the topology. */
     void runStep(IntRanges siteIds) {
-        if (!monitor.isReady()) {
+        if (!cluster.isReady()) {
             return;
         }
         versions.requireVersion(log.getOrder().maxGapEnd());
@@ -72,7 +75,7 @@ final class CopyBarriers {
         IntRanges pendingSites = order.getPendingSites(version).intersect(siteIds);
         IntRanges unreadableSites = pendingSites.isEmpty()
                 ? order.selectSitesInGap(siteIds, version)
-                : pendingSites.intersect(monitor.getSitesAhead());
+                : pendingSites.intersect(cluster.getClock().getSitesAhead());
         if (!unreadableSites.isEmpty()) {
             return Optional.of(Failure.of(
                     ErrorCode.SNAPSHOT_TOO_OLD,
@@ -131,11 +134,15 @@ final class CopyBarriers {
         if (order.barriers().isEmpty()) {
             return;
         }
-        IntRanges reachableSites = monitor.getConnectedSites().intersect(siteIds);
-        order.getPendingSites(Long.MAX_VALUE).intersect(reachableSites).subtract(monitor.getSitesAhead()).stream()
+        IntRanges reachableSites = cluster.getConnectedSites().intersect(siteIds);
+        order
+                .getPendingSites(Long.MAX_VALUE)
+                .intersect(reachableSites)
+                .subtract(cluster.getClock().getSitesAhead())
+                .stream()
                 .filter(siteId -> !probedSites.contains(siteId) && !unloggedCommits.containsKey(siteId))
                 .forEach(siteId ->
-                        monitor.findHub(siteId).ifPresent(hub -> probeSite(hub, siteId, order.barrierCount())));
+                        cluster.findHub(siteId).ifPresent(hub -> probeSite(hub, siteId, order.barrierCount())));
     }
 
     /** A site with an implausible commit stays pending, since a gap would outlast a recovery that removes the commit. */

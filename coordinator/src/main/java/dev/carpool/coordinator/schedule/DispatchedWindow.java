@@ -1,5 +1,8 @@
 package dev.carpool.coordinator.schedule;
 
+import dev.carpool.coordinator.cluster.ClusterState;
+import dev.carpool.coordinator.loop.EventLoop;
+import dev.carpool.coordinator.loop.HubCalls;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.SharingMode;
@@ -89,7 +92,7 @@ final class DispatchedWindow implements Attempt.Execution {
             EventLoop loop,
             RandomGenerator random,
             HubCalls calls,
-            HubMonitor monitor,
+            ClusterState cluster,
             PlannerQueue planner,
             Listener listener) {}
 
@@ -135,7 +138,7 @@ final class DispatchedWindow implements Attempt.Execution {
         attempts.stream().filter(attempt -> attempt.isFinished).forEach(this::release);
         checkAssignment();
         for (String hub : List.copyOf(siteAssignment.keySet())) {
-            if (!context.monitor.isLive(hub)) {
+            if (!context.cluster.isLive(hub)) {
                 handleHubFailure(hub, Failure.of(ErrorCode.CONNECTION_FAILURE, "Hub is unreachable: hub=" + hub));
             }
         }
@@ -172,7 +175,10 @@ final class DispatchedWindow implements Attempt.Execution {
         openedHubs.remove(hub);
         informedHubs.clear();
         Map<String, IntRanges> replacement = replacements.computeIfAbsent(hub, _ -> new TreeMap<>());
-        Map<String, IntRanges> candidates = context.monitor.assignSites(replacements.keySet());
+        Map<String, IntRanges> candidates = context.cluster
+                .getShardAssignment()
+                .withoutHubs(replacements.keySet())
+                .getSitesByHub();
         if (candidates.isEmpty()) {
             failRuns(_ -> true, failure);
             return;
@@ -189,7 +195,7 @@ final class DispatchedWindow implements Attempt.Execution {
         runs.forEach((attempt, run) -> {
             if (run.mergeHub.equals(hub)
                     || (run.replicaHubs.contains(hub)
-                            && run.replicaHubs.stream().noneMatch(context.monitor::isLive))) {
+                            && run.replicaHubs.stream().noneMatch(context.cluster::isLive))) {
                 cancel(attempt);
                 run.call = null;
                 run.mergeHub = mergeHubs.get(context.random.nextInt(mergeHubs.size()));
@@ -329,7 +335,7 @@ final class DispatchedWindow implements Attempt.Execution {
 
     private void startReadyRuns() {
         sendReplacements();
-        List<String> liveHubs = context.monitor.getLiveHubs();
+        List<String> liveHubs = context.cluster.getLiveHubs();
         runs.forEach((attempt, run) -> {
             if (run.call == null && !attempt.isFinished && openedHubs.containsAll(run.hubs)) {
                 startRun(attempt, run, liveHubs);

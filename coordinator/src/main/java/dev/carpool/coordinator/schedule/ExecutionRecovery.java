@@ -1,5 +1,7 @@
 package dev.carpool.coordinator.schedule;
 
+import dev.carpool.coordinator.loop.EventLoop;
+import dev.carpool.coordinator.loop.HubCalls;
 import dev.carpool.core.config.Membership;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.Topology;

@@ -1,5 +1,6 @@
 package dev.carpool.coordinator.schedule;
 
+import dev.carpool.coordinator.loop.HubCalls;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.query.KeySet;
 import dev.carpool.core.query.Reduction;

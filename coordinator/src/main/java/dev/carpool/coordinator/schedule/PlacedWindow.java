@@ -1,6 +1,7 @@
 package dev.carpool.coordinator.schedule;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.carpool.coordinator.loop.EventLoop;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.catalog.Catalog;

@@ -1,5 +1,7 @@
 package dev.carpool.coordinator.schedule;
 
+import dev.carpool.coordinator.cluster.ClusterState;
+import dev.carpool.coordinator.loop.EventLoop;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.query.CompiledQuery;
@@ -35,7 +37,7 @@ final class PoisonQueryDetector {
     private static final Duration RETURN_TIMEOUT = Duration.ofSeconds(15);
 
     private final EventLoop loop;
-    private final HubMonitor monitor;
+    private final ClusterState cluster;
     private final Set<PendingQuery> waiting = new LinkedHashSet<>();
     private final Set<PendingQuery> running = new HashSet<>();
 
@@ -47,9 +49,9 @@ final class PoisonQueryDetector {
      */
     record Loss(String hub, long processId, long atNanos, boolean wasSoleSuspect, boolean wasAlone) {}
 
-    PoisonQueryDetector(EventLoop loop, HubMonitor monitor) {
+    PoisonQueryDetector(EventLoop loop, ClusterState cluster) {
         this.loop = loop;
-        this.monitor = monitor;
+        this.cluster = cluster;
     }
 
     /**
@@ -59,7 +61,7 @@ final class PoisonQueryDetector {
      * @param isMergedByAttempt the attempts that ran at the hub
      */
     List<Attempt> recordLoss(String hub, Map<Attempt, Boolean> isMergedByAttempt) {
-        if (monitor.hasAnnouncedStop(hub)) {
+        if (cluster.hasAnnouncedStop(hub)) {
             return List.of();
         }
         boolean hasSoleSuspect = countStatements(getRunning()) == 1;
@@ -75,10 +77,10 @@ final class PoisonQueryDetector {
                 // Hubs that end together, and the several failed calls to one hub, are one loss.
                 if (losses.isEmpty()
                         ? isMerged
-                        : monitor.hasRepliedAfter(hub, losses.getLast().atNanos())) {
+                        : cluster.hasRepliedAfter(hub, losses.getLast().atNanos())) {
                     boolean isSoleSuspect = hasSoleSuspect && running.contains(query) && isSuspect(query);
                     query.hubLosses.add(
-                            new Loss(hub, monitor.getProcessId(hub), loop.getNanos(), isSoleSuspect, isAlone));
+                            new Loss(hub, cluster.getProcessId(hub), loop.getNanos(), isSoleSuspect, isAlone));
                     hasNewSuspect |= isSuspect(query);
                 }
             }
@@ -169,16 +171,16 @@ final class PoisonQueryDetector {
     }
 
     private boolean mayReturn(Loss loss) {
-        return monitor.findExitCause(loss.hub(), loss.atNanos()).isEmpty()
+        return cluster.findExitCause(loss.hub(), loss.atNanos()).isEmpty()
                 && loop.getNanos() - loss.atNanos() <= RETURN_TIMEOUT.toNanos();
     }
 
     private boolean hasCause(Loss loss, ExitCause cause) {
-        return monitor.findExitCause(loss.hub(), loss.atNanos()).orElse(ExitCause.UNKNOWN) == cause;
+        return cluster.findExitCause(loss.hub(), loss.atNanos()).orElse(ExitCause.UNKNOWN) == cause;
     }
 
     private List<Loss> getLosses(PendingQuery query) {
-        query.hubLosses.removeIf(loss -> monitor.hasSurvived(loss.hub(), loss.processId(), loss.atNanos()));
+        query.hubLosses.removeIf(loss -> cluster.hasSurvived(loss.hub(), loss.processId(), loss.atNanos()));
         List<Loss> losses = new ArrayList<>(query.hubLosses);
         query.hubLosses.stream()
                 .filter(loss -> hasCause(loss, ExitCause.EXTERNAL))

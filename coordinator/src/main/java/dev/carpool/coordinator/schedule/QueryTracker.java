@@ -1,5 +1,8 @@
 package dev.carpool.coordinator.schedule;
 
+import dev.carpool.coordinator.cluster.ClusterState;
+import dev.carpool.coordinator.cluster.ClusterStatus;
+import dev.carpool.coordinator.loop.EventLoop;
 import dev.carpool.coordinator.schedule.QueryScheduler.ExplainMode;
 import dev.carpool.coordinator.schedule.QueryScheduler.QueryOutcome;
 import dev.carpool.core.CarpoolException;
@@ -30,7 +33,7 @@ final class QueryTracker {
     private static final Duration SITE_POLL_INTERVAL = Duration.ofMillis(500);
 
     private final EventLoop loop;
-    private final HubMonitor monitor;
+    private final ClusterState cluster;
     private final VersionSequence versions;
     private final QueryBatcher batcher;
     private final KeyReader keyReader;
@@ -49,7 +52,7 @@ final class QueryTracker {
     QueryTracker(
             RetryPolicy.Context context,
             Membership membership,
-            HubMonitor monitor,
+            ClusterState cluster,
             QueryBatcher batcher,
             KeyReader keyReader,
             ExecutionRecovery executionRecovery,
@@ -57,7 +60,7 @@ final class QueryTracker {
             MeterRegistry metrics) {
         this.metrics = metrics;
         this.membership = membership;
-        this.monitor = monitor;
+        this.cluster = cluster;
         this.batcher = batcher;
         this.keyReader = keyReader;
         this.executionRecovery = executionRecovery;
@@ -67,7 +70,7 @@ final class QueryTracker {
         versions = context.versions();
         attempts = new AttemptTable(loop, context.sharing(), versions);
         rawRowQuota = new RawRowQuota(loop);
-        poisonQueryDetector = new PoisonQueryDetector(loop, monitor);
+        poisonQueryDetector = new PoisonQueryDetector(loop, cluster);
     }
 
     void submit(PendingQuery query) {
@@ -278,7 +281,7 @@ final class QueryTracker {
                 (_, completed, resultId, sentAtNanos) -> {
                     // A hub may have failed, with its copy of the result, while there was no leader.
                     // This leader does not know which sites the run has read.
-                    if (completed.hubs().stream().allMatch(monitor::isLive)
+                    if (completed.hubs().stream().allMatch(cluster::isLive)
                             && copyBarriers
                                     .findFailure(membership.topology().getSiteIds(), attempt.key.version())
                                     .isEmpty()) {
@@ -372,7 +375,7 @@ final class QueryTracker {
                         attempt.key.version(),
                         stalenessMs,
                         attempt.getLaggingSites(query)
-                                .union(monitor.getSitesAhead().intersect(attempt.getSites())),
+                                .union(cluster.getClock().getSitesAhead().intersect(attempt.getSites())),
                         result,
                         query.siteLinkBytes),
                 completedAtMs,
@@ -409,7 +412,7 @@ final class QueryTracker {
 
     private void pollSites(PendingQuery query, RetryPolicy.WaitForSites wait, long startNanos) {
         loop.schedule(Collections.min(List.of(SITE_POLL_INTERVAL, wait.maxWait())), () -> {
-            if (monitor.getConnectedSites().containsAll(wait.sites().intersect(membership.getSites()))
+            if (cluster.getConnectedSites().containsAll(wait.sites().intersect(membership.getSites()))
                     || loop.getNanos() - startNanos >= TimeUnit.NANOSECONDS.convert(wait.maxWait())) {
                 startStage(query);
             } else if (!query.outcome.isDone()) {
@@ -439,19 +442,19 @@ final class QueryTracker {
     private CarpoolException createTimeoutError(PendingQuery query) {
         String prefix = "Query timed out after timeout_ms="
                 + query.request.requestedTimeout().toMillis();
-        if (monitor.getLiveHubs().isEmpty()) {
+        if (cluster.getLiveHubs().isEmpty()) {
             return new CarpoolException(ErrorCode.CONNECTION_FAILURE, prefix + ". No hub is reachable");
         }
-        ClusterStatus status = monitor.getStatus();
+        ClusterStatus status = cluster.getStatus();
         IntRanges sites = query.requiredSites.union(query.retries.getUnavailableSites());
-        IntRanges missingSites = sites.subtract(monitor.getConnectedSites()).subtract(status.getStalledSites());
+        IntRanges missingSites = sites.subtract(cluster.getConnectedSites()).subtract(status.getStalledSites());
         List<String> causes = new ArrayList<>();
         if (!missingSites.isEmpty()) {
             causes.add(Failure.ofUnavailableSites(missingSites, 0).message());
         }
         status.describeStalls(sites).ifPresent(causes::add);
-        if (!monitor.getLiveStalledHubs().isEmpty()) {
-            causes.add("Disks have stalled: hubs=" + monitor.getLiveStalledHubs());
+        if (!cluster.getLiveStalledHubs().isEmpty()) {
+            causes.add("Disks have stalled: hubs=" + cluster.getLiveStalledHubs());
         }
         if (!causes.isEmpty()) {
             return new CarpoolException(ErrorCode.CONNECTION_FAILURE, prefix + ". " + String.join(". ", causes));

@@ -1,5 +1,7 @@
 package dev.carpool.coordinator.schedule;
 
+import dev.carpool.coordinator.cluster.SiteOutages;
+import dev.carpool.coordinator.loop.EventLoop;
 import dev.carpool.coordinator.schedule.QueryScheduler.ScheduledQuery;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.MergeIntervals;

@@ -1,7 +1,7 @@
 package dev.carpool.coordinator.schedule;
 
+import dev.carpool.coordinator.cluster.ClusterMonitor;
 import dev.carpool.core.SharingMode;
-import dev.carpool.core.config.ClusterStateSettings;
 import dev.carpool.core.config.PlannerSettings;
 import dev.carpool.core.config.SchedulerSettings;
 import dev.carpool.core.config.Settings;
@@ -22,9 +22,7 @@ record SchedulerOptions(
         int maxRunningQueries,
         Duration versionInterval,
 
-        Duration hubTimeout,
-        Duration maxClockSkew,
-        Duration maxSiteClockSkew,
+        ClusterMonitor.Options monitorOptions,
 
         long minReductionBytes,
         long minPartitionedAggregateRows,
@@ -38,9 +36,7 @@ record SchedulerOptions(
                 settings.get(PlannerSettings.WINDOW_PLANNING_BUDGET),
                 settings.get(SchedulerSettings.SCHEDULER_MAX_RUNNING_QUERIES),
                 settings.get(SchedulerSettings.SNAPSHOT_INTERVAL),
-                settings.get(ClusterStateSettings.SCHEDULER_HUB_TIMEOUT),
-                settings.get(ClusterStateSettings.QUERY_MAX_CLOCK_SKEW),
-                settings.get(ClusterStateSettings.SITE_MAX_CLOCK_SKEW),
+                ClusterMonitor.Options.from(settings),
                 settings.get(PlannerSettings.PLANNER_MIN_REDUCTION_BYTES),
                 settings.get(SchedulerSettings.HUB_MIN_PARTITIONED_AGGREGATE_ROWS),
                 TransferLimit.from(settings));

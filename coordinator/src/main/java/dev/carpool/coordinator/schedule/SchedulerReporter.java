@@ -1,5 +1,8 @@
 package dev.carpool.coordinator.schedule;
 
+import dev.carpool.coordinator.cluster.ClusterState;
+import dev.carpool.coordinator.cluster.ClusterStatus;
+import dev.carpool.coordinator.loop.EventLoop;
 import dev.carpool.coordinator.schedule.QueryScheduler.ExplainMode;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -19,7 +22,7 @@ final class SchedulerReporter implements AutoCloseable {
     private final EventLoop loop;
     private final SchedulerOptions options;
     private final VersionSequence versions;
-    private final HubMonitor monitor;
+    private final ClusterState cluster;
     private final QueryTracker tracker;
     private final MeterRegistry metrics;
     private final WindowHistory history;
@@ -31,13 +34,13 @@ final class SchedulerReporter implements AutoCloseable {
             EventLoop loop,
             SchedulerOptions options,
             VersionSequence versions,
-            HubMonitor monitor,
+            ClusterState cluster,
             QueryTracker tracker,
             MeterRegistry metrics) {
         this.loop = loop;
         this.options = options;
         this.versions = versions;
-        this.monitor = monitor;
+        this.cluster = cluster;
         this.tracker = tracker;
         this.metrics = metrics;
         history = new WindowHistory(metrics, Runtime.getRuntime().maxMemory() / 8);
@@ -78,16 +81,16 @@ final class SchedulerReporter implements AutoCloseable {
     }
 
     Map<String, ?> getStatus() {
-        ClusterStatus cluster = monitor.getStatus();
+        ClusterStatus snapshot = cluster.getStatus();
         Map<String, Object> status = new LinkedHashMap<>();
         status.put("sharing", options.sharing().name().toLowerCase(Locale.ROOT));
         status.put("snapshot_version", versions.getCurrentVersion());
 
-        status.put("hubs", cluster.describeHubs());
+        status.put("hubs", snapshot.describeHubs());
         status.put(
                 "sites",
-                cluster.describeSites(
-                        monitor.getTraffic(), monitor.getOutages(), loop.getNanos(), loop.getEpochMicros() / 1000));
+                snapshot.describeSites(
+                        cluster.getTraffic(), cluster.getOutages(), loop.getNanos(), loop.getEpochMicros() / 1000));
         return status;
     }
 
@@ -100,13 +103,13 @@ final class SchedulerReporter implements AutoCloseable {
     private List<Gauge> registerGauges() {
         return Stream.of(
                         Gauge.builder(
-                                "carpool.hubs.live", () -> monitor.getStatus().countLiveHubs()),
+                                "carpool.hubs.live", () -> cluster.getStatus().countLiveHubs()),
                         Gauge.builder(
                                 "carpool.sites.disconnected",
-                                () -> monitor.getStatus().countDisconnectedSites()),
+                                () -> cluster.getStatus().countDisconnectedSites()),
                         Gauge.builder(
                                 "carpool.sites.stalled",
-                                () -> monitor.getStatus().getStalledSites().getSize()))
+                                () -> cluster.getStatus().getStalledSites().getSize()))
                 .map(builder -> builder.register(metrics))
                 .toList();
     }
@@ -115,7 +118,7 @@ final class SchedulerReporter implements AutoCloseable {
         return new SavingsHistory.Sample(
                 loop.getEpochMicros() / 1000,
                 tracker.getAnswerCount(),
-                monitor.getTraffic().getObservedByteCount(),
+                cluster.getTraffic().getObservedByteCount(),
                 tracker.getUnsharedBytes(),
                 estimatedSharedBytes.get());
     }

@@ -1,5 +1,8 @@
 package dev.carpool.coordinator.schedule;
 
+import dev.carpool.coordinator.cluster.ClusterState;
+import dev.carpool.coordinator.loop.EventLoop;
+import dev.carpool.coordinator.loop.HubCalls;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.HeapSize;
@@ -48,7 +51,7 @@ final class SliceResolver {
 
     private final EventLoop loop;
     private final HubCalls calls;
-    private final HubMonitor monitor;
+    private final ClusterState cluster;
     private final VersionSequence versions;
     private final Supplier<Membership> membership;
 
@@ -101,14 +104,14 @@ final class SliceResolver {
     SliceResolver(
             EventLoop loop,
             HubCalls calls,
-            HubMonitor monitor,
+            ClusterState cluster,
             VersionSequence versions,
             Supplier<Membership> membership,
             BiConsumer<String, List<Attempt>> onHubLost) {
         this.onHubLost = onHubLost;
         this.loop = loop;
         this.calls = calls;
-        this.monitor = monitor;
+        this.cluster = cluster;
         this.versions = versions;
         this.membership = membership;
     }
@@ -180,7 +183,7 @@ final class SliceResolver {
             });
             onResolved.accept(resolutions);
         };
-        String hub = monitor.findHub(SiteLink.REFERENCE_SITE_ID).orElseThrow();
+        String hub = cluster.findHub(SiteLink.REFERENCE_SITE_ID).orElseThrow();
         calls.send(
                 hub,
                 HubMethods.RESOLVE_FILTERS,
@@ -254,7 +257,7 @@ final class SliceResolver {
                                     finish();
                                 }
                             }));
-            boolean isReferenceSiteConnected = monitor.getConnectedSites().contains(SiteLink.REFERENCE_SITE_ID);
+            boolean isReferenceSiteConnected = cluster.getConnectedSites().contains(SiteLink.REFERENCE_SITE_ID);
             loop.schedule(isReferenceSiteConnected ? SPLIT_DELAY : SPLIT_DELAY.dividedBy(20), this::splitResolved);
         }
 

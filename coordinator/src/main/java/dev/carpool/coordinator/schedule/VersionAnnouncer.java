@@ -1,10 +1,11 @@
 package dev.carpool.coordinator.schedule;
 
+import dev.carpool.coordinator.cluster.ClusterState;
+import dev.carpool.coordinator.cluster.ShardAssignment;
+import dev.carpool.coordinator.loop.EventLoop;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.SharingMode;
 import java.time.Duration;
-import java.util.Map;
-import java.util.Set;
 
 /**
  * Takes the sites out of a warm query's wait. While there is demand, it announces each next version in the heartbeats,
@@ -20,10 +21,10 @@ final class VersionAnnouncer {
 
     private final EventLoop loop;
     private final VersionSequence versions;
-    private final HubMonitor monitor;
+    private final ClusterState cluster;
     private final SliceResolver resolver;
     private final boolean isEnabled;
-    private Map<String, IntRanges> siteAssignment = Map.of();
+    private ShardAssignment assignment;
     private long demandEndNanos;
     private long resolvedVersion;
 
@@ -31,14 +32,15 @@ final class VersionAnnouncer {
             EventLoop loop,
             SchedulerOptions options,
             VersionSequence versions,
-            HubMonitor monitor,
+            ClusterState cluster,
             SliceResolver resolver) {
         this.loop = loop;
         this.versions = versions;
-        this.monitor = monitor;
+        this.cluster = cluster;
         this.resolver = resolver;
         isEnabled = options.sharing() == SharingMode.FULL
                 && options.versionInterval().compareTo(MIN_INTERVAL) >= 0;
+        assignment = cluster.getShardAssignment();
         demandEndNanos = loop.getNanos();
     }
 
@@ -48,12 +50,12 @@ final class VersionAnnouncer {
 
     /** The owner calls it periodically, and before it chooses a window's version. */
     void runStep() {
-        if (hasDemand() && !monitor.getLiveHubs().isEmpty() && versions.announceIfDue()) {
+        if (hasDemand() && !cluster.getLiveHubs().isEmpty() && versions.announceIfDue()) {
             long version = versions.getAnnouncedVersion();
-            siteAssignment = monitor.assignSites(Set.of());
+            assignment = cluster.getShardAssignment();
             resolver.resolveAhead(version, () -> resolvedVersion = version);
         }
-        if (resolvedVersion == versions.getAnnouncedVersion() && monitor.haveAllReached(resolvedVersion)) {
+        if (resolvedVersion == versions.getAnnouncedVersion() && cluster.haveAllReached(resolvedVersion)) {
             versions.useAnnouncedVersion();
         }
     }
@@ -64,7 +66,7 @@ final class VersionAnnouncer {
     }
 
     IntRanges getSites(String hub) {
-        return siteAssignment.getOrDefault(hub, IntRanges.EMPTY);
+        return assignment.getSites(hub);
     }
 
     private boolean hasDemand() {

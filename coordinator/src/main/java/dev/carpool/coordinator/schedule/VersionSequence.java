@@ -1,5 +1,7 @@
 package dev.carpool.coordinator.schedule;
 
+import dev.carpool.coordinator.cluster.ClusterClock;
+import dev.carpool.coordinator.loop.EventLoop;
 import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;

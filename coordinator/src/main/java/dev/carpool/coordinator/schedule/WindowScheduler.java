@@ -1,5 +1,11 @@
 package dev.carpool.coordinator.schedule;
 
+import dev.carpool.coordinator.cluster.ClusterListener;
+import dev.carpool.coordinator.cluster.ClusterMonitor;
+import dev.carpool.coordinator.cluster.ClusterState;
+import dev.carpool.coordinator.loop.EventLoop;
+import dev.carpool.coordinator.loop.HubCalls;
+import dev.carpool.coordinator.loop.ThreadEventLoop;
 import dev.carpool.coordinator.schedule.QueryScheduler.ExplainMode;
 import dev.carpool.coordinator.schedule.QueryScheduler.ScheduledQuery;
 import dev.carpool.core.ErrorCode;
@@ -44,7 +50,8 @@ final class WindowScheduler implements QueryScheduler {
     private final Environment environment;
     private final EventLoop loop;
     private final HubCalls calls;
-    private final HubMonitor monitor;
+    private final ClusterMonitor monitor;
+    private final ClusterState cluster;
     private final VersionSequence versions;
     private final CopyBarriers copyBarriers;
     private final QueryBatcher batcher;
@@ -96,30 +103,31 @@ final class WindowScheduler implements QueryScheduler {
         Topology topology = membership.getPlannedTopology();
         Events events = new Events();
         calls = new HubCalls(loop, environment.hubs);
-        monitor = new HubMonitor(loop, calls, topology, options, events);
-        versions = new VersionSequence(loop, monitor.getClock(), options.versionInterval());
+        monitor = new ClusterMonitor(loop, calls, topology, options.monitorOptions(), events);
+        cluster = monitor;
+        versions = new VersionSequence(loop, cluster.getClock(), options.versionInterval());
         versions.observeCommit(membership.getSitesVersion());
-        copyBarriers = new CopyBarriers(loop, calls, monitor, versions, environment.copyLog);
+        copyBarriers = new CopyBarriers(loop, calls, cluster, versions, environment.copyLog);
         loads = new UserLoads(options.maxRunningQueries());
         batcher = new QueryBatcher(loop, options, loads, this::closeWindowIfDue);
         catalog = planner.getCatalog();
         this.planner = new PlannerQueue(loop, environment.plannerExecutor, planner, options);
         executionRecovery = new ExecutionRecovery(term, loop, calls);
         tracker = new QueryTracker(
-                new RetryPolicy.Context(loop, monitor.getOutages(), versions, options.sharing()),
+                new RetryPolicy.Context(loop, cluster.getOutages(), versions, options.sharing()),
                 membership,
-                monitor,
+                cluster,
                 batcher,
                 new KeyReader(calls, this.planner),
                 executionRecovery,
                 copyBarriers,
                 environment.metrics);
-        resolver = new SliceResolver(loop, calls, monitor, versions, tracker::getMembership, this::recordHubLoss);
-        announcer = new VersionAnnouncer(loop, options, versions, monitor, resolver);
+        resolver = new SliceResolver(loop, calls, cluster, versions, tracker::getMembership, this::recordHubLoss);
+        announcer = new VersionAnnouncer(loop, options, versions, cluster, resolver);
 
         dispatchContext = new DispatchedWindow.Context(
-                term, options, loop, environment.random, calls, monitor, this.planner, events);
-        reporter = new SchedulerReporter(loop, options, versions, monitor, tracker, environment.metrics);
+                term, options, loop, environment.random, calls, cluster, this.planner, events);
+        reporter = new SchedulerReporter(loop, options, versions, cluster, tracker, environment.metrics);
         // Ids that start from the clock do not repeat those of an earlier scheduler.
         nextWindowId = loop.getEpochMicros();
         loop.execute(() -> {
@@ -176,7 +184,7 @@ final class WindowScheduler implements QueryScheduler {
         }
         return query.getState() instanceof QueryState.WaitingForSites(IntRanges sites)
                 ? sites
-                : query.requiredSites.intersect(monitor.getOutages().getUnavailableSites());
+                : query.requiredSites.intersect(cluster.getOutages().getUnavailableSites());
     }
 
     @Override
@@ -229,11 +237,11 @@ final class WindowScheduler implements QueryScheduler {
 
     /** A due window keeps gathering while the planner is busy, no hub is live or too many attempts are running. */
     private void closeWindowIfDue() {
-        if (batcher.isEmpty() || !monitor.isReady() || !executionRecovery.isReady()) {
+        if (batcher.isEmpty() || !cluster.isReady() || !executionRecovery.isReady()) {
             return;
         }
         startWindows(batcher.takeQueriesWithoutFragments(tracker.getRunningAttemptCount()));
-        if (!planner.isBusy() && !monitor.awaitStatistics()) {
+        if (!planner.isBusy() && !cluster.awaitStatistics()) {
             startWindows(batcher.takeDueQueries(false, tracker.getRunningAttemptCount()));
             startWindows(batcher.takeDueQueries(true, tracker.getRunningAttemptCount()));
             startWindows(
@@ -284,7 +292,7 @@ final class WindowScheduler implements QueryScheduler {
             }
             return;
         }
-        if (monitor.getLiveHubs().isEmpty()) {
+        if (cluster.getLiveHubs().isEmpty()) {
             Failure failure = Failure.of(ErrorCode.CONNECTION_FAILURE, "No hub is reachable");
             window.attempts().forEach(attempt -> tracker.failAttempt(attempt, failure));
             return;
@@ -305,8 +313,8 @@ final class WindowScheduler implements QueryScheduler {
         }
         planner.plan(
                 demands,
-                monitor.getView(),
-                monitor.getRetained(),
+                cluster.getView(),
+                cluster.getRetained(),
                 result -> {
                     result.decisions().forEach(tracker::applyDecision);
                     result.plan().ifPresent(plan -> {
@@ -324,7 +332,7 @@ final class WindowScheduler implements QueryScheduler {
 
     /** Spreads the residuals over the hubs, without waiting for the planner, which a burst may occupy. */
     private WindowPlan createPlanWithoutFragments(Window window) {
-        List<String> hubs = monitor.getLiveHubs();
+        List<String> hubs = cluster.getLiveHubs();
         List<WindowPlan.QueryPlan> queries = window.attempts().stream()
                 .map(attempt -> new WindowPlan.QueryPlan(
                         attempt.queryId, List.of(), hubs.get(Math.floorMod(attempt.queryId, hubs.size())), 0))
@@ -387,7 +395,7 @@ final class WindowScheduler implements QueryScheduler {
         tracker.failAttempt(attempt, failure);
     }
 
-    private final class Events implements HubMonitor.Listener, DispatchedWindow.Listener {
+    private final class Events implements ClusterListener, DispatchedWindow.Listener {
         @Override
         public Heartbeat createHeartbeat(String hub) {
             Stream<Long> windowIds = openWindows.values().stream()
@@ -400,8 +408,9 @@ final class WindowScheduler implements QueryScheduler {
                     nextWindowId,
                     announcer.getAnnouncedVersion(),
                     announcer.getSites(hub),
-                    monitor.getSitesOfOtherHubs(hub),
-                    monitor.getOutages().getNanosBySite(loop.getNanos()),
+                    // A new leader's assignment is incomplete until the hubs have replied.
+                    cluster.isReady() ? cluster.getShardAssignment().getSitesNotAssignedTo(hub) : IntRanges.EMPTY,
+                    cluster.getOutages().getNanosBySite(loop.getNanos()),
                     copyBarriers.getAdmittedCopies(hub));
         }
 

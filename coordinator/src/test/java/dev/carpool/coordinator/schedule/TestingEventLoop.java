@@ -1,5 +1,6 @@
 package dev.carpool.coordinator.schedule;
 
+import dev.carpool.coordinator.loop.EventLoop;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;

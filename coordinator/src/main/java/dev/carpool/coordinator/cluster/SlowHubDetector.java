@@ -1,4 +1,4 @@
-package dev.carpool.coordinator.schedule;
+package dev.carpool.coordinator.cluster;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -16,7 +16,7 @@ final class SlowHubDetector {
 
     private static final int SAMPLE_COUNT = 3;
     private static final int MIN_RATIO_TO_PEERS = 8;
-    /** A congested link looks healthy once it is idle, so each further detection doubles the exclusion. */
+    /** The duration of a first exclusion. Each further one doubles it, since a congested link looks healthy when idle. */
     private static final Duration MIN_EXCLUSION = Duration.ofSeconds(10);
 
     private static final Duration MAX_EXCLUSION = Duration.ofSeconds(320);

@@ -1,5 +1,6 @@
-package dev.carpool.coordinator.schedule;
+package dev.carpool.coordinator.cluster;
 
+import dev.carpool.coordinator.loop.EventLoop;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.statistics.TableStatistics;
 import java.time.Duration;
@@ -9,7 +10,7 @@ import java.util.function.Supplier;
 
 /** The table statistics of each site, merged from the hubs' reports. */
 final class SiteStatistics {
-    /** Without a site's statistics a plan can transfer far too much, so windows wait this long for them, once. */
+    /** How long windows wait, once, for a site's statistics. Without them a plan can transfer far too much. */
     private static final Duration STATISTICS_WAIT = Duration.ofSeconds(2);
 
     private final EventLoop loop;

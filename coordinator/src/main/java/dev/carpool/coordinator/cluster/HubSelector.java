@@ -1,5 +1,6 @@
-package dev.carpool.coordinator.schedule;
+package dev.carpool.coordinator.cluster;
 
+import dev.carpool.coordinator.loop.EventLoop;
 import dev.carpool.core.config.SiteLink;
 import dev.carpool.core.config.Topology;
 import java.time.Duration;
@@ -14,15 +15,15 @@ final class HubSelector {
 
     private final EventLoop loop;
     private final SlowHubDetector slowHubs;
-    private final HubMonitor.Listener scheduler;
+    private final ClusterListener scheduler;
 
-    HubSelector(EventLoop loop, SlowHubDetector slowHubs, HubMonitor.Listener scheduler) {
+    HubSelector(EventLoop loop, SlowHubDetector slowHubs, ClusterListener scheduler) {
         this.loop = loop;
         this.slowHubs = slowHubs;
         this.scheduler = scheduler;
     }
 
-    /** Hubs with fewer broken links come first, then those that are live already, then those that their peers reach. */
+    /** Sorts hubs by their number of broken links. On a tie, live hubs come first, then those that all peers reach. */
     static List<HubState> sortByPreference(List<HubState> responsive) {
         Comparator<HubState> preference = Comparator.<HubState>comparingLong(
                         hub -> responsive.stream().filter(hub::isCutOffFrom).count())
@@ -77,7 +78,10 @@ final class HubSelector {
                                         || site.findRetainingHubs().contains(other.name))));
     }
 
-    /** Such a hub would fetch again what is in flight to its sites' standbys, and its caches are cold. */
+    /**
+     * Returns whether a failed hub has just become responsive while a burst is running. It is avoided because its caches
+     * are cold, and it would fetch again what is in flight to its sites' standbys.
+     */
     private boolean isReturningInBurst(HubState hub) {
         return hub.hasFailed
                 && !hub.isLive

@@ -1,10 +1,10 @@
-package dev.carpool.coordinator.schedule;
+package dev.carpool.coordinator.loop;
 
 import java.time.Duration;
 import java.util.concurrent.Executor;
 
-/** The single thread that owns the scheduler's state, and its clocks. A simulation supplies virtual time. */
-interface EventLoop extends Executor {
+/** A single thread that owns a state machine's data, and its clocks. A simulation supplies virtual time. */
+public interface EventLoop extends Executor {
     /** Returns the monotonic time. */
     long getNanos();
 

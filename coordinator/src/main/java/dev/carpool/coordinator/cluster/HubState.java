@@ -1,4 +1,4 @@
-package dev.carpool.coordinator.schedule;
+package dev.carpool.coordinator.cluster;
 
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.SourceHealth;

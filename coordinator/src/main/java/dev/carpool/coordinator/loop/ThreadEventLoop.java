@@ -1,4 +1,4 @@
-package dev.carpool.coordinator.schedule;
+package dev.carpool.coordinator.loop;
 
 import java.time.Duration;
 import java.time.Instant;
@@ -11,12 +11,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** An event loop on a platform thread and the system's clocks. It discards tasks after it is closed. */
-final class ThreadEventLoop implements EventLoop, AutoCloseable {
+public final class ThreadEventLoop implements EventLoop, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ThreadEventLoop.class);
 
     private final ScheduledThreadPoolExecutor executor;
 
-    ThreadEventLoop(String threadName) {
+    public ThreadEventLoop(String threadName) {
         executor = new ScheduledThreadPoolExecutor(
                 1, Thread.ofPlatform().daemon().name(threadName).factory(), new ThreadPoolExecutor.DiscardPolicy());
         executor.setRemoveOnCancelPolicy(true);

@@ -1,4 +1,4 @@
-package dev.carpool.coordinator.schedule;
+package dev.carpool.coordinator.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

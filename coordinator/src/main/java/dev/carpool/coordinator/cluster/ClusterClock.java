@@ -1,5 +1,6 @@
-package dev.carpool.coordinator.schedule;
+package dev.carpool.coordinator.cluster;
 
+import dev.carpool.coordinator.loop.EventLoop;
 import dev.carpool.core.IntRanges;
 import dev.carpool.protocol.Heartbeat;
 import java.time.Duration;
@@ -15,11 +16,11 @@ import java.util.concurrent.TimeUnit;
  * The time from which the leader takes versions. A version can never be lowered, and every site that closes it numbers its
  * commits above it, so one node's wrong clock must not move the versions far ahead of the other clocks.
  */
-final class ClusterClock {
-    /** One hub cannot show that the leader's clock is the wrong one. */
+public final class ClusterClock {
+    /** The number of hubs needed to overrule the leader's clock. With one, either of the two clocks may be wrong. */
     private static final int MIN_WITNESS_COUNT = 2;
 
-    /** A hub that is ahead of the leader by less than this agrees with it, so its sites need not be counted. */
+    /** The smallest lead over the leader's clock at which a hub's clock is checked against its sites' confirmations. */
     private static final long MIN_HUB_LEAD_MICROS = TimeUnit.SECONDS.toMicros(1);
 
     private final EventLoop loop;
@@ -58,7 +59,7 @@ final class ClusterClock {
     }
 
     /** Returns the leader's clock, or the hubs' if the leader's is far ahead of all of theirs. */
-    long getEpochMicros() {
+    public long getEpochMicros() {
         long ownMicros = loop.getEpochMicros();
         long hubMicros = getLatestHubMicros();
         return reportsByHub.size() >= MIN_WITNESS_COUNT && ownMicros - hubMicros > maxSkewMicros
@@ -70,7 +71,7 @@ final class ClusterClock {
      * Returns the time for a new version. A site numbers its commits by its own clock, so a version below that clock would
      * omit commits from before it was chosen.
      */
-    long getVersionMicros() {
+    public long getVersionMicros() {
         long ownMicros = getEpochMicros();
         // The hubs may share the wrong clock of a site, so they raise this bound only together with most sites.
         long maxMicros = Math.max(ownMicros, getConfirmedHubMicros(ownMicros + MIN_HUB_LEAD_MICROS)) + maxSkewMicros;
@@ -81,12 +82,12 @@ final class ClusterClock {
     }
 
     /** Returns the slowest clock among the leader's and the hubs'. */
-    long getEarliestMicros() {
+    public long getEarliestMicros() {
         return reportsByHub.values().stream().mapToLong(this::getHubMicros).reduce(loop.getEpochMicros(), Math::min);
     }
 
     /** Returns whether versions may follow a commit. It may be a little ahead of the leader, of a hub, or of most sites. */
-    boolean isPlausible(long commitVersion) {
+    public boolean isPlausible(long commitVersion) {
         return commitVersion - maxSkewMicros <= Math.max(getEpochMicros(), getLatestHubMicros())
                 || getFutureCommitVersions().values().stream()
                         .sorted(Comparator.reverseOrder())
@@ -95,13 +96,25 @@ final class ClusterClock {
     }
 
     /** Returns a version above which sites close none, unless they are ahead of all known clocks and of {@code siteMicros}. */
-    long getMaxClosableVersion(long siteMicros) {
+    public long getMaxClosableVersion(long siteMicros) {
         return Math.max(siteMicros, Math.max(getVersionMicros(), getLatestHubMicros()))
                 + Math.max(maxSkewMicros, maxSiteSkewMicros);
     }
 
+    /** Returns the sites whose latest commit is too far in the future for any snapshot. */
+    public IntRanges getSitesAhead() {
+        return IntRanges.from(getImplausibleCommits().keySet().stream().mapToInt(Integer::intValue));
+    }
+
+    /** Returns by site id the commit versions that are not {@linkplain #isPlausible plausible}. */
+    Map<Integer, Long> getImplausibleCommits() {
+        Map<Integer, Long> versions = getFutureCommitVersions();
+        versions.values().removeIf(this::isPlausible);
+        return versions;
+    }
+
     /** Returns by site id the commits that are far ahead of some hub's clock. */
-    Map<Integer, Long> getFutureCommitVersions() {
+    private Map<Integer, Long> getFutureCommitVersions() {
         Map<Integer, Long> versions = new HashMap<>();
         reportsByHub
                 .values()

@@ -1,4 +1,4 @@
-package dev.carpool.coordinator.schedule;
+package dev.carpool.coordinator.cluster;
 
 import dev.carpool.core.IntRanges;
 import java.util.Map;
@@ -7,7 +7,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 
 /** Since when each site has been stalled or connected to no live hub, as far as this leader knows. Any thread may read it. */
-final class SiteOutages {
+public final class SiteOutages {
     private final Map<Integer, Long> startNanosBySite = new ConcurrentHashMap<>();
     private volatile IntRanges unavailableSites = IntRanges.EMPTY;
     private volatile OptionalLong hubReturnNanos = OptionalLong.empty();
@@ -18,7 +18,7 @@ final class SiteOutages {
         unavailableSites = sites;
     }
 
-    Map<Integer, Long> getNanosBySite(long nowNanos) {
+    public Map<Integer, Long> getNanosBySite(long nowNanos) {
         return startNanosBySite.entrySet().stream()
                 .collect(Collectors.toMap(Map.Entry::getKey, entry -> nowNanos - entry.getValue()));
     }
@@ -34,16 +34,16 @@ final class SiteOutages {
     }
 
     /** Returns whether a hub has become live after an instant, so that sites may only be about to reconnect to it. */
-    boolean hasHubReturnedAfter(long nanos) {
+    public boolean hasHubReturnedAfter(long nanos) {
         return hubReturnNanos.orElse(nanos) - nanos > 0;
     }
 
-    IntRanges getUnavailableSites() {
+    public IntRanges getUnavailableSites() {
         return unavailableSites;
     }
 
     /** Returns the duration of the longest current outage among some sites, or 0. */
-    long getLongestNanos(IntRanges sites, long nowNanos) {
+    public long getLongestNanos(IntRanges sites, long nowNanos) {
         return sites.stream()
                 .mapToLong(siteId -> nowNanos - startNanosBySite.getOrDefault(siteId, nowNanos))
                 .max()

@@ -1,4 +1,4 @@
-package dev.carpool.coordinator.schedule;
+package dev.carpool.coordinator.cluster;
 
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.SourceHealth;
@@ -13,10 +13,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the leader knows about the hubs and sites at one moment. */
-record ClusterStatus(Topology topology, List<HubSnapshot> hubs) {
+public record ClusterStatus(Topology topology, List<HubSnapshot> hubs) {
     private static final int MAX_DESCRIBED_STALL_COUNT = 5;
 
-    record HubSnapshot(
+    public record HubSnapshot(
             String name,
             boolean isLive,
             boolean isExcluded,
@@ -25,11 +25,12 @@ record ClusterStatus(Topology topology, List<HubSnapshot> hubs) {
             Map<Integer, Long> confirmationAgesMs,
             Map<Integer, SourceHealth> sourceHealth) {}
 
-    /** An excluded hub is reachable, but gets no work because it is slow or has returned during a burst. */
-    record HubStatus(String name, boolean live, boolean excluded, long connectedSiteCount, int retainedSliceCount) {}
+    /** A hub's status. An excluded hub is reachable but gets no work: it is slow, stalled, or has returned in a burst. */
+    public record HubStatus(
+            String name, boolean live, boolean excluded, long connectedSiteCount, int retainedSliceCount) {}
 
-    /** {@code lagMs} is the time since the site last confirmed a version; it also grows while nothing is queried. */
-    record SiteStatus(
+    /** A site's status. {@code lagMs} is the time since it last confirmed a version, and also grows without queries. */
+    public record SiteStatus(
             int siteId,
             String region,
             double bandwidthMbit,
@@ -47,14 +48,14 @@ record ClusterStatus(Topology topology, List<HubSnapshot> hubs) {
             long bytesReceivedPerSecond,
             @Nullable Long bytesCountedSinceMs) {}
 
-    List<HubStatus> describeHubs() {
+    public List<HubStatus> describeHubs() {
         return hubs.stream()
                 .map(hub -> new HubStatus(
                         hub.name, hub.isLive, hub.isExcluded, hub.connectedSites.getSize(), hub.retainedSliceCount))
                 .toList();
     }
 
-    List<SiteStatus> describeSites(TrafficMonitor traffic, SiteOutages outages, long nanos, long epochMs) {
+    public List<SiteStatus> describeSites(TrafficMonitor traffic, SiteOutages outages, long nanos, long epochMs) {
         return topology.sites().stream()
                 .map(site -> describeSite(
                         site,
@@ -66,18 +67,18 @@ record ClusterStatus(Topology topology, List<HubSnapshot> hubs) {
                 .toList();
     }
 
-    long countLiveHubs() {
+    public long countLiveHubs() {
         return hubs.stream().filter(HubSnapshot::isLive).count();
     }
 
-    long countDisconnectedSites() {
+    public long countDisconnectedSites() {
         IntRanges connected = hubs.stream().map(HubSnapshot::connectedSites).reduce(IntRanges.EMPTY, IntRanges::union);
         return topology.sites().stream()
                 .filter(site -> !connected.contains(site.siteId()))
                 .count();
     }
 
-    IntRanges getStalledSites() {
+    public IntRanges getStalledSites() {
         return IntRanges.from(hubs.stream()
                         .flatMap(hub -> hub.sourceHealth.keySet().stream())
                         .mapToInt(Integer::intValue)
@@ -87,7 +88,7 @@ record ClusterStatus(Topology topology, List<HubSnapshot> hubs) {
     }
 
     /** Names the stalled sources among siteIds with their causes; empty if there is none. */
-    Optional<String> describeStalls(IntRanges siteIds) {
+    public Optional<String> describeStalls(IntRanges siteIds) {
         List<Integer> stalledIds =
                 getStalledSites().intersect(siteIds).stream().boxed().toList();
         return stalledIds.stream()

@@ -1,4 +1,4 @@
-package dev.carpool.coordinator.schedule;
+package dev.carpool.coordinator.loop;
 
 import dev.carpool.protocol.Failure;
 import dev.carpool.protocol.HubCaller;
@@ -13,21 +13,21 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** Calls hubs from the event loop, and delivers each call's outcome on it at most once. */
-final class HubCalls {
+public final class HubCalls {
     /** The timeout of a call that waits for sites. Heartbeats and query timeouts end such a call much sooner. */
-    static final Duration LONG_TIMEOUT = Duration.ofDays(1);
+    public static final Duration LONG_TIMEOUT = Duration.ofDays(1);
 
     private final EventLoop loop;
     private final HubCaller caller;
     private final Set<Call> outstanding = new LinkedHashSet<>();
     private final Map<String, Long> repliedAtNanos = new HashMap<>();
 
-    HubCalls(EventLoop loop, HubCaller caller) {
+    public HubCalls(EventLoop loop, HubCaller caller) {
         this.loop = loop;
         this.caller = caller;
     }
 
-    <Q, R> Call send(
+    public <Q, R> Call send(
             String hub,
             RpcMethod<Q, R> method,
             Q request,
@@ -50,17 +50,17 @@ final class HubCalls {
         return call;
     }
 
-    boolean hasRepliedWithin(String hub, Duration duration) {
+    public boolean hasRepliedWithin(String hub, Duration duration) {
         Long nanos = repliedAtNanos.get(hub);
         return nanos != null && loop.getNanos() - nanos < duration.toNanos();
     }
 
-    boolean hasAnnouncedStop(String hub) {
+    public boolean hasAnnouncedStop(String hub) {
         return caller.hasAnnouncedStop(hub);
     }
 
     /** Fails every outstanding call to a hub. */
-    void failCalls(String hub, Failure failure) {
+    public void failCalls(String hub, Failure failure) {
         for (Call call : List.copyOf(outstanding)) {
             if (call.hub.equals(hub) && outstanding.contains(call)) {
                 call.cancel();
@@ -70,12 +70,12 @@ final class HubCalls {
     }
 
     /** Drops the outstanding calls without cancelling them, so that the next leader can take over the running queries. */
-    void abandonAll() {
+    public void abandonAll() {
         outstanding.clear();
     }
 
     /** An outstanding call. */
-    final class Call {
+    public final class Call {
         private final String hub;
         private final CompletableFuture<?> future;
         private final Consumer<Failure> onFailure;
@@ -87,7 +87,7 @@ final class HubCalls {
         }
 
         /** Cancels the call at the hub. Neither callback runs afterwards. */
-        void cancel() {
+        public void cancel() {
             if (outstanding.remove(this)) {
                 future.cancel(false);
             }

@@ -1,4 +1,4 @@
-package dev.carpool.coordinator.schedule;
+package dev.carpool.coordinator.cluster;
 
 import dev.carpool.protocol.LinkBytes;
 import dev.carpool.protocol.LinkTraffic;
@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The bytes and rates of the site links, from the hubs' reports. Thread-safe. */
-final class TrafficMonitor {
+public final class TrafficMonitor {
     /** A rate is averaged over at least this interval, and expires after twice as long without a report. */
     private static final long RATE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -64,7 +64,7 @@ final class TrafficMonitor {
     }
 
     /** Returns the bytes in both directions over all site links, since each hub's first report. */
-    synchronized long getObservedByteCount() {
+    public synchronized long getObservedByteCount() {
         return observedByteCount;
     }
 
