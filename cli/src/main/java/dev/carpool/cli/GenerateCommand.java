@@ -21,6 +21,8 @@ import picocli.CommandLine.Option;
         description = "Writes a synthetic grocery chain: site_<id>/<table>.parquet, schema.sql and chain.json.",
         showDefaultValues = true)
 final class GenerateCommand implements Callable<Integer> {
+    static final int DEFAULT_SHIPMENT_DAY_COUNT = 182;
+
     @Option(names = "--directory", required = true, paramLabel = "DIR")
     private Path directory = Path.of("");
 
@@ -56,7 +58,7 @@ final class GenerateCommand implements Callable<Integer> {
             names = "--shipment-days",
             paramLabel = "N",
             description = "The number of last days that have shipments and deliveries.")
-    private int shipmentDayCount = 182;
+    private int shipmentDayCount = DEFAULT_SHIPMENT_DAY_COUNT;
 
     @Option(names = "--end-date", paramLabel = "DATE", description = "The last generated day.")
     private LocalDate endDate = LocalDate.parse(ChainSpec.DEFAULT_END_DATE);
@@ -82,12 +84,17 @@ final class GenerateCommand implements Callable<Integer> {
                 linesPerDay,
                 endDate.toString(),
                 seed,
-                Objects.requireNonNullElse(largestStoreSize, Math.min(5, Math.sqrt(storeCount))),
+                Objects.requireNonNullElse(largestStoreSize, computeLargestStoreSize(storeCount)),
                 shipmentDayCount);
         long rowCount = isHotelGroup
                 ? new HotelGenerator(spec, directory).generateSites(siteIds)
                 : new DataGenerator(spec, directory).generateSites(siteIds, System.err::println);
         System.out.printf("Wrote %,d rows to %s%n", rowCount, directory);
         return 0;
+    }
+
+    /** Returns the default of --largest-store. */
+    static double computeLargestStoreSize(int storeCount) {
+        return Math.min(5, Math.sqrt(storeCount));
     }
 }

@@ -87,8 +87,7 @@ public final class ApiClient implements AutoCloseable {
             throws InterruptedException {
         URI uri = URI.create(node + path);
         try {
-            HttpRequest.Builder request =
-                    HttpRequest.newBuilder(uri).timeout(timeout).header("Authorization", "Bearer " + token);
+            HttpRequest.Builder request = createRequest(uri, timeout);
             if (body == null) {
                 request.method(method, HttpRequest.BodyPublishers.noBody());
             } else {
@@ -108,6 +107,20 @@ public final class ApiClient implements AutoCloseable {
         } catch (IOException e) {
             return new Response(0, MissingNode.getInstance(), uri + ": " + e);
         }
+    }
+
+    /** Returns a resource that is not JSON. Throws IOException unless the status is 200. */
+    public String readText(URI uri, Duration timeout) throws IOException, InterruptedException {
+        HttpResponse<String> response =
+                client.send(createRequest(uri, timeout).build(), HttpResponse.BodyHandlers.ofString());
+        if (response.statusCode() != 200) {
+            throw new IOException(uri + " answered " + response.statusCode());
+        }
+        return response.body();
+    }
+
+    private HttpRequest.Builder createRequest(URI uri, Duration timeout) {
+        return HttpRequest.newBuilder(uri).timeout(timeout).header("Authorization", "Bearer " + token);
     }
 
     @Override

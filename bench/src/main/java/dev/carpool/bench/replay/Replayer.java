@@ -85,14 +85,11 @@ public final class Replayer {
             }
             // Ids and keys follow the wall clock, so that they differ from those of earlier runs.
             long runId = System.currentTimeMillis();
-            List<WriteSource> sources =
-                    chain == null || options.writeMultiplier() == 0 ? List.of() : WriteSource.createAll(chain, runId);
+            List<WriteSource> sources = createSources(runId);
             TraceClock clock = new TraceClock(options.speed());
             try (HistoryWriter history = new HistoryWriter(historyFile, statistics::addEvent);
                     LiveWriter writer = new LiveWriter(client, cluster.sites(), history, clock, Long.toString(runId))) {
-                history.append(new HistoryEvent.RunStart(
-                        chain == null ? null : chain.getSpec(), clock.toUnixTimeMs(0), options.speed()));
-                writer.startSources(sources, options.writeMultiplier(), options.seed());
+                startRun(sources, clock, history, writer);
                 Thread monitor = Thread.ofVirtual().start(() -> monitorRun(clock, ledgers, statistics, trace.size()));
                 try {
                     submitQueries(trace, maxInFlight, Long.toString(runId), client, clock, history, writer);
@@ -105,6 +102,59 @@ public final class Replayer {
             statistics.addByteSample(clock.getTraceTimeMs(), ledgers.readTotals());
             return statistics.createReport(ledgers.readQueryBytes(), ledgers.getUnreadSiteIds());
         }
+    }
+
+    /** Starts the commits of a run that replays several traces. */
+    public Session openSession(ApiClient client, Path historyFile) throws IOException {
+        return new Session(client, historyFile);
+    }
+
+    /** A run whose sources commit without a pause, during and between its traces. */
+    public final class Session implements AutoCloseable {
+        private final long runId = System.currentTimeMillis();
+        private final ApiClient client;
+        private final HistoryWriter history;
+        private final LiveWriter writer;
+        private volatile OutcomeCollector collector = new OutcomeCollector(options.queryTimeout(), false);
+        private int traceCount;
+
+        private Session(ApiClient client, Path historyFile) throws IOException {
+            this.client = client;
+            List<WriteSource> sources = createSources(runId);
+            TraceClock clock = new TraceClock(options.speed());
+            history = new HistoryWriter(historyFile, event -> collector.addEvent(event));
+            writer = new LiveWriter(client, cluster.sites(), history, clock, Long.toString(runId));
+            startRun(sources, clock, history, writer);
+        }
+
+        /** Replays a trace that starts now, until its last outcome. A maxInFlight below MAX_IN_FLIGHT closes the loop. */
+        public List<QueryOutcome> replayTrace(List<TraceQuery> trace, int maxInFlight) throws InterruptedException {
+            collector = new OutcomeCollector(options.queryTimeout(), maxInFlight < MAX_IN_FLIGHT);
+            String keyPrefix = runId + "-t" + traceCount++;
+            submitQueries(trace, maxInFlight, keyPrefix, client, new TraceClock(options.speed()), history, writer);
+            return collector.getOutcomes();
+        }
+
+        /** Waits for the transactions in flight. Throws if a site refused a transaction or never acknowledged it. */
+        public void stopSources() throws InterruptedException {
+            writer.stopSources();
+        }
+
+        @Override
+        public void close() throws IOException {
+            writer.close();
+            history.close();
+        }
+    }
+
+    private List<WriteSource> createSources(long runId) {
+        return chain == null || options.writeMultiplier() == 0 ? List.of() : WriteSource.createAll(chain, runId);
+    }
+
+    private void startRun(List<WriteSource> sources, TraceClock clock, HistoryWriter history, LiveWriter writer) {
+        history.append(new HistoryEvent.RunStart(
+                chain == null ? null : chain.getSpec(), clock.toUnixTimeMs(0), options.speed()));
+        writer.startSources(sources, options.writeMultiplier(), options.seed());
     }
 
     /** Returns the most queries that are due within one interval of PEAK_INTERVAL_MS, in real time. */
