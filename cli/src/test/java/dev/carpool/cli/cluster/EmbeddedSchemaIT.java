@@ -12,10 +12,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Schema changes and writes that a cluster with the embedded source must refuse. */
 class EmbeddedSchemaIT {
-    private static final String SCHEMA_FORMAT = """
-            CREATE TABLE products (product_id integer PRIMARY KEY, name text NOT NULL);
-            CREATE TABLE sales (site_id integer, sale_id integer, %s PRIMARY KEY (site_id, sale_id));""";
-
     @TempDir
     Path directory;
 
@@ -46,7 +42,9 @@ class EmbeddedSchemaIT {
     }
 
     private void setColumns(TestingCluster chain, String columnsSql) throws Exception {
-        Path file = Files.writeString(directory.resolve("new.sql"), SCHEMA_FORMAT.formatted(columnsSql));
+        Path file = Files.writeString(directory.resolve("new.sql"), """
+CREATE TABLE products (product_id integer PRIMARY KEY, name text NOT NULL);
+CREATE TABLE sales (site_id integer, sale_id integer, %s PRIMARY KEY (site_id, sale_id));""".formatted(columnsSql));
         new ClusterSchema(chain.clusterDirectory, _ -> {}).setSchema(file, Map.of(), false, true);
     }
 
