@@ -20,14 +20,19 @@ final class AnswerSample {
     /** The first submission of a text at one version, and the different rows that all its submissions got. */
     private record Entry(Submission submission, Set<List<List<@Nullable String>>> answers) {}
 
-    private final SortedMap<Long, Map<String, Entry>> entriesByVersion = new TreeMap<>();
+    private final SortedMap<Long, Map<List<String>, Entry>> entriesByVersion = new TreeMap<>();
+    private final SubmissionTimes times;
     private int answerCount;
+
+    AnswerSample(SubmissionTimes times) {
+        this.times = times;
+    }
 
     void addAnswer(Submission submission, Answer answer) {
         answerCount++;
         entriesByVersion
                 .computeIfAbsent(answer.snapshotVersion(), _ -> new LinkedHashMap<>())
-                .computeIfAbsent(submission.query().sql(), _ -> new Entry(submission, new HashSet<>()))
+                .computeIfAbsent(times.getPossibleTexts(submission), _ -> new Entry(submission, new HashSet<>()))
                 .answers()
                 .add(answer.rows());
     }
@@ -49,8 +54,9 @@ final class AnswerSample {
             oracle.applyChanges(commits.getChanges(appliedVersion, version));
             appliedVersion = version;
             List<Entry> entries = List.copyOf(versionEntries.getValue().values());
-            List<Optional<String>> differences = oracle.findDifferences(entries.stream()
-                    .map(entry -> new Oracle.Check(entry.submission().query().sql(), List.copyOf(entry.answers())))
+            List<Optional<String>> differences = oracle.findDifferences(versionEntries.getValue().entrySet().stream()
+                    .map(entry -> new Oracle.Check(
+                            entry.getKey(), List.copyOf(entry.getValue().answers())))
                     .toList());
             for (int index = 0; index < entries.size(); index++) {
                 Submission submission = entries.get(index).submission();

@@ -31,16 +31,19 @@ final class BudgetedSample {
 
     private final TableExtents extents;
     private final ReadSetAnalyzer analyzer;
+    private final SubmissionTimes times;
     private final long maxRowCount;
+    private final Map<String, List<Slice>> slicesByKey = new HashMap<>();
     private final Map<String, List<Slice>> slicesBySql = new HashMap<>();
     private final DataSubset subset = new DataSubset();
     private final Set<Submission> selected = new LinkedHashSet<>();
     private final Set<String> uncoveredShapes = new TreeSet<>();
     private long rowCount;
 
-    BudgetedSample(TableExtents extents, ReadSetAnalyzer analyzer, long maxRowCount) {
+    BudgetedSample(TableExtents extents, ReadSetAnalyzer analyzer, SubmissionTimes times, long maxRowCount) {
         this.extents = extents;
         this.analyzer = analyzer;
+        this.times = times;
         this.maxRowCount = maxRowCount;
     }
 
@@ -118,9 +121,15 @@ final class BudgetedSample {
 
     private void analyzeQueries(List<Submission> queries) throws SQLException {
         for (Submission query : queries) {
-            if (!slicesBySql.containsKey(query.query().sql())) {
-                slicesBySql.put(
-                        query.query().sql(), analyzer.findSlices(query.query().sql()));
+            if (!slicesByKey.containsKey(query.key())) {
+                Set<Slice> slices = new LinkedHashSet<>();
+                for (String sql : times.getPossibleTexts(query)) {
+                    if (!slicesBySql.containsKey(sql)) {
+                        slicesBySql.put(sql, analyzer.findSlices(sql));
+                    }
+                    slices.addAll(slicesBySql.get(sql));
+                }
+                slicesByKey.put(query.key(), List.copyOf(slices));
             }
         }
     }
@@ -152,6 +161,6 @@ final class BudgetedSample {
     }
 
     private List<Slice> getSlices(Submission query) {
-        return Objects.requireNonNull(slicesBySql.get(query.query().sql()));
+        return Objects.requireNonNull(slicesByKey.get(query.key()));
     }
 }

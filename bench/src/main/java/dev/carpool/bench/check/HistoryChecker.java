@@ -71,6 +71,7 @@ public final class HistoryChecker {
     }
 
     private final Options options;
+    private final SubmissionTimes times;
     private final Map<String, QueryState> queries = new LinkedHashMap<>();
     private final Map<String, String> keysByQueryId = new HashMap<>();
     private final Map<String, Write> writes = new HashMap<>();
@@ -80,6 +81,7 @@ public final class HistoryChecker {
 
     private HistoryChecker(Options options) {
         this.options = options;
+        times = new SubmissionTimes(options.clockToleranceMs());
     }
 
     /** Checks historyFile. If the chain is within the row budget, the sites that dataDirectory lacks are generated. */
@@ -97,7 +99,7 @@ public final class HistoryChecker {
                 .filter(query -> query.answer != null)
                 .map(query -> query.submission)
                 .toList();
-        OracleCheck oracleCheck = new OracleCheck(historyFile, lastRun.chain(), commitHistory, options);
+        OracleCheck oracleCheck = new OracleCheck(historyFile, lastRun.chain(), commitHistory, checker.times, options);
         try {
             checker.violations.addAll(oracleCheck.findWrongAnswers(answeredQueries, dataDirectory));
         } catch (SQLException e) {
@@ -140,6 +142,7 @@ public final class HistoryChecker {
     private void addAcknowledgement(Acknowledgement acknowledgement) {
         QueryState query = getQuery(acknowledgement.key());
         query.isAcknowledged = true;
+        times.addAcknowledgement(acknowledgement.key(), acknowledgement.receivedAtMs());
         String otherKey = keysByQueryId.put(acknowledgement.queryId(), acknowledgement.key());
         if (otherKey != null && !otherKey.equals(acknowledgement.key())) {
             addViolation(

@@ -30,15 +30,23 @@ final class OracleCheck {
     private final @Nullable ChainSpec chain;
     private final CommitHistory commits;
     private final HistoryChecker.Options options;
-    private final AnswerSample sample = new AnswerSample();
+    private final AnswerSample sample;
+    private final SubmissionTimes times;
     private final List<String> sampleDescription = new ArrayList<>();
 
-    OracleCheck(Path historyFile, @Nullable ChainSpec chain, CommitHistory commits, HistoryChecker.Options options) {
+    OracleCheck(
+            Path historyFile,
+            @Nullable ChainSpec chain,
+            CommitHistory commits,
+            SubmissionTimes times,
+            HistoryChecker.Options options) {
         this.historyFile = historyFile;
         this.scratchDirectory = historyFile.toAbsolutePath().resolveSibling(".");
         this.chain = chain;
         this.commits = commits;
+        this.times = times;
         this.options = options;
+        sample = new AnswerSample(times);
     }
 
     /** Uses and completes dataDirectory if the whole chain is within the row budget. Otherwise does not touch it. */
@@ -96,7 +104,8 @@ final class OracleCheck {
         generator.generateSites(Set.of(0), _ -> {});
         try (ReadSetAnalyzer analyzer =
                 new ReadSetAnalyzer(chain, directory, commits.getChanges(Long.MIN_VALUE, Long.MAX_VALUE))) {
-            BudgetedSample budgeted = new BudgetedSample(generator.getExtents(), analyzer, options.maxRowCount());
+            BudgetedSample budgeted =
+                    new BudgetedSample(generator.getExtents(), analyzer, times, options.maxRowCount());
             List<Submission> selected = budgeted.selectQueries(shuffled, candidates);
             long rowCount = generator.generateSubset(budgeted.getSubset());
             sampleDescription.add(

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
 
 /**
  * The parameters that determine a synthetic chain. Stores have the site ids 1 to storeCount, and warehouses follow.
@@ -127,5 +128,10 @@ public record ChainSpec(
     /** The day after the generated history: the date of live sales, and "today" in workloads. */
     public LocalDate getLiveDate() {
         return LocalDate.parse(endDate).plusDays(1);
+    }
+
+    /** The data's time at the start of a replay: that of the first live sale, and "now" in workloads. */
+    public LocalDateTime getLiveStart() {
+        return getLiveDate().atTime(9, 0);
     }
 }

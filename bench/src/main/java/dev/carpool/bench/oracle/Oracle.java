@@ -51,8 +51,16 @@ public final class Oracle implements AutoCloseable {
     private final Path temporaryDirectory;
     private final DuckDBConnection connection;
 
-    /** A query, and the different answers that the cluster gave for it at one version. */
-    public record Check(String sql, List<List<List<@Nullable String>>> answers) {}
+    /**
+     * A query, and the different answers that the cluster gave for it at one version.
+     *
+     * @param possibleTexts the query with each possible value of its clock functions; an answer must equal one's rows
+     */
+    public record Check(List<String> possibleTexts, List<List<List<@Nullable String>>> answers) {
+        public Check(String sql, List<List<List<@Nullable String>>> answers) {
+            this(List.of(sql), answers);
+        }
+    }
 
     /** Loads the Parquet files of dataDirectory into a database file in a new directory under scratchDirectory. */
     public Oracle(String schemaSql, Path dataDirectory, Path scratchDirectory) throws IOException, SQLException {
@@ -137,10 +145,23 @@ public final class Oracle implements AutoCloseable {
 
     private Optional<String> findDifference(Check check) {
         try {
-            List<List<@Nullable Object>> expectedRows = queryRows(check.sql());
-            return check.answers().stream()
-                    .flatMap(rows -> RowComparator.findDifference(expectedRows, rows).stream())
-                    .findFirst();
+            List<List<List<@Nullable String>>> unmatchedAnswers = new ArrayList<>(check.answers());
+            List<List<@Nullable Object>> expectedRows = List.of();
+            for (String sql : check.possibleTexts()) {
+                List<List<@Nullable Object>> rows = queryRows(sql);
+                unmatchedAnswers.removeIf(
+                        answer -> RowComparator.findDifference(rows, answer).isEmpty());
+                if (unmatchedAnswers.isEmpty()) {
+                    return Optional.empty();
+                }
+                expectedRows = rows;
+            }
+            int textCount = check.possibleTexts().size();
+            return RowComparator.findDifference(expectedRows, unmatchedAnswers.getFirst())
+                    .map(difference -> textCount == 1
+                            ? difference
+                            : "none of %d possible clock values gives the answer; with the last, %s"
+                                    .formatted(textCount, difference));
         } catch (SQLException e) {
             return Optional.of("the oracle cannot run the query: " + e.getMessage());
         }

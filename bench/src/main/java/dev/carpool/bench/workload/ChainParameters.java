@@ -24,6 +24,22 @@ import org.jspecify.annotations.Nullable;
 final class ChainParameters extends QueryParameters {
     private static final WeightedSampler STORE_FILTER_KINDS = new WeightedSampler(46, 22, 9, 5, 6, 9, 3);
     private static final WeightedSampler PRODUCT_FILTER_KINDS = new WeightedSampler(55, 27, 12, 3, 3);
+    /** The first dates of the ranges that a page's date picker offers, most popular first. */
+    private static final List<String> START_DATES = List.of(
+            "{current_date} - 6",
+            "{current_date}",
+            "{month_start}",
+            "{current_date} - 27",
+            "{week_start}",
+            "{current_date} - 1",
+            "{current_date} - 13",
+            "{current_date} - 29");
+
+    private static final List<String> ASSORTMENT_FILTERS = List.of(
+            "AND p.category = {category}",
+            "AND p.department = {department}",
+            "AND p.supplier_id = {supplier}",
+            "AND s.product_id = {product}");
 
     private final Chain chain;
     private final Site store;
@@ -68,6 +84,16 @@ final class ChainParameters extends QueryParameters {
         Period shortPeriod = getPeriod().limitDays(Period.MAX_SHORT_DAYS);
         return switch (placeholder) {
             case "today" -> "DATE '" + today + "'";
+            case "current_date" -> ClockLiterals.formatToday(chain.getSpec());
+            case "now" -> ClockLiterals.formatNow(chain.getSpec());
+            case "as_of" -> "CAST(date_trunc('second', {now}) AS timestamp) AS as_of";
+            case "week_start", "month_start", "quarter_start", "year_start" ->
+                "CAST(date_trunc('%s', {current_date}) AS date)".formatted(placeholder.replace("_start", ""));
+            case "since" -> Randomness.chooseZipf(random, START_DATES);
+            case "hours" -> String.valueOf(Randomness.chooseZipf(random, List.of(3, 24, 1, 6, 12, 2, 48)));
+            case "rolling_days" -> String.valueOf(Randomness.chooseZipf(random, List.of(90, 30, 7)));
+            case "years" -> String.valueOf(Randomness.chooseZipf(random, List.of(3, 5, 10)));
+            case "assortment" -> Randomness.chooseZipf(random, ASSORTMENT_FILTERS);
             case "period" -> getPeriod().toSql();
             case "previous_period" -> getPeriod().getPrevious().toSql();
             case "short_period" -> shortPeriod.toSql();

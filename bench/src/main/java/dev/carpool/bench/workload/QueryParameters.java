@@ -9,7 +9,7 @@ import java.util.SplittableRandom;
 abstract class QueryParameters {
     final SplittableRandom random;
     private final Map<String, String> values = new HashMap<>();
-    private final Period history;
+    private Period history;
     private Period period;
 
     QueryParameters(ChainSpec spec, Period period, SplittableRandom random) {
@@ -23,6 +23,11 @@ abstract class QueryParameters {
 
     final Period getHistory() {
         return history;
+    }
+
+    /** Restricts the dates to which an edit can move the period. */
+    final void setHistory(Period newHistory) {
+        history = newHistory;
     }
 
     final String getValue(String placeholder) {

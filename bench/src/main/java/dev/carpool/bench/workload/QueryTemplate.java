@@ -5,7 +5,6 @@ import dev.carpool.bench.Resources;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -27,12 +26,22 @@ public final class QueryTemplate {
         /** Reads the templates under a resource directory, such as "bodega". */
         public List<QueryTemplate> readTemplates(String schemaName) {
             Map<String, Field> fields = Field.readAll("/" + schemaName + "/templates/fields.txt");
-            return (this == ALL ? Stream.of(STANDARD, HELD_OUT) : Stream.of(this))
+            return getMembers()
                     .flatMap(group -> DEFINITION
                             .matcher(Resources.readText("/" + schemaName + "/templates/" + group + ".sql"))
                             .results())
-                    .map(match -> new QueryTemplate(match, fields))
+                    .map(match -> new QueryTemplate(
+                            match.group(1),
+                            match.group(2),
+                            Double.parseDouble(match.group(3)),
+                            match.group(4),
+                            match.group(5),
+                            fields))
                     .toList();
+        }
+
+        Stream<Group> getMembers() {
+            return this == ALL ? Stream.of(STANDARD, HELD_OUT) : Stream.of(this);
         }
 
         @Override
@@ -48,18 +57,24 @@ public final class QueryTemplate {
     final List<Field> fields;
     final List<Field> joins;
 
-    private QueryTemplate(MatchResult definition, Map<String, Field> fieldsByName) {
-        name = definition.group(1);
-        queryClass = QueryClass.parseLabel(definition.group(2));
-        weight = Double.parseDouble(definition.group(3));
-        fields = WORD.matcher(definition.group(4).replace("-- fields:", ""))
+    QueryTemplate(
+            String name,
+            String classLabel,
+            double weight,
+            String fieldLines,
+            String sql,
+            Map<String, Field> fieldsByName) {
+        this.name = name;
+        queryClass = QueryClass.parseLabel(classLabel);
+        this.weight = weight;
+        fields = WORD.matcher(fieldLines.replace("-- fields:", ""))
                 .results()
                 .map(word -> Objects.requireNonNull(fieldsByName.get(word.group()), word.group()))
                 .toList();
         joins = fieldsByName.values().stream()
                 .filter(field -> field.kind() == Field.Kind.JOIN)
                 .toList();
-        sql = definition.group(5);
+        this.sql = sql;
     }
 
     boolean isComposable() {

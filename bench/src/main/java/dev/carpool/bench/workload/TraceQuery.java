@@ -1,12 +1,24 @@
 package dev.carpool.bench.workload;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.carpool.bench.JsonLinesFormat;
+import java.time.Instant;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** One line of a trace: a query that is due timeMs after the start. A line may leave out the phase. */
+/**
+ * One line of a trace: a query that is due timeMs after the start. A line may leave out the phase and the kind.
+ *
+ * @param kind the sort of dashboard or user that sends the query; only the dashboards workload has it
+ */
 public record TraceQuery(
-        long timeMs, String template, @JsonProperty("class") QueryClass queryClass, String sql, TracePhase phase) {
+        long timeMs,
+        String template,
+        @JsonProperty("class") QueryClass queryClass,
+        String sql,
+        TracePhase phase,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String kind) {
     public static final JsonLinesFormat<TraceQuery> FILE_FORMAT =
             new JsonLinesFormat<>("carpool-trace", 1, TraceQuery.class);
 
@@ -18,7 +30,7 @@ public record TraceQuery(
     }
 
     public TraceQuery(long timeMs, String template, QueryClass queryClass, String sql) {
-        this(timeMs, template, queryClass, sql, TracePhase.BETWEEN_BURSTS);
+        this(timeMs, template, queryClass, sql, TracePhase.BETWEEN_BURSTS, null);
     }
 
     /** The template and the class: the unit that a sampled check must cover. */
@@ -26,11 +38,32 @@ public record TraceQuery(
         return template + " (" + queryClass.getLabel() + ")";
     }
 
+    /** Returns the kind, or the class if the query has no kind. */
+    public String getReportedKind() {
+        return Objects.requireNonNullElse(kind, queryClass.getLabel());
+    }
+
+    /**
+     * Returns the query that a replay sends, in which {@code current_date} and {@code now()} are shifted to the live
+     * writer's time. At speed 1, all refreshes within a UTC day have one text.
+     *
+     * @param startedAtMs the Unix time at which the trace and the live writer started
+     */
+    public TraceQuery bindClock(long startedAtMs, double speed) {
+        Instant dueAt = Instant.ofEpochMilli(startedAtMs + (long) (timeMs / speed));
+        String boundSql = ClockLiterals.bindTimestamps(ClockLiterals.bindDates(sql, dueAt), dueAt.minusMillis(timeMs));
+        return new TraceQuery(timeMs, template, queryClass, boundSql, phase, kind);
+    }
+
+    TraceQuery withKind(String newKind) {
+        return new TraceQuery(timeMs, template, queryClass, sql, phase, newKind);
+    }
+
     public TraceQuery withTime(long newTimeMs) {
         return withArrival(newTimeMs, phase);
     }
 
     TraceQuery withArrival(long newTimeMs, TracePhase newPhase) {
-        return new TraceQuery(newTimeMs, template, queryClass, sql, newPhase);
+        return new TraceQuery(newTimeMs, template, queryClass, sql, newPhase, kind);
     }
 }

@@ -17,6 +17,8 @@ public record WorkloadSpec(
     public enum Kind {
         /** Dashboards, with a burst every 15 minutes, and analysts' sessions. */
         MIXED,
+        /** Like MIXED, but most panels belong to pages that use the clock, and old dates are read rarely. */
+        DASHBOARDS,
         /** Distinct queries that all arrive at once. */
         COLD_BURST,
         /** Like MIXED, but the hot templates and dates change every 15 minutes. */

@@ -24,7 +24,6 @@ final class TillSource implements WriteSource {
     private static final double VOID_SHARE = 0.01;
     private static final double CORRECTION_SHARE = 0.02;
     private static final int RECENT_RECEIPT_COUNT = 20;
-    private static final int START_HOUR = 9;
 
     private final ChainSpec spec;
     private final int siteId;
@@ -65,8 +64,8 @@ final class TillSource implements WriteSource {
     }
 
     private List<RecordedChange> sellReceipt(long traceTimeMs, SplittableRandom random) {
-        LocalDateTime soldAt =
-                spec.getLiveDate().atTime(START_HOUR, 0).plusSeconds(traceTimeMs / 1000 % ((24 - START_HOUR) * 3600));
+        LocalDateTime start = spec.getLiveStart();
+        LocalDateTime soldAt = start.plusSeconds(traceTimeMs / 1000 % ((24 - start.getHour()) * 3600L));
         Receipt receipt = sales.createReceipt(nextReceiptId++, soldAt, random);
         recentReceipts.addLast(receipt);
         if (recentReceipts.size() > RECENT_RECEIPT_COUNT) {
