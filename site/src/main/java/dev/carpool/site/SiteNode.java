@@ -1,5 +1,6 @@
 package dev.carpool.site;
 
+import dev.carpool.site.transfer.SiteTransfers;
 import dev.carpool.core.ComponentStack;
 import dev.carpool.core.Node;
 import dev.carpool.core.SourceHealth;
@@ -113,8 +114,9 @@ public final class SiteNode implements Node {
         });
         source.addRoutes(routes);
         routes.add("GET", "/v1/schema_status", Access.OPERATOR, _ -> HttpResponse.json(200, SchemaStatus.of(store)));
-        HubLinks links = components.push(HubLinks.start(config, database, store));
-        links.addRoutes(routes);
+        SiteTransfers transfers = components.push(SiteTransfers.start(config, database, store));
+HubLinks links = transfers.getLinks();
+        transfers.addRoutes(routes);
         source.followUsers(links.getUsers());
         Supplier<SourceHealth> healthSupplier = () -> new SourceHealth(
                 store.findWriteRefusal()
@@ -122,7 +124,7 @@ public final class SiteNode implements Node {
                         .or(links::findSchemaMismatch)
                         .orElse(null),
                 source.getAbsentTables(),
-                Stream.concat(source.getWarnings().stream(), links.getLedger().findDamage().stream())
+                Stream.concat(source.getWarnings().stream(), transfers.getLedger().findDamage().stream())
                         .toList(),
                 source.getUndeclaredAbsences());
         links.reportSourceHealth(healthSupplier);
@@ -131,7 +133,7 @@ public final class SiteNode implements Node {
         routes.addHealth(() -> store.findWriteRefusal()
                 .or(() -> Optional.of(SchemaStatus.ALTERING_REASON).filter(_ -> isAltering.get()))
                 .or(source::findUnavailableReason)
-                .or(links::findUnavailableReason));
+                .or(transfers::findUnavailableReason));
 
         ScheduledExecutorService purger = Executors.newSingleThreadScheduledExecutor(
                 Thread.ofPlatform().name("history-purge").daemon().factory());

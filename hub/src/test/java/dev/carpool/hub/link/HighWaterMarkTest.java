@@ -162,7 +162,7 @@ class HighWaterMarkTest {
             Files.move(cluster.getSiteDirectory(1), directory.resolve("lost-site"));
             cluster.startHub(0);
             cluster.startSite(1, options -> options.withHubs(true));
-            cluster.getSite(1).links().awaitFirstHandshake(Duration.ofSeconds(60));
+            cluster.getSite(1).transfers().getLinks().awaitFirstHandshake(Duration.ofSeconds(60));
             assertThat(cluster.getSite(1).store().findUnavailableReason())
                     .get()
                     .asString()

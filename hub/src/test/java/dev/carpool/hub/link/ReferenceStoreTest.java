@@ -86,7 +86,7 @@ class ReferenceStoreTest {
     void theTablesCrossTheLinkOnceThroughFailoverAndRestart() {
         long version = commitProducts();
         List.of(1, 2, 0).forEach(hubIndex -> open(hubIndex, version));
-        ByteLedger ledger = cluster.getSite(0).links().getLedger();
+        ByteLedger ledger = cluster.getSite(0).transfers().getLedger();
         assertThat(ledger.getTransfers())
                 .extracting(ByteLedger.TransferBytes::destination)
                 .containsExactly("hub-0");
@@ -149,7 +149,7 @@ class ReferenceStoreTest {
         assertThatThrownBy(() -> open(0, laterVersion)).hasCauseInstanceOf(SitesUnavailableException.class);
 
         cluster.startSite(0);
-        ByteLedger ledger = cluster.getSite(0).links().getLedger();
+        ByteLedger ledger = cluster.getSite(0).transfers().getLedger();
         long sentBytes = ledger.getTotals().transferBytesSent();
         waitUntil(() -> cluster.getGateway(0).getConnectedSites().contains(0));
         assertThat(fetchCategories(0, laterVersion)).containsExactly(List.of("milk", "1"));

@@ -36,7 +36,7 @@ class SiteClockTest {
 
     @Test
     void siteFarBehindAVersionIsUnavailableAndStalled() {
-        cluster.getSite(1).links().reportSourceHealth(() -> SourceHealth.NORMAL);
+        cluster.getSite(1).transfers().getLinks().reportSourceHealth(() -> SourceHealth.NORMAL);
         long version = cluster.commit(1, List.of(upsert("stock", 1, 1, 5))) + TimeUnit.HOURS.toMicros(2);
 
         assertThatThrownBy(() -> closeVersion(1, version))

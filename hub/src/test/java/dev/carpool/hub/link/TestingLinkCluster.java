@@ -10,7 +10,7 @@ import dev.carpool.core.config.SiteLink;
 import dev.carpool.core.config.Topology;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.hub.memory.MemoryPool;
-import dev.carpool.site.transfer.HubLinks;
+import dev.carpool.site.transfer.SiteTransfers;
 import dev.carpool.storage.ChunkScan;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.schema.SchemaParser;
@@ -82,7 +82,7 @@ final class TestingLinkCluster implements AutoCloseable {
             ValueReporter<Boolean> useReporter,
             AtomicBoolean isStopped) {}
 
-    record Site(Database database, VersionedStore store, HubLinks links) {}
+    record Site(Database database, VersionedStore store, SiteTransfers transfers) {}
 
     TestingLinkCluster(Path directory) throws IOException {
         this(directory, Settings.EMPTY);
@@ -177,12 +177,12 @@ final class TestingLinkCluster implements AutoCloseable {
         Database database = Database.open(new Database.Options(dataDirectory.resolve("site.duckdb"), 2, 512, null));
         VersionedStore store = VersionedStore.open(
                 database, configurer.apply(StoreOptions.of(dataDirectory, siteId, CATALOG)), TableLoader.EMPTY);
-        sites.put(siteId, new Site(database, store, HubLinks.start(config, database, store)));
+        sites.put(siteId, new Site(database, store, SiteTransfers.start(config, database, store)));
     }
 
     void stopSite(int siteId) {
         Site site = sites.remove(siteId);
-        site.links().close();
+        site.transfers().close();
         site.store().close();
         site.database().close();
     }

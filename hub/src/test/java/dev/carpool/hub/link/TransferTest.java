@@ -290,7 +290,7 @@ class TransferTest {
                 .fetch(1, SMALL, IntRanges.ALL, 0, version, List.of(9L))
                 .join();
         long payloadBytes = getSize(large.join());
-        ByteLedger ledger = cluster.getSite(1).links().getLedger();
+        ByteLedger ledger = cluster.getSite(1).transfers().getLedger();
 
         waitUntil(() -> {
             ByteLedger.Totals totals = ledger.getTotals();
@@ -312,7 +312,7 @@ class TransferTest {
 
         cluster.stopSite(1);
         cluster.startSite(1);
-        assertThat(cluster.getSite(1).links().getLedger().getTransfers()).isEqualTo(ledger.getTransfers());
+        assertThat(cluster.getSite(1).transfers().getLedger().getTransfers()).isEqualTo(ledger.getTransfers());
     }
 
     @Test

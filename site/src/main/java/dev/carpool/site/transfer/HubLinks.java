@@ -3,21 +3,12 @@ package dev.carpool.site.transfer;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.SourceHealth;
-import dev.carpool.core.WriteTracker;
 import dev.carpool.core.catalog.LiveCatalog;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
-import dev.carpool.core.config.Settings;
-import dev.carpool.core.config.SiteSettings;
 import dev.carpool.site.ledger.ByteLedger;
-import dev.carpool.site.preaggregate.PreaggregateMaintenance;
-import dev.carpool.storage.Database;
-import dev.carpool.storage.version.StoreOptions;
 import dev.carpool.storage.version.VersionedStore;
-import dev.carpool.transport.http.Access;
-import dev.carpool.transport.http.HttpResponse;
-import dev.carpool.transport.http.Routes;
 import dev.carpool.transport.protocol.LinkProtocol;
 import dev.carpool.transport.protocol.LinkProtocol.Handshake;
 import dev.carpool.transport.protocol.PublishCatalog;
@@ -35,18 +26,13 @@ import dev.carpool.transport.security.LiveUsers;
 import dev.carpool.transport.security.SignedState;
 import dev.carpool.transport.security.SiteUsers;
 import io.micrometer.core.instrument.Metrics;
-import io.micrometer.core.instrument.Tags;
 import java.time.Duration;
-import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -54,7 +40,7 @@ import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A site's end of its links: it dials the hubs, serves their requests and keeps the byte ledger. */
+/** A site's end of its links: it dials the hubs and serves their requests. */
 public final class HubLinks implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(HubLinks.class);
     private static final long MAINTENANCE_INTERVAL_MS = 250;
@@ -63,8 +49,6 @@ public final class HubLinks implements AutoCloseable {
     private final VersionedStore store;
     private final ByteLedger ledger;
     private final Spool spool;
-    private final ScanPools pools;
-    private final PreaggregateMaintenance maintenance;
     private final PayloadProducer producer;
     private final HubDialer dialer;
     private final ValueReporter<SourceHealth> healthReporter =
@@ -77,32 +61,16 @@ public final class HubLinks implements AutoCloseable {
     private final Map<RpcConnection, HubSession> sessions = new ConcurrentHashMap<>();
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("site-links").daemon().factory());
-    /** Apart from {@link #timer}, which must still run while the disk is stalled. */
-    private final ScheduledExecutorService diskTimer = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("site-ledger").daemon().factory());
 
     private volatile Supplier<SourceHealth> sourceHealth = () -> SourceHealth.NORMAL;
 
-    private HubLinks(NodeConfig config, Database database, VersionedStore store) {
-        Settings settings = config.settings();
-        this.store = store;
+    HubLinks(NodeConfig config, VersionedStore store, PayloadProducer producer, Spool spool, ByteLedger ledger) {
+this.store = store;
         history = new HistoryExchange(store);
-        ledger = new ByteLedger(
-                config.dataDirectory().resolve("ledger"),
-                config.name(),
-                settings.get(SiteSettings.LEDGER_RETENTION),
-                InstantSource.system());
-        spool = new Spool(
-                config.dataDirectory().resolve("spool"),
-                new Spool.Limits(
-                        settings.get(SiteSettings.TRANSFER_SPOOL_MIB) << 20,
-                        settings.get(SiteSettings.TRANSFER_MAX_MIB) << 20,
-                        settings.get(SiteSettings.TRANSFER_SPOOL_EXPIRY)),
-                InstantSource.system());
-        pools = new ScanPools(settings.get(SiteSettings.SITE_SCAN_THREADS));
-        maintenance = PreaggregateMaintenance.create(config, database, store);
-        producer = new PayloadProducer(config, database, store, maintenance, pools, spool);
-        topology = new LiveTopology(config);
+        this.ledger = ledger;
+this.spool = spool;
+this.producer = producer;
+topology = new LiveTopology(config);
         users = new LiveUsers(config);
         RpcHandlers handlers = createHandlers();
         catalog = LiveCatalog.from(config.catalog());
@@ -115,32 +83,12 @@ public final class HubLinks implements AutoCloseable {
     }
 
     /** Starts to dial the hubs, and returns at once. */
-    public static HubLinks start(NodeConfig config, Database database, VersionedStore store) {
-        HubLinks links = new HubLinks(config, database, store);
-        store.addIncarnationListener(() -> links.sessions.keySet().forEach(RpcConnection::close));
-        links.registerMetrics();
-        links.maintenance.start(StoreOptions.of(config).historyRetention(), links.producer::prepareScans);
-        var _ = links.timer.scheduleWithFixedDelay(
-                links::runMaintenance, 0, MAINTENANCE_INTERVAL_MS, TimeUnit.MILLISECONDS);
-        var _ = links.diskTimer.scheduleWithFixedDelay(
-                links::maintainFiles, 0, MAINTENANCE_INTERVAL_MS, TimeUnit.MILLISECONDS);
-        return links;
+    void start() {
+store.addIncarnationListener(() -> sessions.keySet().forEach(RpcConnection::close));
+registerMetrics();
+var _ = timer.scheduleWithFixedDelay(this::runMaintenance, 0, MAINTENANCE_INTERVAL_MS, TimeUnit.MILLISECONDS);
     }
 
-    /** Adds the byte ledger's routes. */
-    public void addRoutes(Routes routes) {
-        routes.add("GET", "/v1/bytes", Access.AUTHENTICATED, _ -> HttpResponse.json(200, readLedger(ledger::getTotals)))
-                .add(
-                        "GET",
-                        "/v1/bytes/transfers",
-                        Access.AUTHENTICATED,
-                        _ -> HttpResponse.json(200, readLedger(ledger::getTransfers)))
-                .add(
-                        "GET",
-                        "/v1/bytes/queries",
-                        Access.AUTHENTICATED,
-                        _ -> HttpResponse.json(200, readLedger(ledger::getQueries)));
-    }
 
     /** Blocks until a hub has compared its high-water marks with the store, or none is reached within timeout. */
     public void awaitFirstHandshake(Duration timeout) {
@@ -156,42 +104,30 @@ public final class HubLinks implements AutoCloseable {
         return users;
     }
 
-    public ByteLedger getLedger() {
-        return ledger;
-    }
 
     /** Returns why the site refuses its hubs, if that is a different schema. */
     public Optional<String> findSchemaMismatch() {
         return catalog.findMismatch().filter(_ -> sessions.isEmpty());
     }
 
-    public Optional<String> findUnavailableReason() {
+    Optional<String> findUnavailableReason() {
         return sessions.isEmpty()
                 ? findSchemaMismatch().or(() -> Optional.of("The site has not completed a handshake with a hub"))
-                : maintenance.findUnavailableReason();
+                : Optional.empty();
     }
 
     @Override
     public void close() {
         timer.close();
         dialer.close();
-        diskTimer.close();
-        pools.close();
-        maintenance.close();
-        producer.getScanner().close();
-        ledger.flush();
+        
     }
 
     private void registerMetrics() {
         Metrics.gauge("carpool.site.connected_hubs", sessions, Map::size);
         Metrics.gauge(
                 "carpool.site.last_commit.seconds", store, current -> (double) current.getLatestCommitVersion() / 1e6);
-        Metrics.more().counter("carpool.site.sent.bytes", Tags.of("kind", "transfer"), ledger, bytes ->
-                (double) bytes.getTotals().transferBytesSent());
-        Metrics.more().counter("carpool.site.sent.bytes", Tags.of("kind", "control"), ledger, bytes ->
-                (double) bytes.getTotals().controlBytesSent());
-        Metrics.more().counter("carpool.site.received.bytes", Tags.empty(), ledger, bytes ->
-                (double) bytes.getTotals().bytesReceived());
+        
     }
 
     private List<NodeAddress> getDialedHubs(NodeConfig config) {
@@ -294,28 +230,7 @@ public final class HubLinks implements AutoCloseable {
         }
     }
 
-    /** Any request changes the ledger, so its write also reveals a stalled disk at a site that does not commit. */
-    private void maintainFiles() {
-        try {
-            spool.removeExpiredPayloads();
-            try (var _ = store.getWriteTracker().beginWrite()) {
-                ledger.flush();
-            }
-        } catch (RuntimeException e) {
-            LOG.warn("Maintenance of the spool and the ledger failed", e);
-        }
-    }
 
-    private <T> T readLedger(Supplier<T> reader) {
-        try {
-            return CompletableFuture.supplyAsync(() -> ledger.readDurably(reader), diskTimer)
-                    .orTimeout(WriteTracker.STALL_THRESHOLD.toNanos(), TimeUnit.NANOSECONDS)
-                    .join();
-        } catch (CompletionException | RejectedExecutionException e) {
-            throw new CarpoolException(
-                    ErrorCode.CANNOT_CONNECT_NOW, "Cannot write the byte ledger: " + e.getMessage(), e);
-        }
-    }
 
     /** Tagged bytes reach the ledger through the meters of their messages. */
     private final class LedgerListener implements ByteListener {
