@@ -1,6 +1,5 @@
 package dev.carpool.site;
 
-import dev.carpool.site.transfer.SiteTransfers;
 import dev.carpool.core.ComponentStack;
 import dev.carpool.core.Node;
 import dev.carpool.core.SourceHealth;
@@ -15,6 +14,7 @@ import dev.carpool.site.source.SchemaStatus;
 import dev.carpool.site.source.SettingWriter;
 import dev.carpool.site.source.SiteSource;
 import dev.carpool.site.transfer.HubLinks;
+import dev.carpool.site.transfer.SiteTransfers;
 import dev.carpool.sql.function.PostgresFunctions;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.DatabaseRecovery;
@@ -115,7 +115,7 @@ public final class SiteNode implements Node {
         source.addRoutes(routes);
         routes.add("GET", "/v1/schema_status", Access.OPERATOR, _ -> HttpResponse.json(200, SchemaStatus.of(store)));
         SiteTransfers transfers = components.push(SiteTransfers.start(config, database, store));
-HubLinks links = transfers.getLinks();
+        HubLinks links = transfers.getLinks();
         transfers.addRoutes(routes);
         source.followUsers(links.getUsers());
         Supplier<SourceHealth> healthSupplier = () -> new SourceHealth(

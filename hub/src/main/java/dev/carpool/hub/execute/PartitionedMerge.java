@@ -3,6 +3,7 @@ package dev.carpool.hub.execute;
 import dev.carpool.core.query.PartitionedResidual;
 import dev.carpool.hub.link.ReferenceStore;
 import dev.carpool.hub.link.ReferenceStore.ReferenceSnapshot;
+import dev.carpool.hub.residual.ResidualRunner;
 import dev.carpool.protocol.HubCaller;
 import dev.carpool.protocol.PartialResult;
 import dev.carpool.protocol.RunPartition;

@@ -5,6 +5,8 @@ import dev.carpool.hub.link.Freshness;
 import dev.carpool.hub.link.ReferenceStore;
 import dev.carpool.hub.link.ReferenceStore.ReferenceSnapshot;
 import dev.carpool.hub.memory.MemoryPool;
+import dev.carpool.hub.residual.ResidualCache;
+import dev.carpool.hub.residual.ResidualRunner;
 import dev.carpool.hub.result.EncodedResult;
 import dev.carpool.hub.result.ResultReplicator;
 import dev.carpool.protocol.ListRuns;

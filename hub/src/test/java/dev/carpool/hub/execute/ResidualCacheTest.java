@@ -10,6 +10,8 @@ import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.hub.link.Freshness;
 import dev.carpool.hub.link.ReferenceStore.ReferenceSnapshot;
 import dev.carpool.hub.memory.MemoryPool;
+import dev.carpool.hub.residual.ResidualCache;
+import dev.carpool.hub.residual.ResidualRunner;
 import dev.carpool.hub.result.EncodedResult;
 import dev.carpool.protocol.ResultPage;
 import dev.carpool.protocol.RunQuery;

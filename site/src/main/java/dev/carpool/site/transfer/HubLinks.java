@@ -65,12 +65,12 @@ public final class HubLinks implements AutoCloseable {
     private volatile Supplier<SourceHealth> sourceHealth = () -> SourceHealth.NORMAL;
 
     HubLinks(NodeConfig config, VersionedStore store, PayloadProducer producer, Spool spool, ByteLedger ledger) {
-this.store = store;
+        this.store = store;
         history = new HistoryExchange(store);
         this.ledger = ledger;
-this.spool = spool;
-this.producer = producer;
-topology = new LiveTopology(config);
+        this.spool = spool;
+        this.producer = producer;
+        topology = new LiveTopology(config);
         users = new LiveUsers(config);
         RpcHandlers handlers = createHandlers();
         catalog = LiveCatalog.from(config.catalog());
@@ -84,11 +84,10 @@ topology = new LiveTopology(config);
 
     /** Starts to dial the hubs, and returns at once. */
     void start() {
-store.addIncarnationListener(() -> sessions.keySet().forEach(RpcConnection::close));
-registerMetrics();
-var _ = timer.scheduleWithFixedDelay(this::runMaintenance, 0, MAINTENANCE_INTERVAL_MS, TimeUnit.MILLISECONDS);
+        store.addIncarnationListener(() -> sessions.keySet().forEach(RpcConnection::close));
+        registerMetrics();
+        var _ = timer.scheduleWithFixedDelay(this::runMaintenance, 0, MAINTENANCE_INTERVAL_MS, TimeUnit.MILLISECONDS);
     }
-
 
     /** Blocks until a hub has compared its high-water marks with the store, or none is reached within timeout. */
     public void awaitFirstHandshake(Duration timeout) {
@@ -103,7 +102,6 @@ var _ = timer.scheduleWithFixedDelay(this::runMaintenance, 0, MAINTENANCE_INTERV
     public LiveUsers getUsers() {
         return users;
     }
-
 
     /** Returns why the site refuses its hubs, if that is a different schema. */
     public Optional<String> findSchemaMismatch() {
@@ -120,14 +118,12 @@ var _ = timer.scheduleWithFixedDelay(this::runMaintenance, 0, MAINTENANCE_INTERV
     public void close() {
         timer.close();
         dialer.close();
-        
     }
 
     private void registerMetrics() {
         Metrics.gauge("carpool.site.connected_hubs", sessions, Map::size);
         Metrics.gauge(
                 "carpool.site.last_commit.seconds", store, current -> (double) current.getLatestCommitVersion() / 1e6);
-        
     }
 
     private List<NodeAddress> getDialedHubs(NodeConfig config) {
@@ -229,8 +225,6 @@ var _ = timer.scheduleWithFixedDelay(this::runMaintenance, 0, MAINTENANCE_INTERV
             LOG.warn("Link maintenance failed", e);
         }
     }
-
-
 
     /** Tagged bytes reach the ledger through the meters of their messages. */
     private final class LedgerListener implements ByteListener {

@@ -14,16 +14,16 @@ import java.util.Optional;
 
 /** Builds, starts and closes the components that serve a site's transfers: scans, spool, byte ledger and links. */
 public final class SiteTransfers implements AutoCloseable {
-private final ByteLedger ledger;
-private final ScanPools pools;
-private final PreaggregateMaintenance maintenance;
-private final PayloadProducer producer;
-private final HubLinks links;
-private final TransferFiles files;
+    private final ByteLedger ledger;
+    private final ScanPools pools;
+    private final PreaggregateMaintenance maintenance;
+    private final PayloadProducer producer;
+    private final HubLinks links;
+    private final TransferFiles files;
 
-private SiteTransfers(NodeConfig config, Database database, VersionedStore store) {
-Settings settings = config.settings();
-ledger = new ByteLedger(
+    private SiteTransfers(NodeConfig config, Database database, VersionedStore store) {
+        Settings settings = config.settings();
+        ledger = new ByteLedger(
                 config.dataDirectory().resolve("ledger"),
                 config.name(),
                 settings.get(SiteSettings.LEDGER_RETENTION),
@@ -39,36 +39,42 @@ ledger = new ByteLedger(
         maintenance = PreaggregateMaintenance.create(config, database, store);
         producer = new PayloadProducer(config, database, store, maintenance, pools, spool);
         links = new HubLinks(config, store, producer, spool, ledger);
-files = new TransferFiles(ledger, spool, store.getWriteTracker());
-}
+        files = new TransferFiles(ledger, spool, store.getWriteTracker());
+    }
 
-/** Starts the background work and the dialing of the hubs, and returns at once. */
-public static SiteTransfers start(NodeConfig config, Database database, VersionedStore store) {
-SiteTransfers transfers = new SiteTransfers(config, database, store);
-transfers.maintenance.start(StoreOptions.of(config).historyRetention(), transfers.producer::prepareScans);
-transfers.links.start();
-transfers.files.start();
-return transfers;
-}
+    /** Starts the background work and the dialing of the hubs, and returns at once. */
+    public static SiteTransfers start(NodeConfig config, Database database, VersionedStore store) {
+        SiteTransfers transfers = new SiteTransfers(config, database, store);
+        transfers.maintenance.start(StoreOptions.of(config).historyRetention(), transfers.producer::prepareScans);
+        transfers.links.start();
+        transfers.files.start();
+        return transfers;
+    }
 
-/** Adds the byte ledger's routes. */
-public void addRoutes(Routes routes) { files.addRoutes(routes); }
+    /** Adds the byte ledger's routes. */
+    public void addRoutes(Routes routes) {
+        files.addRoutes(routes);
+    }
 
-public HubLinks getLinks() { return links; }
+    public HubLinks getLinks() {
+        return links;
+    }
 
     public ByteLedger getLedger() {
         return ledger;
     }
 
-public Optional<String> findUnavailableReason() { return links.findUnavailableReason().or(maintenance::findUnavailableReason); }
+    public Optional<String> findUnavailableReason() {
+        return links.findUnavailableReason().or(maintenance::findUnavailableReason);
+    }
 
-@Override
-public void close() {
-links.close();
-files.close();
+    @Override
+    public void close() {
+        links.close();
+        files.close();
         pools.close();
         maintenance.close();
         producer.getScanner().close();
         ledger.flush();
-}
+    }
 }

@@ -24,10 +24,10 @@ import org.slf4j.LoggerFactory;
  * must still run while the disk is stalled.
  */
 final class TransferFiles implements AutoCloseable {
-private static final Logger LOG = LoggerFactory.getLogger(TransferFiles.class);
-private static final long MAINTENANCE_INTERVAL_MS = 250;
+    private static final Logger LOG = LoggerFactory.getLogger(TransferFiles.class);
+    private static final long MAINTENANCE_INTERVAL_MS = 250;
 
-        private final ScheduledExecutorService diskTimer = Executors.newSingleThreadScheduledExecutor(
+    private final ScheduledExecutorService diskTimer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("site-ledger").daemon().factory());
 
     private final ByteLedger ledger;
@@ -40,15 +40,16 @@ private static final long MAINTENANCE_INTERVAL_MS = 250;
         this.writes = writes;
     }
 
-void start() {
-Metrics.more().counter("carpool.site.sent.bytes", Tags.of("kind", "transfer"), ledger, bytes ->
+    void start() {
+        Metrics.more().counter("carpool.site.sent.bytes", Tags.of("kind", "transfer"), ledger, bytes ->
                 (double) bytes.getTotals().transferBytesSent());
         Metrics.more().counter("carpool.site.sent.bytes", Tags.of("kind", "control"), ledger, bytes ->
                 (double) bytes.getTotals().controlBytesSent());
         Metrics.more().counter("carpool.site.received.bytes", Tags.empty(), ledger, bytes ->
                 (double) bytes.getTotals().bytesReceived());
-var _ = diskTimer.scheduleWithFixedDelay(this::maintainFiles, 0, MAINTENANCE_INTERVAL_MS, TimeUnit.MILLISECONDS);
-}
+        var _ = diskTimer.scheduleWithFixedDelay(
+                this::maintainFiles, 0, MAINTENANCE_INTERVAL_MS, TimeUnit.MILLISECONDS);
+    }
 
     /** Adds the byte ledger's routes. */
     void addRoutes(Routes routes) {
@@ -65,8 +66,10 @@ var _ = diskTimer.scheduleWithFixedDelay(this::maintainFiles, 0, MAINTENANCE_INT
                         _ -> HttpResponse.json(200, readLedger(ledger::getQueries)));
     }
 
-@Override
-public void close() { diskTimer.close(); }
+    @Override
+    public void close() {
+        diskTimer.close();
+    }
 
     /** Expires the spool and flushes the ledger, whose write reveals a stalled disk even at a site without commits. */
     private void maintainFiles() {
@@ -90,5 +93,4 @@ public void close() { diskTimer.close(); }
                     ErrorCode.CANNOT_CONNECT_NOW, "Cannot write the byte ledger: " + e.getMessage(), e);
         }
     }
-
 }

@@ -1,4 +1,4 @@
-package dev.carpool.hub.execute;
+package dev.carpool.hub.residual;
 
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.protocol.PartialResult;
@@ -23,7 +23,7 @@ import java.util.List;
  * <p>The id of a value is its quotient by the partition count, which is shorter than the value. Its partition is the
  * remainder, rotated by a hash of the id. So two values with the same id are never in the same partition.
  */
-final class DistinctPartitioner {
+public final class DistinctPartitioner {
     static final int CHUNKS_PER_PARTITION = 3;
 
     private static final long HASH_MULTIPLIER = 0xD6E8FEB86659FD93L;
@@ -69,7 +69,7 @@ final class DistinctPartitioner {
      * @param types those of the aggregate rows' columns
      * @param partition its only key is the counted column, and its other read columns are the groups
      */
-    static List<List<byte[]>> partitionChunks(
+    public static List<List<byte[]>> partitionChunks(
             List<byte[]> chunks, List<SqlType> types, PartialResult.Partition partition) {
         int valueIndex = partition.keyIndexes().getFirst();
         List<Integer> groupIndexes = partition.readIndexes().stream()

@@ -1,4 +1,4 @@
-package dev.carpool.hub.execute;
+package dev.carpool.hub.residual;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * The results of residual queries, by the content of all that they read. An entry cannot go stale, and serves every
  * snapshot version at which the fragments have the same aggregate rows.
  */
-final class ResidualCache {
+public final class ResidualCache {
     private static final int ENTRY_OVERHEAD_BYTES = 4096;
 
     private final Catalog catalog;
@@ -30,7 +30,7 @@ final class ResidualCache {
     private record Key(
             String sql, List<List<Column>> columns, List<List<String>> digests, List<Long> referenceVersions) {}
 
-    ResidualCache(Catalog catalog, MemoryPool memory) {
+    public ResidualCache(Catalog catalog, MemoryPool memory) {
         this.catalog = catalog;
         results = memory.createCache(
                 1,
@@ -44,7 +44,7 @@ final class ResidualCache {
      * @param digests for each input of the request, those of its partial results
      * @param references null if the residual reads no reference table
      */
-    EncodedResult getResult(
+    public EncodedResult getResult(
             RunQuery request,
             List<List<String>> digests,
             @Nullable ReferenceSnapshot references,

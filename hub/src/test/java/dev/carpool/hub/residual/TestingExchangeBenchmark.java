@@ -1,4 +1,4 @@
-package dev.carpool.hub.execute;
+package dev.carpool.hub.residual;
 
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression.Column;

@@ -1,4 +1,4 @@
-package dev.carpool.hub.execute;
+package dev.carpool.hub.residual;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
@@ -34,11 +34,11 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a residual query over its fragments' chunks and the reference tables, and encodes its rows. */
-final class ResidualRunner {
-    /** Below this, copying the reference tables and polling DuckDB's threads cost about as much as the threads save. */
+public final class ResidualRunner {
+    /** The most input rows for the serial database. Up to it, copying the reference tables and polling DuckDB's threads cost about as much as the threads save. */
     private static final long MAX_SERIAL_AGGREGATE_ROWS = 2_000_000;
 
-    /** The same while most cores are idle, for a statement that reads no reference table. */
+    /** The limit for the serial database while most cores are idle, for a statement that reads no reference table. */
     private static final long MAX_SERIAL_AGGREGATE_ROWS_WHEN_IDLE = 100_000;
 
     private final Catalog catalog;
@@ -49,7 +49,7 @@ final class ResidualRunner {
     private final long maxResultSize;
     private final NativeMemoryGuard memoryGuard;
 
-    ResidualRunner(
+    public ResidualRunner(
             Catalog catalog,
             Database serial,
             Database parallel,
@@ -65,13 +65,13 @@ final class ResidualRunner {
     }
 
     /**
-     * Blocks in DuckDB.
+     * Runs the residual query of request, and returns its encoded rows. It blocks in DuckDB.
      *
      * @param chunks for each input of the request, its aggregate rows
      * @param references null if the residual reads no reference table
      * @param query interrupts the statement when it completes
      */
-    EncodedResult runResidual(
+    public EncodedResult runResidual(
             RunQuery request,
             long version,
             List<List<byte[]>> chunks,
@@ -96,8 +96,8 @@ final class ResidualRunner {
         });
     }
 
-    /** The same for one partition of a step. Its encoded rows have the size limit of a result. */
-    List<byte[]> runStep(
+    /** Runs one partition of a step, like {@link #runResidual}. Its encoded rows have the size limit of a result. */
+    public List<byte[]> runStep(
             RunPartition request,
             long version,
             List<List<byte[]>> chunks,

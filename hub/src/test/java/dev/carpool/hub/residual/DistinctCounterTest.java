@@ -1,4 +1,4 @@
-package dev.carpool.hub.execute;
+package dev.carpool.hub.residual;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

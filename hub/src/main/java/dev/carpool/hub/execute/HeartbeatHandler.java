@@ -1,0 +1,108 @@
+package dev.carpool.hub.execute;
+
+import com.sun.management.OperatingSystemMXBean;
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.config.LiveTopology;
+import dev.carpool.hub.link.ReferenceStore;
+import dev.carpool.hub.store.AggregateStore;
+import dev.carpool.protocol.ExitCause;
+import dev.carpool.protocol.Heartbeat;
+import dev.carpool.protocol.HubCaller;
+import dev.carpool.protocol.HubMethods;
+import dev.carpool.protocol.ProbeSite;
+import dev.carpool.transport.rpc.RpcCall;
+import dev.carpool.transport.rpc.RpcHandlers;
+import java.lang.management.ManagementFactory;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Applies the leader's heartbeats, and answers its polls of the hub's state and sites. It is thread-safe. */
+final class HeartbeatHandler {
+    private static final OperatingSystemMXBean SYSTEM =
+            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+
+    private final SiteTrafficCounter traffic = new SiteTrafficCounter();
+
+    private final HubInventory inventory;
+
+    private final VersionAdvancer versions;
+
+    private volatile @Nullable ReceivedHeartbeat lastHeartbeat;
+
+    private final WindowRegistry windows;
+    private final ObservedSiteGateway gateway;
+    private final AggregateStore store;
+    private final HubCaller peers;
+    private final BooleanSupplier isDiskStalled;
+    private final LongSupplier nanoClock;
+
+    HeartbeatHandler(
+            WindowRegistry windows,
+            ObservedSiteGateway gateway,
+            ReferenceStore references,
+            AggregateStore store,
+            HubCaller peers,
+            BooleanSupplier isDiskStalled,
+            LongSupplier nanoClock) {
+        this.windows = windows;
+        this.gateway = gateway;
+        this.store = store;
+        this.peers = peers;
+        this.isDiskStalled = isDiskStalled;
+        this.nanoClock = nanoClock;
+        versions = new VersionAdvancer(store, references);
+        inventory = new HubInventory(gateway, store, traffic);
+    }
+
+    void registerMethods(RpcHandlers handlers, LiveTopology topology, ExitCause previousExit) {
+        handlers.addListener(traffic);
+        RpcHandlers forCoordinators = handlers.restrictTo(topology::isCoordinator);
+        forCoordinators.register(HubMethods.HEARTBEAT, this::handleHeartbeat);
+        forCoordinators.register(
+                HubMethods.GET_INVENTORY, (request, _) -> inventory.getInventory(request, previousExit));
+        forCoordinators.registerAsync(
+                HubMethods.PROBE_SITE,
+                (request, _) -> gateway.probeSite(request.siteId())
+                        .thenApply(advance -> new ProbeSite.Reply(advance.latestCommitVersion())));
+    }
+
+    private Heartbeat.Reply handleHeartbeat(Heartbeat request, RpcCall call) {
+        windows.applyHeartbeat(request);
+        store.setSitesOfOtherHubs(request.sitesOfOtherHubs());
+        store.setBurstRunning(windows.getWindows().stream().anyMatch(window -> window.request.isBurst()));
+        versions.announceVersion(request.announcedVersion(), request.sites());
+        long nowNanos = nanoClock.getAsLong();
+        ReceivedHeartbeat previous = lastHeartbeat;
+        ReceivedHeartbeat current = new ReceivedHeartbeat(request, nowNanos, SYSTEM.getProcessCpuTime());
+        lastHeartbeat = current;
+        return new Heartbeat.Reply(
+                gateway.getConnectedSites().subtract(store.getUnfilledSites()),
+                // A new leader must not take a version below those at which the hubs hold an offline site's data.
+                Math.max(gateway.getLatestCommitVersion(), gateway.getLatestClosedVersion()),
+                gateway.getFutureCommitVersions(),
+                gateway.countRecoveries(),
+                ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()),
+                gateway.getSiteClockMicros(IntRanges.from(
+                        request.outageNanosBySite().keySet().stream().mapToInt(Integer::intValue))),
+                gateway.getSitesConfirmingClock(),
+                versions.getReachedVersion(),
+                peers.getUnreachableHubs(),
+                call.getElapsedNanos(),
+                previous != null && previous.isBusyUntil(current),
+                isDiskStalled.getAsBoolean(),
+                previous == null ? Map.of() : previous.heartbeat().extendOutages(nowNanos - previous.receivedAtNanos()),
+                gateway.admitCopies(request.term(), request.admittedCopyIds()));
+    }
+
+    private record ReceivedHeartbeat(Heartbeat heartbeat, long receivedAtNanos, long processCpuNanos) {
+        /** Returns whether the process has used over half of its cores between this heartbeat and a later one. */
+        boolean isBusyUntil(ReceivedHeartbeat later) {
+            return 2 * (later.processCpuNanos - processCpuNanos)
+                    > SYSTEM.getAvailableProcessors() * (later.receivedAtNanos - receivedAtNanos);
+        }
+    }
+}
