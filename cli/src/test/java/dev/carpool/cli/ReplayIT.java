@@ -23,6 +23,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -85,7 +86,7 @@ class ReplayIT {
         assertThat(result.versionCount()).isGreaterThan(1);
     }
 
-    /** The first query of each template in a mixed day and a thin sample of the others, moved into one hour. */
+    /** The first query of each template in a mixed day and a thin sample of the others, moved into one hour, and each page panel. */
     private static List<TraceQuery> createTrace(Chain chain) {
         Set<String> templateNames = new HashSet<>();
         List<TraceQuery> trace = WorkloadGenerator.generate(
@@ -96,6 +97,11 @@ class ReplayIT {
                 .map(query -> query.withTime(query.timeMs() % 3_600_000))
                 .toList();
         assertThat(templateNames).hasSameSizeAs(QueryTemplate.Group.ALL.readTemplates(BodegaSchema.NAME));
-        return trace;
+        Stream<TraceQuery> pagePanels = WorkloadGenerator.generate(
+                        chain,
+                        new WorkloadSpec(WorkloadSpec.Kind.DASHBOARDS, QueryTemplate.Group.ALL, 3600, 25_000, 1, 7))
+                .stream()
+                .filter(query -> query.timeMs() > 600_000 && templateNames.add(query.template()));
+        return Stream.concat(trace.stream(), pagePanels).toList();
     }
 }

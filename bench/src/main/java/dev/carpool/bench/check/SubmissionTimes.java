@@ -31,11 +31,11 @@ final class SubmissionTimes {
         long lastMs = Math.max(scheduledAtMs, acknowledgedAtMsByKey.getOrDefault(submission.key(), scheduledAtMs))
                 + clockToleranceMs;
         long lastSecond = Math.floorDiv(lastMs, 1000);
+        // The latest second comes first, since a closed loop sends a query long after its scheduled time.
         return LongStream.concat(
-                        LongStream.rangeClosed(Math.floorDiv(firstMs, 1000), lastSecond)
-                                .map(second -> second * 1000 + 500),
-                        LongStream.rangeClosed(Math.ceilDiv(firstMs, 1000), lastSecond)
-                                .map(second -> second * 1000))
+                        LongStream.iterate(
+                                lastSecond * 1000 + 500, timeMs -> timeMs + 500 > firstMs, timeMs -> timeMs - 1000),
+                        LongStream.iterate(lastSecond * 1000, timeMs -> timeMs >= firstMs, timeMs -> timeMs - 1000))
                 .mapToObj(
                         timeMs -> ClockFunctions.replaceCalls(submission.query().sql(), Instant.ofEpochMilli(timeMs)))
                 .distinct()

@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the sites and days whose rows can affect a query, with DuckDB's parser and none of Carpool's. For each use of a
  * site table, it runs the conjuncts that name only the table's site id or date, and the table of sites or dates, on
- * every site id or date. Any other conjunct is dropped, so the result can only be too large.
+ * every site id or date. A constant bound on sold_at also bounds sale_date. Any other conjunct is dropped, so the result
+ * can only be too large.
  */
 public final class ReadSetAnalyzer implements AutoCloseable {
     private static final Map<String, String> DATE_COLUMNS = Map.of(
@@ -171,6 +172,8 @@ public final class ReadSetAnalyzer implements AutoCloseable {
                                             BodegaSchema.getTable(dimensionTable)
                                                     .columnNames())))) {
                 conditions.add(formatCondition(conjunct));
+            } else if (column.equals("sale_date")) {
+                conditions.addAll(deriveDateBounds(conjunct, use));
             }
         }
         BitSet indexes = new BitSet();
@@ -193,6 +196,27 @@ public final class ReadSetAnalyzer implements AutoCloseable {
                                 .collect(Collectors.joining()),
                         String.join(" AND ", conditions));
         return indexesByProbe.computeIfAbsent(probeSql, _ -> runProbe(probeSql, indexes));
+    }
+
+    /** Returns the conditions on sale_date that follow from a comparison of sold_at with constants. */
+    private List<String> deriveDateBounds(JsonNode conjunct, TableUse use) throws SQLException {
+        JsonNode names = conjunct.path(conjunct.has("input") ? "input" : "left").path("column_names");
+        if (conjunct.findValues("column_names").size() != 1 || !isColumnOf(names, use, List.of("sold_at"))) {
+            return List.of();
+        }
+        return switch (conjunct.path("type").asText()) {
+            case "COMPARE_GREATERTHAN", "COMPARE_GREATERTHANOREQUALTO" ->
+                List.of(formatDateBound(">=", conjunct.path("right")));
+            case "COMPARE_LESSTHAN", "COMPARE_LESSTHANOREQUALTO" ->
+                List.of(formatDateBound("<=", conjunct.path("right")));
+            case "COMPARE_BETWEEN" ->
+                List.of(formatDateBound(">=", conjunct.path("lower")), formatDateBound("<=", conjunct.path("upper")));
+            default -> List.of();
+        };
+    }
+
+    private String formatDateBound(String operator, JsonNode timestamp) throws SQLException {
+        return "sale_date %s CAST(%s AS DATE)".formatted(operator, formatCondition(timestamp));
     }
 
     /** A conjunct can fail on a value that the query never sees, and then it excludes nothing. */

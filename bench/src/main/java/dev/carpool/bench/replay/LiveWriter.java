@@ -57,6 +57,10 @@ final class LiveWriter implements AutoCloseable {
         }
     }
 
+    long getStartedAtMs() {
+        return clock.toUnixTimeMs(0);
+    }
+
     /** The highest acknowledged commit version, or 0. */
     long getLatestVersion() {
         return latestVersion.get();

@@ -193,8 +193,12 @@ public final class Replayer {
                     long minVersion =
                             random.nextDouble() < options.minVersionFraction() ? writer.getLatestVersion() : 0;
                     boolean isReread = random.nextDouble() < options.rereadFraction();
+                    long scheduledAtMs = clock.toUnixTimeMs(query.timeMs());
                     var submission = new HistoryEvent.Submission(
-                            keyPrefix + "-q" + index, query, minVersion, clock.toUnixTimeMs(query.timeMs()));
+                            keyPrefix + "-q" + index,
+                            query.bindClock(writer.getStartedAtMs(), scheduledAtMs, options.speed()),
+                            minVersion,
+                            scheduledAtMs);
                     QueryClient queryClient = new QueryClient(
                             client, cluster.coordinators(), index++, history, submission, options.queryTimeout());
                     threads.execute(() -> {

@@ -46,12 +46,11 @@ public record TraceQuery(
     /**
      * Returns the query that a replay sends, in which {@code current_date} and {@code now()} are shifted to the live
      * writer's time. At speed 1, all refreshes within a UTC day have one text.
-     *
-     * @param startedAtMs the Unix time at which the trace and the live writer started
      */
-    public TraceQuery bindClock(long startedAtMs, double speed) {
-        Instant dueAt = Instant.ofEpochMilli(startedAtMs + (long) (timeMs / speed));
-        String boundSql = ClockLiterals.bindTimestamps(ClockLiterals.bindDates(sql, dueAt), dueAt.minusMillis(timeMs));
+    public TraceQuery bindClock(long writerStartedAtMs, long scheduledAtMs, double speed) {
+        Instant dueAt = Instant.ofEpochMilli(scheduledAtMs);
+        Instant origin = dueAt.minusMillis((long) ((scheduledAtMs - writerStartedAtMs) * speed));
+        String boundSql = ClockLiterals.bindTimestamps(ClockLiterals.bindDates(sql, dueAt), origin);
         return new TraceQuery(timeMs, template, queryClass, boundSql, phase, kind);
     }
 

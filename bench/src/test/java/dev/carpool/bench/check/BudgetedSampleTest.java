@@ -114,6 +114,25 @@ class BudgetedSampleTest {
         }
     }
 
+    @Test
+    void timestampBoundsExcludeDays() throws Exception {
+        Map<String, Integer> dayCountsByCondition = Map.of(
+                "s.sold_at > TIMESTAMP '2026-12-31 09:00:00' - INTERVAL '48 hours'", 2,
+                "s.sold_at < TIMESTAMP '2026-12-29 09:00:00'", 59,
+                "s.sold_at BETWEEN TIMESTAMP '2026-12-20 23:00:00' AND TIMESTAMP '2026-12-22 01:00:00'", 3,
+                "s.sold_at NOT BETWEEN TIMESTAMP '2026-12-20 23:00:00' AND TIMESTAMP '2026-12-22 01:00:00'", 60,
+                "s.sold_at + INTERVAL '9 days' > TIMESTAMP '2026-12-29 09:00:00'", 60,
+                "TIMESTAMP '2026-12-29 09:00:00' > s.sold_at", 60);
+        try (ReadSetAnalyzer analyzer = new ReadSetAnalyzer(CHAIN, directory.resolve("whole"), List.of())) {
+            for (Map.Entry<String, Integer> entry : dayCountsByCondition.entrySet()) {
+                assertThat(analyzer.findSlices("SELECT count(*) FROM sales s WHERE " + entry.getKey()))
+                        .as(entry.getKey())
+                        .map(BudgetedSampleTest::describeSlice)
+                        .containsExactly("sales 8x" + entry.getValue());
+            }
+        }
+    }
+
     private static CheckResult checkHistory(List<HistoryEvent> events) throws Exception {
         return checkHistory(events, 1, 6000);
     }

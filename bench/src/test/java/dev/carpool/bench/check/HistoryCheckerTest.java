@@ -66,6 +66,21 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void acceptsEachClockValueBetweenSubmissionAndAcknowledgement() throws Exception {
+        addMidnightAnswer("1970-01-01", "1970-01-01 23:59:58");
+        addMidnightAnswer("1970-01-02", "1970-01-02 00:00:01");
+        assertThat(checkHistory().violations()).isEmpty();
+    }
+
+    @Test
+    void catchesAClockValueOutsideTheSubmissionOrTwoValuesInOneAnswer() throws Exception {
+        addMidnightAnswer("1970-01-01", "1970-01-01 23:59:57");
+        addMidnightAnswer("1970-01-02", "1970-01-02 00:00:02");
+        addMidnightAnswer("1970-01-01", "1970-01-02 00:00:00");
+        assertThat(checkHistory().violations()).hasSize(3).allMatch(violation -> violation.kind() == Kind.WRONG_ANSWER);
+    }
+
+    @Test
     void catchesADroppedDelta() throws Exception {
         addAnswer(SUM_SQL, 40, "3", "1011.00");
         assertViolations(Kind.WRONG_ANSWER);
@@ -179,6 +194,15 @@ class HistoryCheckerTest {
 
     private void addAnswer(String sql, long version, String... row) {
         events.add(createAnswer(addSubmission(sql, 0), version, NOW_MS, true, row));
+    }
+
+    /** The query is scheduled 1.5 s before a midnight, and acknowledged 1.5 s after it. Each has its own version. */
+    private void addMidnightAnswer(String date, String timestamp) {
+        String key = "q" + events.size();
+        String sql = "SELECT current_date, date_trunc('second', now()), 'now()'";
+        events.add(new Submission(key, new TraceQuery(0, "test", QueryClass.ROLL_UP, sql), 0, 86_398_500));
+        events.add(new Acknowledgement(key, key, 86_401_500));
+        events.add(createAnswer(key, 40L + events.size(), 0, false, date, timestamp, "now()"));
     }
 
     private static Answer createAnswer(String key, long version, long stalenessMs, boolean isStale, String... row) {
