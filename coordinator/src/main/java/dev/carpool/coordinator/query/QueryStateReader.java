@@ -1,0 +1,62 @@
+package dev.carpool.coordinator.query;
+
+import dev.carpool.coordinator.log.QueryLog;
+import dev.carpool.coordinator.log.QueryRecord;
+import dev.carpool.coordinator.membership.CatalogService;
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.config.User;
+import dev.carpool.core.config.User.UserRole;
+import java.time.Duration;
+import java.util.function.Predicate;
+
+/** Reads and awaits the states of the queries that a user may see, from this replica of the query log. */
+final class QueryStateReader {
+    private final QueryLog log;
+    private final CatalogService catalog;
+
+    QueryStateReader(QueryLog log, CatalogService catalog) {
+        this.log = log;
+        this.catalog = catalog;
+    }
+
+    /** Returns a query, or throws UNDEFINED_OBJECT if it does not exist, has expired or is not visible to the user. */
+    QueryRecord getQuery(User user, long queryId) {
+        QueryService.checkQueryPrivilege(user);
+        Predicate<QueryRecord> isVisible = query -> user.role() == UserRole.OPERATOR
+                || (query.getUserName().equals(user.name())
+                        && queryId >= log.getTable().getUsers().getFirstQueryId(user));
+        if (!log.hasCaughtUp() || log.getTable().findQuery(queryId).isEmpty()) {
+            catalog.synchronizeWithLeader();
+        }
+        return log.getTable()
+                .findQuery(queryId)
+                .filter(isVisible)
+                .orElseThrow(() -> new CarpoolException(
+                        ErrorCode.UNDEFINED_OBJECT, "Query %d does not exist or has expired".formatted(queryId)));
+    }
+
+    QueryRecord awaitQuery(User user, long queryId, Duration maxWait) {
+        QueryRecord query = getQuery(user, queryId);
+        if (query instanceof QueryRecord.Finished) {
+            return query;
+        }
+        boolean hasFinished = log.findWatch(queryId)
+                .map(watch -> watch.awaitCompletion(maxWait))
+                .orElse(true);
+        if (!hasFinished && log.findLeader().isEmpty()) {
+            // A node that is cut off would report the query as active for ever. This waits for a leader, or throws.
+            catalog.synchronizeWithLeader();
+        }
+        return getQuery(user, queryId);
+    }
+
+    QueryRecord awaitLatestState(User user, long queryId, Duration maxWait) {
+        QueryRecord query = awaitQuery(user, queryId, maxWait);
+        if (query instanceof QueryRecord.Finished) {
+            return query;
+        }
+        catalog.synchronizeWithLeader();
+        return getQuery(user, queryId);
+    }
+}

@@ -1,0 +1,151 @@
+package dev.carpool.coordinator.query;
+
+import dev.carpool.coordinator.access.Requester;
+import dev.carpool.coordinator.log.Command;
+import dev.carpool.coordinator.log.QueryLog;
+import dev.carpool.coordinator.log.Submission;
+import dev.carpool.coordinator.membership.CatalogService;
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.config.User;
+import dev.carpool.core.query.CompiledQuery;
+import dev.carpool.core.query.Namespace;
+import io.micrometer.core.instrument.Metrics;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.time.temporal.ChronoUnit;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+
+/** Admits submissions and commits them to the query log, once for each idempotency key. */
+final class QuerySubmitter {
+    private final QueryLog log;
+    private final CatalogService catalog;
+    private final CompilerPool compiler;
+    private final NamespaceCompiler namespaceCompiler;
+    private final QueryAdmission admission;
+    private final QueryCanceller canceller;
+    private final InstantSource clock;
+    private final Duration maxClockSkew;
+
+    QuerySubmitter(
+            QueryLog log,
+            CatalogService catalog,
+            CompilerPool compiler,
+            NamespaceCompiler namespaceCompiler,
+            QueryAdmission admission,
+            QueryCanceller canceller,
+            InstantSource clock,
+            Duration maxClockSkew) {
+        this.log = log;
+        this.catalog = catalog;
+        this.compiler = compiler;
+        this.namespaceCompiler = namespaceCompiler;
+        this.admission = admission;
+        this.canceller = canceller;
+        this.clock = clock;
+        this.maxClockSkew = maxClockSkew;
+    }
+
+    long submitQuery(Requester requester, QueryRequest request) {
+        QueryService.checkQueryPrivilege(requester.user());
+        String key = request.idempotencyKey();
+        if (key == null) {
+            String generatedKey = UUID.randomUUID().toString();
+            try {
+                return admitQuery(requester, request, generatedKey);
+            } catch (CarpoolException e) {
+                if (e.getCode() == ErrorCode.CANNOT_CONNECT_NOW) {
+                    // The submission may still commit, and its client will never learn the id.
+                    canceller.cancelInBackground(
+                            () -> log.getTable().findQueryId(requester.user().name(), generatedKey));
+                }
+                throw e;
+            }
+        }
+        long queryId = findOrAdmitQuery(requester, request, key);
+        ExplainPrefix prefix = ExplainPrefix.parse(request.sql());
+        UUID digest = Submission.computeDigest(prefix.query(), prefix.mode(), request.minVersion());
+        // The check follows the commit, because another coordinator may have admitted the same key meanwhile.
+        log.getTable().findQuery(queryId).ifPresent(query -> query.checkRetry(key, digest));
+        return queryId;
+    }
+
+    /** Admits and commits a submission that recomputes a lost result. */
+    void commitRecomputation(Submission submission) {
+        admission.reserveSlots(submission);
+        try {
+            log.commit(new Command.Submit(submission, log.getMinQueryId()));
+        } finally {
+            admission.releaseSlots(submission);
+        }
+    }
+
+    private long findOrAdmitQuery(Requester requester, QueryRequest request, String key) {
+        User user = requester.user();
+        if (log.getTable().findQueryId(user.name(), key).isPresent()) {
+            // The query may have expired, or its user may have changed, in entries that this replica lacks.
+            catalog.synchronizeWithLeader();
+        }
+        try {
+            return log.getTable().findQueryId(user.name(), key).orElseGet(() -> admitQuery(requester, request, key));
+        } catch (CarpoolException e) {
+            if (e.getCode() == ErrorCode.CANNOT_CONNECT_NOW) {
+                throw e;
+            }
+            // The refusal states that the query does not exist, but this replica may lack an earlier attempt.
+            catalog.synchronizeWithLeader();
+            return log.getTable().findQueryId(user.name(), key).orElseThrow(() -> e);
+        }
+    }
+
+    private long admitQuery(Requester requester, QueryRequest request, String key) {
+        return namespaceCompiler.callInNamespace(
+                requester, request.sql(), namespace -> commitQuery(requester.user(), request, namespace, key));
+    }
+
+    private long commitQuery(User user, QueryRequest request, Namespace namespace, String key) {
+        long latestVersion =
+                ChronoUnit.MICROS.between(Instant.EPOCH, clock.instant()) + TimeUnit.MICROSECONDS.convert(maxClockSkew);
+        if (request.minVersion() > latestVersion) {
+            throw new CarpoolException(
+                    ErrorCode.INVALID_PARAMETER_VALUE,
+                    "min_version=%d is more than %d s in the future"
+                            .formatted(request.minVersion(), maxClockSkew.toSeconds()));
+        }
+        ExplainPrefix prefix = ExplainPrefix.parse(request.sql());
+        Submission submission = new Submission(
+                user.name(),
+                key,
+                prefix.query(),
+                prefix.mode(),
+                request.context().withNamespace(namespace),
+                request.minVersion(),
+                request.pinnedVersion(),
+                request.timeoutMs(),
+                clock.millis());
+        admission.reserveSlots(submission);
+        try {
+            CompiledQuery compiled = CarpoolException.joinOrThrow(compiler.compile(submission));
+            admission.admitCompiledQuery(submission, compiled);
+            CarpoolException.joinOrThrow(log.append(new Command.Submit(submission, log.getMinQueryId())));
+        } finally {
+            admission.releaseSlots(submission);
+        }
+        Metrics.counter("carpool.queries.admitted").increment();
+        return log.getTable().findQueryId(user.name(), key).orElseThrow(() -> explainIgnoredSubmission(submission));
+    }
+
+    private CarpoolException explainIgnoredSubmission(Submission submission) {
+        if (!log.getTable().getUsers().permits(submission)) {
+            return new CarpoolException(
+                    ErrorCode.INSUFFICIENT_PRIVILEGE,
+                    "User %s has just been removed or changed".formatted(submission.userName()));
+        }
+        return log.getTable().getViews().permits(submission)
+                ? new CarpoolException(
+                        ErrorCode.CANNOT_CONNECT_NOW, "The query with this idempotency_key has just expired")
+                : new CarpoolException(ErrorCode.SERIALIZATION_FAILURE, "A view has just changed");
+    }
+}
