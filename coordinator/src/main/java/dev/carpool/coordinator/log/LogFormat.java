@@ -16,7 +16,11 @@ import java.util.List;
 
 /** The stored form of log entries and snapshots: a version byte, then a sequence of CBOR values. */
 final class LogFormat {
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
+
+    /** Version 1 has a subset of the commands and fields, so the same reader decodes it. */
+    private static final int MIN_VERSION = 1;
+
     private static final ObjectMapper MAPPER = Json.configure(new CBORMapper())
             .disable(JsonGenerator.Feature.AUTO_CLOSE_TARGET)
             .disable(JsonParser.Feature.AUTO_CLOSE_SOURCE);
@@ -55,7 +59,7 @@ final class LogFormat {
 
     private static void checkVersion(InputStream input) throws IOException {
         int version = input.read();
-        if (version != VERSION) {
+        if (version < MIN_VERSION || version > VERSION) {
             throw new CarpoolException(
                     ErrorCode.DATA_CORRUPTED,
                     "Unsupported query log format: expectedVersion=%d, actualVersion=%d".formatted(VERSION, version));

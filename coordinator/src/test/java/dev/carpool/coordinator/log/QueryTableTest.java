@@ -161,6 +161,15 @@ class QueryTableTest {
     }
 
     @Test
+    void entriesAreWrittenInFormat2AndAlsoReadInFormat1() throws IOException {
+        byte[] entry = LogFormat.encodeEntry(List.of(LogFormat.encodeCommand(new Command.Cancel(7, 1))));
+        assertThat(entry[0]).isEqualTo((byte) 2);
+
+        entry[0] = 1;
+        assertThat(LogFormat.decodeEntry(new ByteArrayInputStream(entry))).containsExactly(new Command.Cancel(7, 1));
+    }
+
+    @Test
     void unknownFormatVersionIsRefused() {
         assertThatThrownBy(() -> LogFormat.decodeEntry(new ByteArrayInputStream(new byte[] {9})))
                 .isInstanceOfSatisfying(
