@@ -31,7 +31,7 @@ public final class CatalogService {
     /** The time in which a connected site reports. */
     private static final Duration SITE_REPORT_TIMEOUT = Duration.ofSeconds(3);
 
-    private static final Duration SITE_REPORT_POLL_INTERVAL = Duration.ofMillis(50);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
     private final LiveCatalog catalog;
     private final QueryLog log;
@@ -50,6 +50,11 @@ public final class CatalogService {
     /** Returns the catalog with every change that was acknowledged before the call. This node then compiles with it. */
     public CatalogSnapshot getCatalog() {
         log.commit(new Command.Barrier());
+        // The leader of a new or recovered log is healthy before it has committed the first catalog.
+        long deadlineNanos = System.nanoTime() + HUB_TIMEOUT.toNanos();
+        while (log.getTable().findCatalog().isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+        }
         return applyLoggedCatalog()
                 .orElseThrow(() -> new CarpoolException(ErrorCode.CANNOT_CONNECT_NOW, "The cluster is starting"));
     }
@@ -107,7 +112,7 @@ public final class CatalogService {
                         "The schema change is refused, and nothing was altered. site_ids=%s have not reported since the restore, and may have a later schema. Let them connect, or remove them"
                                 .formatted(getUnreportedSites().stream().boxed().toList()));
             }
-            LockSupport.parkNanos(SITE_REPORT_POLL_INTERVAL.toNanos());
+            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
         }
         NameReuseCheck.checkChange(current, next, topology.get(), hubs);
         return next;
