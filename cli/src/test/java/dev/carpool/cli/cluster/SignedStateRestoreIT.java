@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.carpool.cli.cluster.ClusterSpec.Account;
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.config.RestoreDetector;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -106,6 +107,49 @@ class SignedStateRestoreIT extends RestoreTestBase {
                         .at("/rows/0/0")
                         .asText())
                 .isEqualTo("3");
+    }
+
+    @Test
+    void siteThatAnOutdatedTopologyOmitsSuspendsTheClusterAgain() throws Exception {
+        ClusterSpec outdatedSpec = testing.clusterDirectory.readSpec();
+        addSiteAfterBackup();
+        for (String name : INITIAL_NAMES) {
+            restoreNode(name);
+        }
+        JsonFiles.write(testing.clusterDirectory.getSpecFile(), outdatedSpec);
+        startUnconfirmed(INITIAL_NAMES);
+        confirmRestore(null, false);
+        assertThat(testing.querySum()).isEqualTo(1);
+
+        assertThatThrownBy(() -> testing.cluster.startNodes(List.of(getNode(COORDINATOR), getNode("site-2"))))
+                .hasMessageContaining("site-2 has stored");
+        assertSuspended();
+
+        assertThat(confirmRestore(null, false)).anyMatch(line -> line.contains("leave out site-2"));
+        assertThat(testing.querySum()).isEqualTo(1);
+    }
+
+    @Test
+    void confirmationDoesNotCoverALaterRestoreOfAnOfflineSite() throws Exception {
+        backUpNode("site-1");
+        testing.cluster.stopNode(getNode("site-1"));
+        confirmRestore(null, false);
+
+        restoreNode("site-1");
+        Path siteDirectory = testing.clusterDirectory.getNodeDirectory("site-1");
+        new RestoreDetector(siteDirectory.resolve(ClusterDirectory.BOOTSTRAP_MARKER)).markRestored();
+        Thread starter = Thread.ofVirtual().start(() -> startNode("site-1"));
+        awaitSignedChange("site-1");
+
+        try (ClusterClient client = new ClusterClient(testing.cluster.readClusterFile())) {
+            while (client.findResource(getNode("site-1"), "/v1/audit", JsonNode.class)
+                    .isEmpty()) {
+                Thread.sleep(100);
+            }
+            assertThat(client.findUnhealthyReason(getNode("site-1")).orElse("")).contains("restored from a backup");
+        }
+        testing.send(getNode("site-1"), "/v1/recovery", Map.of("mode", "accept"));
+        starter.join();
     }
 
     /** The bound of an undeclared block-level restore of every reachable node. */

@@ -92,8 +92,12 @@ public sealed interface Command {
     /** Suspends the cluster unless the log covers a change that nodeName has stored. */
     record ReportChange(String nodeName, ChangeId change) implements Command {}
 
-    /** Ends a suspension and starts an epoch, if the change of the membership applies. See {@link RestoreState}. */
-    record ConfirmRestore(ChangeMembership change, boolean confirmsSites) implements Command {}
+    /**
+     * Ends a suspension and starts an epoch, if the change of the membership applies. See {@link RestoreState}.
+     *
+     * @param removedSites the sites that the preview has named, and that the new topology omits
+     */
+    record ConfirmRestore(ChangeMembership change, boolean confirmsSites, IntRanges removedSites) implements Command {}
 
     /** Records that sites have connected in the epoch of epochVersion, and have no later catalog than the log. */
     record ReportSites(long epochVersion, IntRanges sites) implements Command {}

@@ -4,6 +4,7 @@ import dev.carpool.coordinator.log.QueryRecord.Active;
 import dev.carpool.coordinator.log.QueryRecord.Finished;
 import dev.carpool.coordinator.schedule.CopyOrder;
 import dev.carpool.coordinator.schedule.ResultHandle;
+import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.config.ChangeId;
 import dev.carpool.core.config.Membership;
@@ -304,6 +305,8 @@ public final class QueryTable {
     private void changeMembership(Command.ChangeMembership change) {
         if (change.expectedVersion() == getMembershipVersion()) {
             long version = Math.max(change.minVersion(), getMembershipVersion() + 1);
+            IntRanges previousSites =
+                    membership == null ? IntRanges.EMPTY : membership.topology().getSiteIds();
             membership = membership == null
                     ? Membership.createInitial(version, change.topology(), change.sites())
                     : membership.change(
@@ -312,7 +315,10 @@ public final class QueryTable {
                             change.leavingCoordinators(),
                             change.sites(),
                             latestAnsweredVersion);
-            restoreState = restoreState.addChange(new ChangeId(version, change.nonce()));
+            restoreState = restoreState.addChange(
+                    new ChangeId(version, change.nonce()),
+                    previousSites,
+                    change.topology().getSiteIds());
         }
     }
 
@@ -320,13 +326,7 @@ public final class QueryTable {
         Command.ChangeMembership change = confirmation.change();
         if (change.expectedVersion() == getMembershipVersion()) {
             changeMembership(change);
-            restoreState = new RestoreState(
-                    getMembershipVersion(),
-                    List.of(change.nonce()),
-                    term,
-                    change.sites(),
-                    confirmation.confirmsSites(),
-                    null);
+            restoreState = restoreState.startEpoch(confirmation, term);
         }
     }
 

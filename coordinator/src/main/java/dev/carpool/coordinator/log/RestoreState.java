@@ -2,7 +2,10 @@ package dev.carpool.coordinator.log;
 
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.config.ChangeId;
+import dev.carpool.core.config.SiteLink;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param confirmedTerm the Raft term in which the restore was confirmed, or 0
  * @param unreportedSites the sites that have not connected since then, or have a later catalog than the log
  * @param confirmsSites whether the confirmation also covers the restored data of those sites
+ * @param epochSites the sites that any topology of this epoch has listed
+ * @param removalVersionsBySite the version of each site's latest removal, or of the confirmation that left it out by name
  * @param suspensionCause the evidence of a restore that has not been confirmed; null while the cluster serves
  */
 public record RestoreState(
@@ -22,10 +27,13 @@ public record RestoreState(
         long confirmedTerm,
         IntRanges unreportedSites,
         boolean confirmsSites,
+        IntRanges epochSites,
+        Map<Integer, Long> removalVersionsBySite,
         @Nullable String suspensionCause) {
     /** Returns the state of a log that has recorded no nonce up to membershipVersion. */
     static RestoreState createInitial(long membershipVersion) {
-        return new RestoreState(membershipVersion, List.of(0L), 0, IntRanges.EMPTY, false, null);
+        return new RestoreState(
+                membershipVersion, List.of(0L), 0, IntRanges.EMPTY, false, IntRanges.EMPTY, Map.of(), null);
     }
 
     /** Returns whether the change is in this epoch, or is superseded by it. */
@@ -35,12 +43,26 @@ public record RestoreState(
                 || (index < nonces.size() && (change.nonce() == 0 || change.nonce() == nonces.get((int) index)));
     }
 
+    /**
+     * Returns whether the log accounts for a node's change. A confirmation does not supersede that of a site which it has
+     * omitted, unless the log has that site's removal: the operator's topology file may have been outdated.
+     */
+    public boolean coversReport(Command.ReportChange report) {
+        long version = report.change().version();
+        boolean isOmittedSite = confirmsSites
+                && version < epochVersion
+                && SiteLink.findSiteId(report.nodeName()).stream()
+                        .anyMatch(siteId -> !epochSites.contains(siteId)
+                                && version > removalVersionsBySite.getOrDefault(siteId, 0L));
+        return !isOmittedSite && coversChange(report.change());
+    }
+
     public ChangeId toLatestChange() {
         return new ChangeId(epochVersion + nonces.size() - 1, nonces.getLast());
     }
 
     /** Appends a change. One of an earlier release has no nonce and may skip versions, so the list begins again with it. */
-    RestoreState addChange(ChangeId change) {
+    RestoreState addChange(ChangeId change, IntRanges previousSites, IntRanges nextSites) {
         boolean isSuccessor = change.nonce() != 0 && change.version() == epochVersion + nonces.size();
         return new RestoreState(
                 isSuccessor ? epochVersion : change.version(),
@@ -51,7 +73,23 @@ public record RestoreState(
                 confirmedTerm,
                 unreportedSites,
                 confirmsSites,
+                epochSites.union(nextSites),
+                addRemovals(previousSites.subtract(nextSites), change.version()),
                 suspensionCause);
+    }
+
+    /** Starts an epoch with the latest change, which is that of the confirmation. */
+    RestoreState startEpoch(Command.ConfirmRestore confirmation, long term) {
+        ChangeId change = toLatestChange();
+        return new RestoreState(
+                change.version(),
+                List.of(change.nonce()),
+                term,
+                confirmation.change().sites(),
+                confirmation.confirmsSites(),
+                confirmation.change().topology().getSiteIds(),
+                addRemovals(confirmation.removedSites(), change.version()),
+                null);
     }
 
     RestoreState applyReport(Command.ReportRestore report) {
@@ -61,7 +99,7 @@ public record RestoreState(
     }
 
     RestoreState applyReport(Command.ReportChange report) {
-        return coversChange(report.change())
+        return coversReport(report)
                 ? this
                 : suspendCluster("%s has stored a change that the query log lacks, membership_version=%d"
                         .formatted(report.nodeName(), report.change().version()));
@@ -76,13 +114,29 @@ public record RestoreState(
                         confirmedTerm,
                         unreportedSites.subtract(report.sites()),
                         confirmsSites,
+                        epochSites,
+                        removalVersionsBySite,
                         suspensionCause);
+    }
+
+    private Map<Integer, Long> addRemovals(IntRanges removedSites, long version) {
+        Map<Integer, Long> versionsBySite = new TreeMap<>(removalVersionsBySite);
+        removedSites.stream().forEach(siteId -> versionsBySite.put(siteId, version));
+        return versionsBySite;
     }
 
     /** Suspends the cluster, and keeps the first cause. */
     private RestoreState suspendCluster(String cause) {
         return suspensionCause != null
                 ? this
-                : new RestoreState(epochVersion, nonces, confirmedTerm, unreportedSites, confirmsSites, cause);
+                : new RestoreState(
+                        epochVersion,
+                        nonces,
+                        confirmedTerm,
+                        unreportedSites,
+                        confirmsSites,
+                        epochSites,
+                        removalVersionsBySite,
+                        cause);
     }
 }

@@ -12,6 +12,7 @@ import java.util.OptionalLong;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -45,15 +46,13 @@ final class RestoreEvidence {
 
     /** Returns the report of a change that the log lacks, if a node has one. */
     Optional<Command.ReportChange> findLostChange(RestoreState state) {
-        return streamChanges()
-                .filter(report -> !state.coversChange(report.change()))
-                .findFirst();
+        return streamChanges().filter(report -> !state.coversReport(report)).findFirst();
     }
 
-    /** Returns the nodes that have a change which the log lacks. */
-    SortedSet<String> getNodesAhead(RestoreState state) {
+    /** Returns the nodes whose reported change satisfies isAhead. */
+    SortedSet<String> getNodesAhead(Predicate<Command.ReportChange> isAhead) {
         return streamChanges()
-                .filter(report -> !state.coversChange(report.change()))
+                .filter(isAhead)
                 .map(Command.ReportChange::nodeName)
                 .collect(Collectors.toCollection(TreeSet::new));
     }
@@ -92,8 +91,8 @@ final class RestoreEvidence {
         return new CommitIndexStore.Publication(
                 state.toLatestChange(),
                 streamChanges()
+                        .filter(state::coversReport)
                         .map(Command.ReportChange::change)
-                        .filter(state::coversChange)
                         .collect(Collectors.toSet()),
                 state.unreportedSites(),
                 state.confirmsSites());

@@ -9,6 +9,7 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.Membership;
 import dev.carpool.core.config.NodeAddress;
+import dev.carpool.core.config.SiteLink;
 import dev.carpool.core.config.Topology;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -16,7 +17,6 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedSet;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Ends the suspension of a restored cluster, by starting a new epoch with the nodes that an operator confirms. */
@@ -35,7 +35,14 @@ public final class RestoreService {
      * @param nodesAhead the nodes that have a change which the log lacks
      */
     public record Status(
-            @Nullable String reason, Topology topology, IntRanges joiningSites, SortedSet<String> nodesAhead) {}
+            @Nullable String reason, Topology topology, IntRanges joiningSites, SortedSet<String> nodesAhead) {
+        /** Returns the sites of the topology and of nodesAhead. */
+        IntRanges listKnownSites() {
+            return topology.getSiteIds()
+                    .union(IntRanges.from(
+                            nodesAhead.stream().flatMapToInt(name -> SiteLink.findSiteId(name).stream())));
+        }
+    }
 
     RestoreService(QueryLog log, LiveTopology topology, RestoreEvidence evidence, InstantSource clock) {
         this.log = log;
@@ -50,10 +57,14 @@ public final class RestoreService {
             throw new CarpoolException(
                     ErrorCode.CANNOT_CONNECT_NOW, "Waiting for a hub to hear from the running sites");
         }
-        SortedSet<String> nodesAhead = new TreeSet<>();
-        if (!log.isLost()) {
+        SortedSet<String> nodesAhead;
+        if (log.isLost()) {
+            long topologyVersion = topology.getVersioned().version();
+            nodesAhead = evidence.getNodesAhead(report -> report.change().version() > topologyVersion);
+        } else {
             log.awaitCatchUp();
-            nodesAhead = evidence.getNodesAhead(log.getTable().getRestoreState());
+            RestoreState state = log.getTable().getRestoreState();
+            nodesAhead = evidence.getNodesAhead(report -> !state.coversReport(report));
         }
         LiveTopology.Versioned newest = getNewestTopology();
         return new Status(log.findRestoreReason().orElse(null), newest.topology(), newest.joiningSites(), nodesAhead);
@@ -64,14 +75,20 @@ public final class RestoreService {
      * after the backup. commitUsers runs before the cluster serves again.
      */
     public void confirmRestore(Topology requested, Runnable commitUsers) {
-        TopologyChecks.checkChange(getStatus().topology(), requested);
+        Status status = getStatus();
+        TopologyChecks.checkChange(status.topology(), requested);
         log.acceptLoss();
         commitUsers.run();
         // The clock lets the epoch supersede the changes that only offline nodes have. If it is behind, such a node
         // suspends the cluster again.
         long version =
                 Math.max(ChronoUnit.MICROS.between(Instant.EPOCH, clock.instant()), evidence.getNewestVersion() + 1);
-        startEpoch(version, requested, requested.getSiteIds(), true);
+        startEpoch(
+                version,
+                requested,
+                requested.getSiteIds(),
+                true,
+                status.listKnownSites().subtract(requested.getSiteIds()));
     }
 
     /** Starts an epoch with the nodes that an intact hub has, or throws OBJECT_NOT_IN_PREREQUISITE_STATE. */
@@ -86,7 +103,12 @@ public final class RestoreService {
         log.acceptLoss();
         long version = getIntactHubVersion() + 1;
         LiveTopology.Versioned newest = getNewestTopology();
-        startEpoch(version, newest.topology(), newest.topology().getSiteIds().subtract(newest.joiningSites()), false);
+        startEpoch(
+                version,
+                newest.topology(),
+                newest.topology().getSiteIds().subtract(newest.joiningSites()),
+                false,
+                IntRanges.EMPTY);
     }
 
     private long getIntactHubVersion() {
@@ -106,13 +128,14 @@ public final class RestoreService {
                 .orElse(received);
     }
 
-    private void startEpoch(long minVersion, Topology requested, IntRanges sites, boolean confirmsSites) {
+    private void startEpoch(
+            long minVersion, Topology requested, IntRanges sites, boolean confirmsSites, IntRanges removedSites) {
         Optional<Membership> current = log.getTable().findMembership();
         List<NodeAddress> leaving =
                 current.map(logged -> logged.getCoordinatorsOutside(requested)).orElse(List.of());
         Command.ChangeMembership change = new Command.ChangeMembership(
                 current.map(Membership::version).orElse(0L), minVersion, requested, leaving, sites);
-        log.commit(new Command.ConfirmRestore(change, confirmsSites));
+        log.commit(new Command.ConfirmRestore(change, confirmsSites, removedSites));
         RestoreState result = log.getTable().getRestoreState();
         if (result.nonces().getFirst() != change.nonce()) {
             throw new CarpoolException(

@@ -12,6 +12,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +43,15 @@ public final class RestoreDetector {
             return !stamp.equals(formatStamp(UNKNOWN_BIRTH_TIME)) && !stamp.equals(computeStamp(stampFile));
         } catch (NoSuchFileException e) {
             return false;
+        } catch (IOException e) {
+            throw DurableFiles.translate(e, stampFile);
+        }
+    }
+
+    /** Returns when the stamp of a restored state was copied or declared, on this machine's clock. A later chown raises it. */
+    public synchronized Instant readRestoreTime() {
+        try {
+            return ((FileTime) Files.getAttribute(stampFile, "unix:ctime")).toInstant();
         } catch (IOException e) {
             throw DurableFiles.translate(e, stampFile);
         }

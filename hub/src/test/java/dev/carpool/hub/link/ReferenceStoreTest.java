@@ -27,6 +27,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -422,7 +423,7 @@ class ReferenceStoreTest {
     private void startHubsAndSource() {
         List.of(0, 1, 2).forEach(cluster::startHub);
         cluster.startSite(0);
-        cluster.getSite(0).store().confirmRestore();
+        cluster.getSite(0).store().confirmRestore(Instant.MAX);
         waitUntil(() -> cluster.getGateway(0).getConnectedSites().containsAll(IntRanges.of(0, 1)));
     }
 }

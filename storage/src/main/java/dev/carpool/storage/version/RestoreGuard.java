@@ -1,6 +1,7 @@
 package dev.carpool.storage.version;
 
 import dev.carpool.core.config.RestoreDetector;
+import java.time.Instant;
 import java.util.Optional;
 
 /**
@@ -22,7 +23,7 @@ final class RestoreGuard {
         isRestored = !state.identity().isReplica()
                 && (state.isLoaded() || hasMarker)
                 && (markerDetector.isRestored() || (!hasMarker && dataDetector.isRestored()));
-        if (isRestored) {
+        if (isRestored && !markerDetector.isRestored()) {
             // A marker that this store creates must not vouch for it after a restart.
             markerDetector.markRestored();
         }
@@ -30,6 +31,10 @@ final class RestoreGuard {
 
     boolean isRestored() {
         return isRestored;
+    }
+
+    boolean wasRestoredBefore(Instant time) {
+        return isRestored && markerDetector.readRestoreTime().isBefore(time);
     }
 
     Optional<String> findUnavailableReason() {

@@ -9,6 +9,7 @@ import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.statistics.TableStatistics;
 import dev.carpool.storage.Database;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -347,9 +348,9 @@ public final class VersionedStore implements AutoCloseable {
         incarnationListeners.add(listener);
     }
 
-    /** Lets a restored store serve its history, since an operator has confirmed the cluster's restore. A fence remains. */
-    public synchronized void confirmRestore() {
-        if (restoreGuard.isRestored() && !writer.isFenced()) {
+    /** Lets a restored store serve its history, if its restore precedes an operator's confirmation of the cluster's. A fence remains. */
+    public synchronized void confirmRestore(Instant confirmationTime) {
+        if (restoreGuard.wasRestoredBefore(confirmationTime) && !writer.isFenced()) {
             restoreGuard.confirmState();
             prepareTables(getCatalog());
         }

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -84,10 +85,24 @@ class StoreRestoreTest {
         restoreFiles();
         site.open();
         site.store.getVerifier().verifyCommit(site.store.getIncarnation(), isLossKnown ? lostVersion : keptVersion);
-        site.store.confirmRestore();
+        site.store.confirmRestore(Instant.MAX);
         site.restart();
 
         assertThat(site.store.findUnavailableReason().isPresent()).isEqualTo(isLossKnown);
+    }
+
+    @Test
+    void clusterConfirmationCoversOnlyAnEarlierRestore() throws IOException {
+        restoreFiles();
+        Instant restoreTime = new RestoreDetector(site.markerFile).readRestoreTime();
+        site.open();
+        site.restart();
+
+        site.store.confirmRestore(restoreTime.minusMillis(1));
+        assertThatThrownBy(() -> commitSale(2)).hasMessageContaining("restored from a backup");
+
+        site.store.confirmRestore(restoreTime.plusMillis(1));
+        assertThat(site.readRows("sales", commitSale(2))).hasSize(2);
     }
 
     @Test

@@ -16,6 +16,8 @@ import dev.carpool.transport.rpc.RpcHandlers;
 import dev.carpool.transport.rpc.RpcMethod;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -68,14 +70,15 @@ public final class SignedState<T> {
         this.versionFunction = versionFunction;
     }
 
-    /** Makes a site store and return the signed versions of its configuration. confirmRestore runs before it stores a confirming change. */
-    public static void register(RpcHandlers handlers, NodeConfig config, Runnable confirmRestore) {
+    /** Makes a site store and return the signed versions of its configuration. confirmRestore gets the time of a confirming change before that is stored. */
+    public static void register(RpcHandlers handlers, NodeConfig config, Consumer<Instant> confirmRestore) {
         Map<String, SignedState<?>.SiteCopy> copiesByKind = new HashMap<>();
 
         copiesByKind.put(CATALOG.kind, CATALOG.new SiteCopy(config, _ -> {}));
         copiesByKind.put(CHANGE.kind, CHANGE.new SiteCopy(config, value -> {
             if (value.confirmsRestore()) {
-                confirmRestore.run();
+                // An epoch's versions count from the time of its confirmation.
+                confirmRestore.accept(Instant.EPOCH.plus(value.change().version(), ChronoUnit.MICROS));
             }
         }));
         handlers.register(

@@ -129,7 +129,7 @@ class SignedStateTest {
 
     private static RpcHandlers createHandlers(NodeConfig config) {
         RpcHandlers handlers = new RpcHandlers();
-        SignedState.register(handlers, config, () -> {});
+        SignedState.register(handlers, config, _ -> {});
         return handlers;
     }
 
