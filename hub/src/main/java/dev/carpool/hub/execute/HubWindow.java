@@ -1,9 +1,9 @@
 package dev.carpool.hub.execute;
 
 import com.github.benmanes.caffeine.cache.Cache;
+import dev.carpool.hub.aggregate.ShardReader;
 import dev.carpool.hub.compute.WorkerPool;
 import dev.carpool.hub.link.SiteGateway;
-import dev.carpool.hub.store.AggregateStore;
 import dev.carpool.protocol.HubCaller;
 import dev.carpool.protocol.ListRuns;
 import dev.carpool.protocol.OpenWindow;
@@ -41,7 +41,7 @@ final class HubWindow {
     /** What the windows of one hub share. */
     record Services(
             String hubName,
-            AggregateStore store,
+            ShardReader store,
             SiteGateway gateway,
             HubCaller peers,
             HubExecutor.Resources resources,

@@ -5,8 +5,8 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.query.WindowPlan.FragmentPlan;
+import dev.carpool.hub.aggregate.ShardReader;
 import dev.carpool.hub.compute.WorkerPool;
-import dev.carpool.hub.store.AggregateStore;
 import dev.carpool.protocol.Failure;
 import dev.carpool.protocol.OpenWindow;
 import dev.carpool.protocol.PartialResult;
@@ -46,7 +46,7 @@ final class PartialResultReader {
     private final long arrivalNanos = System.nanoTime();
 
     @GuardedBy("this")
-    private final Map<Integer, AggregateStore.SharedAggregateLease> leases = new HashMap<>();
+    private final Map<Integer, ShardReader.SharedAggregateLease> leases = new HashMap<>();
 
     @GuardedBy("this")
     private final BitSet releasedSharedAggregates = new BitSet();
@@ -89,7 +89,7 @@ final class PartialResultReader {
 
     /** Returns the bytes that crossed site links for each released shared aggregate. */
     Map<Integer, Long> releaseSharedAggregates(Collection<Integer> sharedAggregateIndexes) {
-        Map<Integer, AggregateStore.SharedAggregateLease> released = new HashMap<>();
+        Map<Integer, ShardReader.SharedAggregateLease> released = new HashMap<>();
         synchronized (this) {
             for (int index : sharedAggregateIndexes) {
                 releasedSharedAggregates.set(index);
@@ -123,10 +123,10 @@ final class PartialResultReader {
                 .values()
                 .removeIf(slices ->
                         slices.stream().noneMatch(slice -> slice.sites().intersects(sites)));
-        List<AggregateStore.SharedAggregateDemand> demands = new ArrayList<>();
-        slicesBySharedAggregate.forEach((index, slices) -> demands.add(new AggregateStore.SharedAggregateDemand(
+        List<ShardReader.SharedAggregateDemand> demands = new ArrayList<>();
+        slicesBySharedAggregate.forEach((index, slices) -> demands.add(new ShardReader.SharedAggregateDemand(
                 plan.sharedAggregates().get(index), slices, siteId -> transferAccounting.getQueryIds(index, siteId))));
-        Iterator<AggregateStore.SharedAggregateLease> acquired =
+        Iterator<ShardReader.SharedAggregateLease> acquired =
                 services.store().acquire(demands, window.version()).iterator();
         for (int index : slicesBySharedAggregate.keySet()) {
             leases.put(index, acquired.next());
@@ -134,7 +134,7 @@ final class PartialResultReader {
     }
 
     /** A shared aggregate has no lease yet if this hub reads it only at sites that it has taken over. */
-    private synchronized AggregateStore.SharedAggregateLease getLease(int sharedAggregateIndex, IntRanges sites) {
+    private synchronized ShardReader.SharedAggregateLease getLease(int sharedAggregateIndex, IntRanges sites) {
         if (releasedSharedAggregates.get(sharedAggregateIndex)) {
             throw Replies.createReleasedError();
         }
@@ -147,7 +147,7 @@ final class PartialResultReader {
     private CompletableFuture<PartialResultData> evaluateFragment(PartialResult partialResult) {
         FragmentPlan fragment = plan.fragments().get(partialResult.fragmentIndex());
 
-        AggregateStore.SharedAggregateLease lease = getLease(fragment.sharedAggregateIndex(), partialResult.sites());
+        ShardReader.SharedAggregateLease lease = getLease(fragment.sharedAggregateIndex(), partialResult.sites());
         return WorkerPool.callWithPriority(
                         getPriority(fragment.unsharedBytesPerSite()
                                 / TRANSFER_BYTES_PER_AGGREGATE_ROW

@@ -6,16 +6,18 @@ import com.github.benmanes.caffeine.cache.Expiry;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Source;
+import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.hub.compute.WorkerPool;
+import dev.carpool.hub.link.SiteGateway;
 import dev.carpool.hub.link.SiteGateway.Transfer;
-import dev.carpool.hub.store.disk.SegmentDirectory;
 import dev.carpool.hub.store.policy.ColumnPartition;
 import dev.carpool.hub.store.policy.DateHistogram;
 import dev.carpool.hub.store.table.ColumnSegment;
 import dev.carpool.hub.store.table.TableReplica;
 import dev.carpool.storage.columnar.DateRuns;
+import dev.carpool.storage.segment.SegmentStore;
 import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.ColumnVector;
@@ -39,32 +41,36 @@ import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 
 /**
- * Divides the columns that a hub lacks into parts, and estimates their encoded size. The row counts are each site's own.
+ * Divides the columns that a hub lacks into partitions, and estimates their encoded size. Row counts are each site's own.
  * The bits of a value are measured at one site for all sites of a similar size, and corrected by finished transfers. It
  * is thread-safe.
  */
 final class ColumnEstimator {
-    /** A part may be transferred alone, and then bears a whole request. */
+    /** The bytes added to each partition's estimate, since it may need a request of its own. */
     private static final int PARTITION_OVERHEAD_BYTES = Materializer.REQUEST_BYTES;
 
-    /** A small table still has about this many ranges, so that a query of a few dates does not credit all of them. */
+    /** The target range count of a small table, so that a query of a few dates does not credit the whole table. */
     private static final int MIN_RANGE_COUNT = 32;
 
-    /** Its segments are at most this many times smaller than usual. */
+    /** The largest factor by which a small table's segments are below {@link StoreSettings#segmentRowCount}. */
     private static final int MAX_SIZE_REDUCTION = 48;
 
-    /** A segment is built on the heap, so a larger range is never materialized. */
+    /** The most rows of a range that is materialized, since its segment is built on the heap. */
     private static final long MAX_SEGMENT_ROWS = 32_000_000;
 
-    /** Nor is one of more bytes than this multiple of {@link StoreServices#maxChangeBytes}, a sixteenth of the heap. */
+    /** The size limit of a materialized range, as a multiple of maxChangeBytes: a sixteenth of the heap. */
     private static final int MAX_SEGMENT_FACTOR = 2;
 
     private static final long UNREACHABLE_BYTES = 1L << 44;
 
-    /** The codec learns during a transfer, so estimates assume that a table arrives in this many. */
+    /** The assumed number of transfers for one table. The codec starts each with an empty model. */
     private static final int TYPICAL_TRANSFER_COUNT = 16;
 
-    private final StoreServices services;
+    private final Catalog catalog;
+    private final StoreSettings settings;
+    private final SiteGateway gateway;
+    private final StoreClock clock;
+    private final long maxChangeBytes;
     private final Cache<SiteTable, CompletableFuture<TableLayout>> layouts;
     private final Cache<SizeClass, CompletableFuture<ColumnCosts>> costs =
             Caffeine.newBuilder().maximumSize(10_000).build();
@@ -79,15 +85,20 @@ final class ColumnEstimator {
     /** The rows of one site's table by date, and the ranges in which its columns are first transferred. */
     record TableLayout(DateHistogram histogram, List<IntRanges> ranges) {}
 
-    ColumnEstimator(StoreServices services) {
-        this.services = services;
+    ColumnEstimator(
+            Catalog catalog, StoreSettings settings, SiteGateway gateway, StoreClock clock, long maxChangeBytes) {
+        this.catalog = catalog;
+        this.settings = settings;
+        this.gateway = gateway;
+        this.clock = clock;
+        this.maxChangeBytes = maxChangeBytes;
         this.layouts = Caffeine.newBuilder()
-                .ticker(services::getNanos)
+                .ticker(clock::getNanos)
                 .expireAfter(Expiry.creating((SiteTable _, CompletableFuture<TableLayout> _) -> Duration.ofHours(1)))
                 .build();
     }
 
-    /** Returns the parts that a site's state lacks of some columns and dates. It may wait for the site. */
+    /** Returns the partitions that a site's state lacks of some columns and dates. It may wait for the site. */
     List<ColumnPartition> findMissingPartitions(
             int siteId, SiteState state, String table, Set<String> columnNames, IntRanges dates) {
         TableLayout layout = getLayout(siteId, state, table);
@@ -103,10 +114,10 @@ final class ColumnEstimator {
             Map<String, Double> addedBits = bitsByHeldNames.computeIfAbsent(
                     segment.map(ColumnSegment::getColumnNames).orElse(Set.of()),
                     heldNames -> estimateAddedBits(columnCosts, heldNames, columnNames, tableRowCount));
-            double segmentBytes = SegmentDirectory.sumBytes(segment.stream().map(ColumnSegment::getRows))
+            double segmentBytes = SegmentStore.sumBytes(segment.stream().map(ColumnSegment::getRows))
                     + factor * (double) rowCount * addedBits.values().stream().reduce(0.0, Double::sum) / 8;
-            boolean isTooLarge = rowCount > MAX_SEGMENT_ROWS
-                    || segmentBytes > (double) (MAX_SEGMENT_FACTOR * services.maxChangeBytes());
+            boolean isTooLarge =
+                    rowCount > MAX_SEGMENT_ROWS || segmentBytes > (double) (MAX_SEGMENT_FACTOR * maxChangeBytes);
             addedBits.forEach((name, bits) -> partitions.add(new ColumnPartition(
                     table,
                     name,
@@ -156,11 +167,10 @@ final class ColumnEstimator {
             return new ColumnCosts(Map.of());
         }
         SizeClass key = new SizeClass(table, Long.numberOfLeadingZeros(rowCount) / 3);
-        Supplier<CompletableFuture<ColumnCosts>> request =
-                () -> services.gateway().getColumnCosts(siteId, table);
+        Supplier<CompletableFuture<ColumnCosts>> request = () -> gateway.getColumnCosts(siteId, table);
         ColumnCosts measured = awaitShared(costs, key, request);
         Map<String, ColumnCost> columns = measured.columns();
-        TableSchema schema = services.catalog().getTable(table);
+        TableSchema schema = catalog.getTable(table);
         if (columns.keySet().containsAll(columnNames)
                 && schema.columns().stream()
                                 .filter(column -> columns.containsKey(column.name()))
@@ -175,11 +185,10 @@ final class ColumnEstimator {
 
     private CompletableFuture<TableLayout> requestLayout(int siteId, long version, String table) {
         Source source = new Source.Table(table);
-        Optional<Column> dateColumn = source.findDateColumn(services.catalog());
+        Optional<Column> dateColumn = source.findDateColumn(catalog);
         AggregateDefinition definition = new AggregateDefinition(
                 source, List.of(), List.copyOf(dateColumn.stream().toList()), List.of());
-        return services.gateway()
-                .fetch(siteId, definition, IntRanges.ALL, 0, version, List.of(), _ -> true)
+        return gateway.fetch(siteId, definition, IntRanges.ALL, 0, version, List.of(), _ -> true)
                 .thenApply(transfer -> createLayout(transfer, dateColumn.isPresent()));
     }
 
@@ -194,7 +203,7 @@ final class ColumnEstimator {
             }
         }
         DateHistogram histogram = new DateHistogram(rowCounts);
-        int maxRowCount = services.settings().segmentRowCount();
+        int maxRowCount = settings.segmentRowCount();
         int segmentRowCount = Math.clamp(
                 histogram.countRows(IntRanges.ALL) / MIN_RANGE_COUNT, maxRowCount / MAX_SIZE_REDUCTION, maxRowCount);
         return new TableLayout(histogram, histogram.splitDates(segmentRowCount));

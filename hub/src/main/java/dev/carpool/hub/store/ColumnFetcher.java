@@ -4,12 +4,15 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.hub.compute.WorkerPool;
+import dev.carpool.hub.link.SiteGateway;
 import dev.carpool.hub.link.SiteGateway.Transfer;
 import dev.carpool.hub.store.policy.ColumnPartition;
 import dev.carpool.hub.store.table.ColumnSegment;
 import dev.carpool.hub.store.table.TableReplica;
+import dev.carpool.storage.Database;
 import dev.carpool.storage.segment.Segment;
 import dev.carpool.storage.transfer.ColumnTransferDecoder;
 import dev.carpool.transport.codec.ChunkCodec;
@@ -46,7 +49,11 @@ final class ColumnFetcher {
      */
     private static final int MAX_BACKGROUND_TRANSFERS = 2;
 
-    private final StoreServices services;
+    private final Catalog catalog;
+    private final Database database;
+    private final SiteGateway gateway;
+    private final WorkerPool workers;
+    private final StoreClock clock;
     private final ColumnEstimator estimator;
     private final SiteStore site;
 
@@ -69,8 +76,19 @@ final class ColumnFetcher {
     /** A range of dates, with the segment that it extends, if the hub has one. */
     private record RequestedDates(IntRanges dates, Optional<ColumnSegment> given, long estimatedBytes) {}
 
-    ColumnFetcher(StoreServices services, ColumnEstimator estimator, SiteStore site) {
-        this.services = services;
+    ColumnFetcher(
+            Catalog catalog,
+            Database database,
+            SiteGateway gateway,
+            WorkerPool workers,
+            StoreClock clock,
+            ColumnEstimator estimator,
+            SiteStore site) {
+        this.catalog = catalog;
+        this.database = database;
+        this.gateway = gateway;
+        this.workers = workers;
+        this.clock = clock;
         this.estimator = estimator;
         this.site = site;
     }
@@ -85,7 +103,7 @@ final class ColumnFetcher {
         // The site refuses a dropped column, also as a given one, and the state keeps it until its head advances.
         if (site.getState().tables().entrySet().stream()
                 .anyMatch(entry -> !entry.getValue().getLog().startVersions().keySet().stream()
-                        .allMatch(column -> services.catalog().isCurrent(entry.getKey(), column)))) {
+                        .allMatch(column -> catalog.isCurrent(entry.getKey(), column)))) {
             site.update(site.getSubscriptions()::dropUnusableTables);
         }
         List<RunningTransfer> awaited = new ArrayList<>();
@@ -153,7 +171,7 @@ final class ColumnFetcher {
                 CompletableFuture<Boolean> start = new CompletableFuture<>();
                 RunningTransfer transfer = new RunningTransfer(
                         start,
-                        StoreServices.startTask(() -> {
+                        BlockingTasks.startTask(() -> {
                             CompletableFuture.anyOf(start, consumers.abandoned).join();
                             return consumers.abandoned.isDone()
                                     ? 0
@@ -235,7 +253,7 @@ final class ColumnFetcher {
         Transfer transfer;
         try {
             transfer = consumers.awaitRequest(
-                    services.gateway().fetchColumns(site.siteId, request, context.getQueryIds(site.siteId)));
+                    gateway.fetchColumns(site.siteId, request, context.getQueryIds(site.siteId)));
         } catch (CancellationException e) {
             return 0;
         }
@@ -265,21 +283,19 @@ final class ColumnFetcher {
 
     /** Returns the number of rows. */
     private long addSegments(SiteState state, ColumnRequest request, List<RequestedDates> ranges, Transfer transfer) {
-        TableSchema table = services.catalog().getTable(request.table());
+        TableSchema table = catalog.getTable(request.table());
         TableReplica replica = state.getTable(request.table());
-        ColumnTransferDecoder decoder =
-                new ColumnTransferDecoder(services.database(), table, request, transfer.chunks());
+        ColumnTransferDecoder decoder = new ColumnTransferDecoder(database, table, request, transfer.chunks());
         long rowCount = 0;
         for (RequestedDates range : ranges) {
             try {
-                Segment rows = services.workers()
-                        .call(
-                                range.estimatedBytes(),
-                                () -> decoder.decodeRange(range.given()
-                                        .map(given -> replica.applyChanges(table, given, request.version()))
-                                        .orElse(null)));
+                Segment rows = workers.call(
+                        range.estimatedBytes(),
+                        () -> decoder.decodeRange(range.given()
+                                .map(given -> replica.applyChanges(table, given, request.version()))
+                                .orElse(null)));
                 ColumnSegment segment = new ColumnSegment(range.dates(), request.version(), rows);
-                segment.markRead(services.getNanos());
+                segment.markRead(clock.getNanos());
                 site.addSegment(state.incarnation(), request.table(), segment);
                 rowCount += rows.getRowCount();
             } catch (CarpoolException e) {

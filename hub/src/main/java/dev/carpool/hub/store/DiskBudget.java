@@ -26,15 +26,17 @@ final class DiskBudget {
 
     private static final Duration FAILURE_TIMEOUT = Duration.ofSeconds(30);
 
-    private final StoreServices services;
+    private final StoreSettings settings;
+    private final StoreClock clock;
     private final LongSupplier getUsableBytes;
     private final AtomicLong deletedBytes = new AtomicLong();
     private volatile long heldBytes;
     private volatile long limitBytes;
     private volatile OptionalLong failureNanos = OptionalLong.empty();
 
-    DiskBudget(StoreServices services, LongSupplier getUsableBytes) {
-        this.services = services;
+    DiskBudget(StoreSettings settings, StoreClock clock, LongSupplier getUsableBytes) {
+        this.settings = settings;
+        this.clock = clock;
         this.getUsableBytes = getUsableBytes;
         setHeldBytes(0);
     }
@@ -51,7 +53,7 @@ final class DiskBudget {
     void setHeldBytes(long byteCount) {
         heldBytes = byteCount;
         long availableBytes = byteCount + deletedBytes.get() + getUsableBytes.getAsLong() - RESERVED_BYTES;
-        limitBytes = Math.min(services.settings().budgetBytes(), Math.max(MIN_LIMIT_BYTES, availableBytes / 10 * 9));
+        limitBytes = Math.min(settings.budgetBytes(), Math.max(MIN_LIMIT_BYTES, availableBytes / 10 * 9));
     }
 
     boolean isDiskFull() {
@@ -73,7 +75,7 @@ final class DiskBudget {
                     "Cannot write retained data, so it stays on the heap and no columns are added: {}",
                     error.toString());
         }
-        failureNanos = OptionalLong.of(services.getNanos());
+        failureNanos = OptionalLong.of(clock.getNanos());
     }
 
     /** A deleted file occupies the disk until a garbage collection has ended its mapping. */
@@ -86,6 +88,6 @@ final class DiskBudget {
 
     private boolean hasRecentFailure() {
         OptionalLong nanos = failureNanos;
-        return nanos.isPresent() && !services.hasElapsed(nanos.getAsLong(), FAILURE_TIMEOUT);
+        return nanos.isPresent() && !clock.hasElapsed(nanos.getAsLong(), FAILURE_TIMEOUT);
     }
 }

@@ -5,7 +5,7 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.HeapSize;
-import dev.carpool.hub.store.disk.SegmentDirectory;
+import dev.carpool.storage.segment.SegmentStore;
 import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,7 +28,7 @@ final class Evictor {
     /** The definitions of retained aggregates are on this hub's heap, and on the leader's. */
     static final long MAX_DEFINITION_BYTES = 32 << 20;
 
-    private final StoreServices services;
+    private final StoreClock clock;
     private final SiteRegistry sites;
     private final DiskBudget diskBudget;
     private final long startNanos;
@@ -39,11 +39,11 @@ final class Evictor {
 
     private record Candidate(long readNanos, long byteCount, Runnable removal) {}
 
-    Evictor(StoreServices services, SiteRegistry sites, DiskBudget diskBudget) {
-        this.services = services;
+    Evictor(StoreClock clock, SiteRegistry sites, DiskBudget diskBudget) {
+        this.clock = clock;
         this.sites = sites;
         this.diskBudget = diskBudget;
-        this.startNanos = services.getNanos();
+        this.startNanos = clock.getNanos();
     }
 
     /** The data of protectedSites stays, since those sites are unreachable and cannot send it again. */
@@ -66,7 +66,7 @@ final class Evictor {
         long remainingBytes = heldBytes;
         for (Candidate candidate : candidates) {
             if (remainingBytes
-                    > (services.hasElapsed(candidate.readNanos(), IDLE_TIMEOUT) ? idleLimitBytes : limitBytes)) {
+                    > (clock.hasElapsed(candidate.readNanos(), IDLE_TIMEOUT) ? idleLimitBytes : limitBytes)) {
                 candidate.removal().run();
                 remainingBytes -= candidate.byteCount();
             }
@@ -83,7 +83,7 @@ final class Evictor {
         sites.getSites().stream()
                 .flatMap(site -> site.store().getState().aggregates().getUsages().stream())
                 .forEach(usage -> readNanosByDefinition.merge(
-                        usage.revision().description.definition(), usage.readNanos() - startNanos, Math::max));
+                        usage.revision().getDefinition(), usage.readNanos() - startNanos, Math::max));
         List<AggregateDefinition> definitions = new ArrayList<>(readNanosByDefinition.keySet());
         definitions.sort(Comparator.comparingLong(definition -> -readNanosByDefinition.getOrDefault(definition, 0L)));
         Set<AggregateDefinition> evicted = Collections.newSetFromMap(new IdentityHashMap<>());
@@ -100,7 +100,7 @@ final class Evictor {
                     .forEach(site -> site.store()
                             .getState()
                             .aggregates()
-                            .removeRevisions(revision -> evicted.contains(revision.description.definition())));
+                            .removeRevisions(revision -> evicted.contains(revision.getDefinition())));
         }
     }
 
@@ -118,7 +118,7 @@ final class Evictor {
         Stream<Candidate> aggregates = state.aggregates().getUsages().stream()
                 .map(usage -> new Candidate(
                         usage.readNanos(),
-                        SegmentDirectory.sumBytes(usage.streamSegments()),
+                        SegmentStore.sumBytes(usage.streamSegments()),
                         () -> state.aggregates().removeRevisions(usage.revision()::equals)));
         return Stream.concat(segments, aggregates);
     }

@@ -9,14 +9,16 @@ import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.SiteLink;
 import dev.carpool.core.config.Topology;
+import dev.carpool.hub.aggregate.ReadGroups;
+import dev.carpool.hub.aggregate.ReaderFactory;
+import dev.carpool.hub.aggregate.ShardReader.SharedAggregateDemand;
+import dev.carpool.hub.aggregate.ShardReader.SharedAggregateLease;
 import dev.carpool.hub.compute.FragmentEvaluator;
 import dev.carpool.hub.compute.WorkerPool;
 import dev.carpool.hub.link.ReferenceStore;
 import dev.carpool.hub.link.SiteGateway;
-import dev.carpool.hub.store.AggregateStore.SharedAggregateDemand;
-import dev.carpool.hub.store.AggregateStore.SharedAggregateLease;
-import dev.carpool.hub.store.disk.SegmentDirectory;
 import dev.carpool.storage.Database;
+import dev.carpool.storage.segment.SegmentStore;
 import dev.carpool.transport.protocol.ReportHubUse;
 import dev.carpool.transport.rpc.RpcCaller;
 import dev.carpool.transport.rpc.RpcHandlers;
@@ -64,6 +66,7 @@ public final class HubStore implements AggregateStore, AutoCloseable {
     private final SiteRegistry sites;
     private final Evictor evictor;
     private final ReadGroups readGroups;
+    private final ReaderFactory readerFactory;
     private final HubUseTracker useTracker;
     private final long startNanos;
     private final boolean isRestarted;
@@ -92,17 +95,25 @@ public final class HubStore implements AggregateStore, AutoCloseable {
     /** Restores the retained data, and starts no background work. */
     HubStore(StoreServices services, Path dataDirectory, LongSupplier getUsableBytes) {
         this.services = services;
-        this.diskBudget = new DiskBudget(services, getUsableBytes);
+        this.diskBudget = new DiskBudget(services.settings(), services.clock(), getUsableBytes);
         this.sites = new SiteRegistry(services, dataDirectory.resolve(DIRECTORY_NAME), diskBudget);
-        this.evictor = new Evictor(services, sites, diskBudget);
-        this.readGroups = new ReadGroups(services);
-        this.useTracker = new HubUseTracker(services::getNanos);
+        this.evictor = new Evictor(services.clock(), sites, diskBudget);
+        this.readGroups = new ReadGroups(services.catalog(), services.clock());
+        this.readerFactory = new ReaderFactory(
+                services.catalog(),
+                services.gateway(),
+                services.references(),
+                services.workers(),
+                services.evaluator(),
+                services.clock(),
+                services.settings().isRetaining());
+        this.useTracker = new HubUseTracker(services.clock()::getNanos);
         if (services.settings().isRetaining()) {
             sites.loadSites();
         }
-        this.startNanos = services.getNanos();
+        this.startNanos = services.clock().getNanos();
         this.isRestarted = !sites.getSites().isEmpty();
-        diskBudget.setHeldBytes(SegmentDirectory.sumBytes(sites.getSites().stream()
+        diskBudget.setHeldBytes(SegmentStore.sumBytes(sites.getSites().stream()
                 .flatMap(site -> site.store().getState().streamSegments())));
     }
 
@@ -120,8 +131,7 @@ public final class HubStore implements AggregateStore, AutoCloseable {
                 dependencies.references(),
                 dependencies.workers(),
                 dependencies.evaluator(),
-                System::nanoTime,
-                InstantSource.system(),
+                new StoreClock(System::nanoTime, InstantSource.system()),
                 Runtime.getRuntime().maxMemory() / 32);
         HubStore store = new HubStore(
                 services, config.dataDirectory(), config.dataDirectory().toFile()::getUsableSpace);
@@ -146,8 +156,8 @@ public final class HubStore implements AggregateStore, AutoCloseable {
     public List<SharedAggregateLease> acquire(List<SharedAggregateDemand> sharedAggregates, long version) {
         List<ReadGroups.SharedAggregateReads> reads = readGroups.addSharedAggregates(sharedAggregates, version);
         return IntStream.range(0, sharedAggregates.size())
-                .<SharedAggregateLease>mapToObj(index -> new SharedAggregateReader(
-                        services, sites, sharedAggregates.get(index), version, reads.get(index), getDeferredSites()))
+                .mapToObj(index -> readerFactory.createLease(
+                        sites, sharedAggregates.get(index), version, reads.get(index), getDeferredSites()))
                 .toList();
     }
 
@@ -172,8 +182,9 @@ public final class HubStore implements AggregateStore, AutoCloseable {
 
     @Override
     public void setBurstRunning(boolean isRunning) {
-        burstStartNanos =
-                isRunning ? OptionalLong.of(burstStartNanos.orElse(services.getNanos())) : OptionalLong.empty();
+        burstStartNanos = isRunning
+                ? OptionalLong.of(burstStartNanos.orElse(services.clock().getNanos()))
+                : OptionalLong.empty();
     }
 
     @Override
@@ -212,15 +223,15 @@ public final class HubStore implements AggregateStore, AutoCloseable {
     }
 
     StandbyService createStandbyService(int pageBytes) {
-        return new StandbyService(services, sites, pageBytes);
+        return new StandbyService(services.clock(), sites, pageBytes);
     }
 
     StandbyCopier createCopier(Supplier<RpcCaller> peer) {
-        return new StandbyCopier(services, sites, diskBudget, peer);
+        return new StandbyCopier(services.clock(), sites, diskBudget, peer);
     }
 
     void materializeDueColumns(RetainedSite site) {
-        if (burstStartNanos.stream().allMatch(nanos -> services.hasElapsed(nanos, MAX_MATERIALIZATION_DELAY))) {
+        if (burstStartNanos.stream().allMatch(nanos -> services.clock().hasElapsed(nanos, MAX_MATERIALIZATION_DELAY))) {
             site.materializer().materializeDueColumns();
         }
     }
@@ -239,7 +250,7 @@ public final class HubStore implements AggregateStore, AutoCloseable {
      * unread for a while, since it would otherwise transfer again what those hubs have on their disks.
      */
     private IntRanges getDeferredSites() {
-        return isRestarted && !services.hasElapsed(startNanos, PEER_START_TIMEOUT)
+        return isRestarted && !services.clock().hasElapsed(startNanos, PEER_START_TIMEOUT)
                 ? IntRanges.ALL.subtract(roles.ownSites()).subtract(IntRanges.of(SiteLink.REFERENCE_SITE_ID))
                 : IntRanges.EMPTY;
     }

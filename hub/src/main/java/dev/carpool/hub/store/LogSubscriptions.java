@@ -1,9 +1,10 @@
 package dev.carpool.hub.store;
 
+import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.ColumnSchema;
-import dev.carpool.hub.store.disk.SegmentDirectory;
 import dev.carpool.hub.store.table.ColumnSegment;
 import dev.carpool.hub.store.table.TableReplica;
+import dev.carpool.storage.segment.SegmentStore;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,29 +17,33 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Decides which columns one site's change log carries. It is thread-safe. */
-final class LogSubscriptions {
+public final class LogSubscriptions {
     private static final Logger LOG = LoggerFactory.getLogger(LogSubscriptions.class);
 
     /** The log of a table that nobody reads may cost its stored size, and at least this, before the table is dropped. */
     private static final long MIN_UNREAD_LOG_BYTES = 1 << 20;
 
-    private final StoreServices services;
+    private final Catalog catalog;
+    private final StoreSettings settings;
+    private final StoreClock clock;
     private final Map<Subscription, Long> subscribedNanos = new ConcurrentHashMap<>();
     private final Map<String, Long> unreadLogBytes = new ConcurrentHashMap<>();
 
     private record Subscription(String table, Set<String> columnNames) {}
 
-    LogSubscriptions(StoreServices services) {
-        this.services = services;
+    LogSubscriptions(Catalog catalog, StoreSettings settings, StoreClock clock) {
+        this.catalog = catalog;
+        this.settings = settings;
+        this.clock = clock;
     }
 
     /** Puts columns into the log until the subscription timeout, whether or not a segment has them. */
-    void subscribe(String table, Set<String> columnNames) {
-        subscribedNanos.put(new Subscription(table, columnNames), services.getNanos());
+    public void subscribe(String table, Set<String> columnNames) {
+        subscribedNanos.put(new Subscription(table, columnNames), clock.getNanos());
         recordRead(table);
     }
 
-    void recordRead(String table) {
+    public void recordRead(String table) {
         unreadLogBytes.remove(table);
     }
 
@@ -50,9 +55,8 @@ final class LogSubscriptions {
     Map<String, List<String>> getLoggedColumns(SiteState state) {
         subscribedNanos
                 .entrySet()
-                .removeIf(entry -> services.hasElapsed(
-                                entry.getValue(), services.settings().subscriptionTimeout())
-                        || !services.catalog().isCurrent(entry.getKey().table())
+                .removeIf(entry -> clock.hasElapsed(entry.getValue(), settings.subscriptionTimeout())
+                        || !catalog.isCurrent(entry.getKey().table())
                         || !getCurrentColumns(entry.getKey().table())
                                 .containsAll(entry.getKey().columnNames()));
         Map<String, Set<String>> columns = new HashMap<>();
@@ -79,7 +83,7 @@ final class LogSubscriptions {
             long logBytes = unreadLogBytes.getOrDefault(table, 0L);
             if (logBytes > MIN_UNREAD_LOG_BYTES
                     && logBytes
-                            > SegmentDirectory.sumBytes(
+                            > SegmentStore.sumBytes(
                                     replica.getSegments().stream().map(ColumnSegment::getRows))) {
                 LOG.info(
                         "Dropping a table that has changed much and was not read: table={}, log_bytes={}",
@@ -93,7 +97,7 @@ final class LogSubscriptions {
     }
 
     private Set<String> getCurrentColumns(String table) {
-        return services.catalog().tables().stream()
+        return catalog.tables().stream()
                 .filter(schema -> schema.name().equals(table))
                 .flatMap(schema -> schema.columns().stream().map(ColumnSchema::name))
                 .collect(Collectors.toSet());

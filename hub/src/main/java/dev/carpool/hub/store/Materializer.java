@@ -3,6 +3,7 @@ package dev.carpool.hub.store;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.catalog.Catalog;
 import dev.carpool.hub.store.StoreSettings.Materialization;
 import dev.carpool.hub.store.policy.ColumnPartition;
 import dev.carpool.hub.store.policy.MaterializationPolicy;
@@ -26,9 +27,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Reports one site's misses to its {@link MaterializationPolicy}, and transfers the columns that it selects. */
-final class Materializer {
+public final class Materializer {
     /** The request and the framing of one transfer. */
-    static final int REQUEST_BYTES = 40;
+    public static final int REQUEST_BYTES = 40;
 
     private static final Logger LOG = LoggerFactory.getLogger(Materializer.class);
 
@@ -38,7 +39,9 @@ final class Materializer {
     /** After a failed transfer of columns, aggregates serve the site for this long. */
     private static final Duration FAILURE_BACKOFF = Duration.ofSeconds(30);
 
-    private final StoreServices services;
+    private final Catalog catalog;
+    private final StoreSettings settings;
+    private final StoreClock clock;
     private final ColumnEstimator estimator;
     private final DiskBudget diskBudget;
     private final SiteStore site;
@@ -50,26 +53,33 @@ final class Materializer {
     private volatile CompletableFuture<Boolean> backgroundAbandoned = new CompletableFuture<>();
 
     /** Columns of a table on some dates. */
-    record ColumnRange(String table, Set<String> columnNames, IntRanges dates) {}
+    public record ColumnRange(String table, Set<String> columnNames, IntRanges dates) {}
 
-    Materializer(StoreServices services, ColumnEstimator estimator, DiskBudget diskBudget, SiteStore site) {
-        this.services = services;
+    Materializer(
+            Catalog catalog,
+            StoreSettings settings,
+            StoreClock clock,
+            ColumnEstimator estimator,
+            ColumnFetcher fetcher,
+            DiskBudget diskBudget,
+            SiteStore site) {
+        this.catalog = catalog;
+        this.settings = settings;
+        this.clock = clock;
         this.estimator = estimator;
         this.diskBudget = diskBudget;
         this.site = site;
-        this.fetcher = new ColumnFetcher(services, estimator, site);
+        this.fetcher = fetcher;
     }
 
     /** Describes an aggregate transfer that the given columns would avoid. */
-    Miss createMiss(Collection<ColumnRange> columns, long estimatedBytes, ReadContext context) {
+    public Miss createMiss(Collection<ColumnRange> columns, long estimatedBytes, ReadContext context) {
         return new Miss(
-                services.settings().materialization() == Materialization.NEVER ? List.of() : columns,
-                estimatedBytes,
-                context);
+                settings.materialization() == Materialization.NEVER ? List.of() : columns, estimatedBytes, context);
     }
 
     /** One aggregate transfer. Its methods may wait for the site. */
-    final class Miss {
+    public final class Miss {
         private final Collection<ColumnRange> columns;
         private final long estimatedBytes;
         private final ReadContext context;
@@ -82,8 +92,8 @@ final class Materializer {
         }
 
         /** Transfers the columns if the estimate is reason enough, and returns whether it did. */
-        boolean materializeBeforeScan(CompletableFuture<?> abandoned) {
-            boolean isAlways = services.settings().materialization() == Materialization.ALWAYS;
+        public boolean materializeBeforeScan(CompletableFuture<?> abandoned) {
+            boolean isAlways = settings.materialization() == Materialization.ALWAYS;
             boolean isReplaced = (isAlways || estimatedBytes >= MIN_ESTIMATED_BYTES)
                     && decide(
                             isAlways ? Long.MAX_VALUE : 0,
@@ -95,7 +105,7 @@ final class Materializer {
         }
 
         /** Returns false if the columns are to replace an aggregate of the size that the site has announced. */
-        boolean shouldDownload(long byteCount) {
+        public boolean shouldDownload(long byteCount) {
             return !decide(
                     byteCount,
                     partitions -> !isRecorded.getAndSet(true)
@@ -103,7 +113,7 @@ final class Materializer {
         }
 
         /** Records the finished transfer, without delaying its readers. */
-        void recordTransfer(long byteCount) {
+        public void recordTransfer(long byteCount) {
             if (!columns.isEmpty() && !isRecorded.getAndSet(true)) {
                 pendingMisses.add(() -> site.policy.recordMiss(
                         findMissingPartitions(columns), byteCount + REQUEST_BYTES, context.version()));
@@ -112,7 +122,7 @@ final class Materializer {
         }
 
         /** Blocks until the columns are readable, are cancelled, or have failed in a way that an aggregate may not. */
-        void materializeColumns(CompletableFuture<?> abandoned) {
+        public void materializeColumns(CompletableFuture<?> abandoned) {
             runWithBackoff(() -> fetcher.fetchPartitions(findMissingPartitions(columns), context, abandoned));
         }
 
@@ -155,8 +165,8 @@ final class Materializer {
             return;
         }
         List<ColumnPartition> duePartitions = new ArrayList<>();
-        List<ColumnPartition> missedPartitions = site.policy.retainPartitions(
-                partition -> services.catalog().isCurrent(partition.table(), partition.column())
+        List<ColumnPartition> missedPartitions =
+                site.policy.retainPartitions(partition -> catalog.isCurrent(partition.table(), partition.column())
                         && !state.getTable(partition.table())
                                 .getHeldDates(Set.of(partition.column()))
                                 .containsAll(partition.dates()));
@@ -190,10 +200,7 @@ final class Materializer {
                     namesByRange.computeIfAbsent(Map.entry(partition.table(), partition.dates()), _ -> new HashSet<>());
             names.add(partition.column());
             // A segment always has its table's date column.
-            services.catalog()
-                    .getTable(partition.table())
-                    .findDateColumn()
-                    .ifPresent(column -> names.add(column.name()));
+            catalog.getTable(partition.table()).findDateColumn().ifPresent(column -> names.add(column.name()));
         }
         return estimatePartitions(
                 state,
@@ -217,7 +224,7 @@ final class Materializer {
 
     private boolean isSuspended() {
         OptionalLong nanos = failureNanos;
-        return nanos.isPresent() && !services.hasElapsed(nanos.getAsLong(), FAILURE_BACKOFF);
+        return nanos.isPresent() && !clock.hasElapsed(nanos.getAsLong(), FAILURE_BACKOFF);
     }
 
     /** Columns are only an optimization, so no failure of theirs but an unreachable site reaches a query. */
@@ -228,7 +235,7 @@ final class Materializer {
             if (CarpoolException.from(e).getCode() == ErrorCode.CONNECTION_FAILURE) {
                 throw e;
             }
-            failureNanos = OptionalLong.of(services.getNanos());
+            failureNanos = OptionalLong.of(clock.getNanos());
             Metrics.counter("carpool.store.materialization.failures").increment();
             LOG.warn(
                     "Cannot materialize columns, so aggregates serve the site for {}: site_id={}",

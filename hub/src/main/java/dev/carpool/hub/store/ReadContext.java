@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 
 /** The version at which one lease reads, and the bytes that it has transferred and saved. It is thread-safe. */
-final class ReadContext {
+public final class ReadContext {
     private final long version;
     private final IntFunction<List<Long>> queryIdsBySite;
     private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
@@ -34,38 +34,38 @@ final class ReadContext {
         private long chargedBytes;
     }
 
-    ReadContext(long version, List<Long> queryIds) {
+    public ReadContext(long version, List<Long> queryIds) {
         this(version, _ -> queryIds);
     }
 
-    ReadContext(long version, IntFunction<List<Long>> queryIdsBySite) {
+    public ReadContext(long version, IntFunction<List<Long>> queryIdsBySite) {
         this.version = version;
         this.queryIdsBySite = queryIdsBySite;
     }
 
-    long version() {
+    public long version() {
         return version;
     }
 
     /** Returns the queries that a site's transfers are charged to; none for background work. */
-    List<Long> getQueryIds(int siteId) {
+    public List<Long> getQueryIds(int siteId) {
         return queryIdsBySite.apply(siteId);
     }
 
-    void close() {
+    public void close() {
         closed.complete(true);
     }
 
-    boolean isClosed() {
+    public boolean isClosed() {
         return closed.isDone();
     }
 
-    CarpoolException createClosedException() {
+    public CarpoolException createClosedException() {
         return new CarpoolException(ErrorCode.QUERY_CANCELED, "The lease on the cover is closed: version=" + version);
     }
 
     /** Waits for a future that others share, or until the lease closes. */
-    <T> T await(CompletableFuture<T> future) {
+    public <T> T await(CompletableFuture<T> future) {
         if (!future.isDone()) {
             CompletableFuture.anyOf(future, closed).exceptionally(_ -> false).join();
         }
@@ -75,11 +75,11 @@ final class ReadContext {
         return WorkerPool.await(future);
     }
 
-    synchronized long getTransferredBytes() {
+    public synchronized long getTransferredBytes() {
         return transferredBytes;
     }
 
-    synchronized long getChargedBytes(IntRanges sites) {
+    public synchronized long getChargedBytes(IntRanges sites) {
         return bytesBySite.entrySet().stream()
                 .filter(entry -> sites.contains(entry.getKey()))
                 .mapToLong(entry -> entry.getValue().chargedBytes)
@@ -87,7 +87,7 @@ final class ReadContext {
     }
 
     /** Records a transfer of all of a read's aggregate rows or columns, or else of a diff. */
-    synchronized void recordTransfer(int siteId, long byteCount, boolean isWhole) {
+    public synchronized void recordTransfer(int siteId, long byteCount, boolean isWhole) {
         transferredBytes += byteCount;
         SiteBytes bytes = bytesBySite.computeIfAbsent(siteId, _ -> new SiteBytes());
         bytes.chargedBytes +=
@@ -100,7 +100,7 @@ final class ReadContext {
      * Returns the bytes that a fragment has saved at a site. Its own transfer is at most as large as its cover, so a
      * fragment that shared nothing has saved nothing, however wrong the estimate is.
      */
-    synchronized long computeSavings(int siteId, long estimatedBytes, int queryCount) {
+    public synchronized long computeSavings(int siteId, long estimatedBytes, int queryCount) {
         SiteBytes bytes = bytesBySite.get(siteId);
         if (bytes == null) {
             return estimatedBytes * queryCount;

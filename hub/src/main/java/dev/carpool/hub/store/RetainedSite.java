@@ -1,4 +1,4 @@
 package dev.carpool.hub.store;
 
 /** The parts of the store that exist once for each site. */
-record RetainedSite(SiteStore store, Materializer materializer, SiteMaintenance maintenance, SiteFiles files) {}
+public record RetainedSite(SiteStore store, Materializer materializer, SiteMaintenance maintenance, SiteFiles files) {}

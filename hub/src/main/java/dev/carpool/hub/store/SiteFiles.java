@@ -3,10 +3,12 @@ package dev.carpool.hub.store;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
-import dev.carpool.hub.store.disk.JsonSegments;
-import dev.carpool.hub.store.disk.SegmentDirectory;
+import dev.carpool.hub.aggregate.MaterializedAggregate;
+import dev.carpool.hub.link.SiteGateway;
 import dev.carpool.sql.function.StoredAggregates;
+import dev.carpool.storage.segment.JsonSegments;
 import dev.carpool.storage.segment.Segment;
+import dev.carpool.storage.segment.SegmentStore;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
@@ -23,14 +25,15 @@ final class SiteFiles {
     private static final Logger LOG = LoggerFactory.getLogger(SiteFiles.class);
 
     /**
-     * Only the wall clock spans a restart, and it may have been set back. A restored confirmation is therefore at least
-     * old enough to make an answer stale.
+     * The least downtime assumed after a restart, which makes a restored confirmation stale. Only the wall clock spans a
+     * restart, and it may have been set back.
      */
     private static final Duration MIN_DOWNTIME = Duration.ofSeconds(61);
 
-    private final StoreServices services;
+    private final SiteGateway gateway;
+    private final StoreClock clock;
     private final SiteStore site;
-    private final SegmentDirectory directory;
+    private final SegmentStore segmentStore;
     private final DiskBudget diskBudget;
 
     @GuardedBy("this")
@@ -38,10 +41,11 @@ final class SiteFiles {
 
     private volatile long heldBytes;
 
-    SiteFiles(StoreServices services, SiteStore site, SegmentDirectory directory, DiskBudget diskBudget) {
-        this.services = services;
+    SiteFiles(SiteGateway gateway, StoreClock clock, SiteStore site, SegmentStore segmentStore, DiskBudget diskBudget) {
+        this.gateway = gateway;
+        this.clock = clock;
         this.site = site;
-        this.directory = directory;
+        this.segmentStore = segmentStore;
         this.diskBudget = diskBudget;
     }
 
@@ -53,7 +57,7 @@ final class SiteFiles {
     synchronized void loadState() {
         savedStamp = -1;
         try {
-            directory.loadContent().ifPresent(this::restoreContent);
+            segmentStore.loadContent().ifPresent(this::restoreContent);
         } catch (IOException | RuntimeException e) {
             LOG.warn("Cannot restore all retained data, so the rest is transferred again: site_id={}", site.siteId, e);
         }
@@ -66,18 +70,18 @@ final class SiteFiles {
             return;
         }
         SiteState state = site.getState();
-        List<AggregateRevision> revisions = state.aggregates().getDurableRevisions();
+        List<? extends MaterializedAggregate> revisions = state.aggregates().getDurableRevisions();
         Set<Segment> segments = Stream.concat(
-                        state.streamTableSegments(), revisions.stream().flatMap(AggregateRevision::streamSegments))
+                        state.streamTableSegments(), revisions.stream().flatMap(MaterializedAggregate::streamSegments))
                 .collect(Collectors.toSet());
-        heldBytes = SegmentDirectory.sumBytes(segments.stream());
+        heldBytes = SegmentStore.sumBytes(segments.stream());
         try {
             if (diskBudget.isDiskFull()) {
-                diskBudget.recordDeletion(directory.deleteOtherFiles(segments));
+                diskBudget.recordDeletion(segmentStore.deleteOtherFiles(segments));
                 return;
             }
-            SiteManifest manifest = SiteManifest.describeState(site, state, revisions, services);
-            diskBudget.recordDeletion(directory.commitManifest(JsonSegments.encodeValue(manifest), segments));
+            SiteManifest manifest = SiteManifest.describeState(site, state, revisions, clock);
+            diskBudget.recordDeletion(segmentStore.commitManifest(JsonSegments.encodeValue(manifest), segments));
             savedStamp = stamp;
         } catch (IOException e) {
             diskBudget.recordWriteFailure(e);
@@ -87,14 +91,14 @@ final class SiteFiles {
     /** Moves segments that are about to join the state from the heap to files. */
     void writeSegments(Collection<Segment> segments) {
         try {
-            directory.writeSegments(segments);
+            segmentStore.writeSegments(segments);
         } catch (IOException e) {
             diskBudget.recordWriteFailure(e);
             throw new CarpoolException(ErrorCode.IO_ERROR, "Cannot write segments: " + e, e);
         }
     }
 
-    private void restoreContent(SegmentDirectory.Content content) {
+    private void restoreContent(SegmentStore.Content content) {
         SiteManifest manifest = JsonSegments.decodeValue(content.manifest(), SiteManifest.class);
         if (mayHaveWrongData(manifest)) {
             LOG.info(
@@ -109,11 +113,11 @@ final class SiteFiles {
                     "Unexpected manifest: format_version=%d, site_id=%d"
                             .formatted(manifest.formatVersion(), manifest.siteId()));
         }
-        long downtimeMs = Math.max(MIN_DOWNTIME.toMillis(), services.wallClock().millis() - manifest.createdAtMs());
-        long createdAtNanos = services.getNanos() - TimeUnit.MILLISECONDS.toNanos(downtimeMs);
+        long downtimeMs = Math.max(MIN_DOWNTIME.toMillis(), clock.wallClock().millis() - manifest.createdAtMs());
+        long createdAtNanos = clock.getNanos() - TimeUnit.MILLISECONDS.toNanos(downtimeMs);
         site.importState(manifest.createState(content.segments(), createdAtNanos, true), _ -> true);
         site.policy.restoreHistory(manifest.policy());
-        manifest.importAggregates(content.segments(), site.getState(), services.getNanos());
+        manifest.importAggregates(content.segments(), site.getState(), clock.getNanos());
         site.getState()
                 .aggregates()
                 .removeRevisions(revision -> StoredAggregates.hasOtherZoneRules(revision.description.definition()));
@@ -127,6 +131,6 @@ final class SiteFiles {
     private boolean mayHaveWrongData(SiteManifest manifest) {
         return manifest.formatVersion() < SiteManifest.FIRST_FORMAT_VERSION
                 || (manifest.formatVersion() == SiteManifest.FIRST_FORMAT_VERSION
-                        && !services.gateway().hasClosedVersion(site.siteId, manifest.incarnation()));
+                        && !gateway.hasClosedVersion(site.siteId, manifest.incarnation()));
     }
 }

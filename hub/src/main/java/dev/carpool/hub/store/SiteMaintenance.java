@@ -4,10 +4,13 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.aggregate.ColumnDemand;
+import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.hub.aggregate.AggregateRevision;
+import dev.carpool.hub.aggregate.AggregateRevision.Description;
+import dev.carpool.hub.aggregate.SiteAggregates.LastRead;
 import dev.carpool.hub.compute.WorkerPool;
-import dev.carpool.hub.store.AggregateRevision.Description;
-import dev.carpool.hub.store.SiteAggregates.LastRead;
+import dev.carpool.hub.link.SiteGateway;
 import dev.carpool.hub.store.table.ChangeLog;
 import dev.carpool.hub.store.table.ColumnSegment;
 import dev.carpool.hub.store.table.Compaction;
@@ -26,7 +29,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Keeps one site's change logs and aggregates bounded, and drops damaged data. */
-final class SiteMaintenance {
+public final class SiteMaintenance {
     private static final Logger LOG = LoggerFactory.getLogger(SiteMaintenance.class);
     private static final Duration TRIM_INTERVAL = Duration.ofMinutes(1);
 
@@ -38,7 +41,12 @@ final class SiteMaintenance {
     /** A site keeps its changes for some hours only, so an idle hub still reads them at this interval. */
     private static final long MAX_IDLE_MICROS = TimeUnit.HOURS.toMicros(1);
 
-    private final StoreServices services;
+    private final Catalog catalog;
+    private final StoreSettings settings;
+    private final SiteGateway gateway;
+    private final WorkerPool workers;
+    private final StoreClock clock;
+    private final long maxChangeBytes;
     private final SiteStore site;
     private long trimmedNanos;
 
@@ -48,10 +56,22 @@ final class SiteMaintenance {
     @GuardedBy("this")
     private Set<Long> checksummedIds = Set.of();
 
-    SiteMaintenance(StoreServices services, SiteStore site) {
-        this.services = services;
+    SiteMaintenance(
+            Catalog catalog,
+            StoreSettings settings,
+            SiteGateway gateway,
+            WorkerPool workers,
+            StoreClock clock,
+            long maxChangeBytes,
+            SiteStore site) {
+        this.catalog = catalog;
+        this.settings = settings;
+        this.gateway = gateway;
+        this.workers = workers;
+        this.clock = clock;
+        this.maxChangeBytes = maxChangeBytes;
         this.site = site;
-        this.trimmedNanos = services.getNanos();
+        this.trimmedNanos = clock.getNanos();
     }
 
     /** Runs one pass. Calls must not overlap. */
@@ -68,7 +88,7 @@ final class SiteMaintenance {
     }
 
     /** One damaged segment casts doubt on the others, so this checks all checksums, and that the logs fit the segments. */
-    synchronized void dropDamagedData() {
+    public synchronized void dropDamagedData() {
         Map<Long, Segment> segments = site.getState().getSegmentsById();
         // Many reads fail at once, and one check serves them all.
         if (verifiedIds.containsAll(segments.keySet())
@@ -80,7 +100,7 @@ final class SiteMaintenance {
         SiteState state = site.getState();
         state.tables().forEach((table, replica) -> {
             try {
-                replica.verifyChanges(services.catalog().getTable(table), state.headVersion());
+                replica.verifyChanges(catalog.getTable(table), state.headVersion());
             } catch (CarpoolException e) {
                 LOG.error(
                         "Dropping a table whose log does not fit its segments: site_id={}, table={}",
@@ -94,7 +114,7 @@ final class SiteMaintenance {
     }
 
     /** Drops the segments that fail a checksum, and reads each segment for that only once. */
-    synchronized void verifyChecksums() {
+    public synchronized void verifyChecksums() {
         Map<Long, Segment> segments = site.getState().getSegmentsById();
         Set<Long> skippedIds = checksummedIds;
         segments.values().stream()
@@ -117,22 +137,22 @@ final class SiteMaintenance {
 
     /** A standby changes no segment, since it gets the new ones from the hub that follows the site. */
     private void compactSite(boolean isPrimary) {
-        if (!services.gateway().getConnectedSites().contains(site.siteId)) {
+        if (!gateway.getConnectedSites().contains(site.siteId)) {
             return;
         }
-        long latestVersion = services.gateway().getLatestCommitVersion();
+        long latestVersion = gateway.getLatestCommitVersion();
         if (isPrimary
                 && !site.getState().tables().isEmpty()
                 && latestVersion - site.getState().headVersion() > MAX_IDLE_MICROS) {
             WorkerPool.await(site.confirmVersion(latestVersion, List.of()));
         }
-        boolean isTrimDue = services.hasElapsed(trimmedNanos, TRIM_INTERVAL);
+        boolean isTrimDue = clock.hasElapsed(trimmedNanos, TRIM_INTERVAL);
         if (isTrimDue) {
-            site.policy.advanceTime(Duration.ofNanos(services.getNanos() - trimmedNanos));
-            trimmedNanos = services.getNanos();
+            site.policy.advanceTime(Duration.ofNanos(clock.getNanos() - trimmedNanos));
+            trimmedNanos = clock.getNanos();
             removeObsoleteAggregates(site.getState());
         }
-        for (TableSchema table : site.isFollowingSite() ? services.catalog().tables() : List.<TableSchema>of()) {
+        for (TableSchema table : site.isFollowingSite() ? catalog.tables() : List.<TableSchema>of()) {
             compactTable(table);
             if (isTrimDue || isLong(site.getState().getTable(table.name()).getLog())) {
                 trimLog(table);
@@ -145,23 +165,15 @@ final class SiteMaintenance {
             SiteState state = site.getState();
             TableReplica replica = state.getTable(table.name());
             ColumnSegment segment = Compaction.selectSegment(
-                            table,
-                            replica,
-                            state.headVersion(),
-                            services.settings().segmentRowCount())
+                            table, replica, state.headVersion(), settings.segmentRowCount())
                     .orElse(null);
             if (segment == null) {
                 return;
             }
-            List<ColumnSegment> rewritten = services.workers()
-                    .call(
-                            segment.getRows().getRowCount(),
-                            () -> Compaction.rewriteSegment(
-                                    table,
-                                    replica,
-                                    segment,
-                                    state.headVersion(),
-                                    services.settings().segmentRowCount()));
+            List<ColumnSegment> rewritten = workers.call(
+                    segment.getRows().getRowCount(),
+                    () -> Compaction.rewriteSegment(
+                            table, replica, segment, state.headVersion(), settings.segmentRowCount()));
             // While the old segment is in the state, the log has all changes after its version, and so after the new
             // one's.
             site.update(current -> current.updateTable(
@@ -172,14 +184,12 @@ final class SiteMaintenance {
     }
 
     private boolean isLong(ChangeLog log) {
-        return log.getRowCount() > MAX_LOG_ROWS || log.getDecodedBytes() > services.maxChangeBytes();
+        return log.getRowCount() > MAX_LOG_ROWS || log.getDecodedBytes() > maxChangeBytes;
     }
 
     private void trimLog(TableSchema table) {
         site.update(state -> state.updateTable(table.name(), replica -> {
-            long historyMicros = isLong(replica.getLog())
-                    ? 0
-                    : TimeUnit.MICROSECONDS.convert(services.settings().history());
+            long historyMicros = isLong(replica.getLog()) ? 0 : TimeUnit.MICROSECONDS.convert(settings.history());
             return replica.trimLog(table, Math.min(state.headVersion() - historyMicros, site.getOldestReadVersion()));
         }));
     }
@@ -192,9 +202,9 @@ final class SiteMaintenance {
         for (int index = 0; index < usages.size(); index++) {
             Description description = usages.get(index).revision().description;
             if (index - obsolete.size() >= MAX_AGGREGATE_COUNT
-                    || !description.definition().isCurrent(services.catalog())
+                    || !description.definition().isCurrent(catalog)
                     || state.findMissingDates(
-                                    ColumnDemand.of(description.definition(), services.catalog()),
+                                    ColumnDemand.of(description.definition(), catalog),
                                     description.servedDates(),
                                     state.headVersion())
                             .isEmpty()) {

@@ -2,6 +2,9 @@ package dev.carpool.hub.store;
 
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.MergeIntervals;
+import dev.carpool.hub.aggregate.AggregateRevision;
+import dev.carpool.hub.aggregate.MaterializedAggregate;
+import dev.carpool.hub.aggregate.SiteAggregates;
 import dev.carpool.hub.link.Freshness;
 import dev.carpool.hub.store.SiteState.SiteConfirmation;
 import dev.carpool.hub.store.policy.MaterializationPolicy;
@@ -67,15 +70,15 @@ record SiteManifest(
     }
 
     static SiteManifest describeState(
-            SiteStore site, SiteState state, List<AggregateRevision> revisions, StoreServices services) {
-        long nowNanos = services.getNanos();
+            SiteStore site, SiteState state, List<? extends MaterializedAggregate> revisions, StoreClock clock) {
+        long nowNanos = clock.getNanos();
         return new SiteManifest(
                 FORMAT_VERSION,
                 site.siteId,
                 state.incarnation(),
                 state.headVersion(),
                 state.discardedVersion(),
-                services.wallClock().millis(),
+                clock.wallClock().millis(),
                 nowNanos,
                 state.confirmations().entrySet().stream()
                         .map(entry -> new ConfirmationEntry(

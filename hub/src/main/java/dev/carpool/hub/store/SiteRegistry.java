@@ -5,7 +5,7 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.HeldColumns;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.config.SiteLink;
-import dev.carpool.hub.store.disk.SegmentDirectory;
+import dev.carpool.storage.segment.SegmentDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The sites of which a hub holds data. It is thread-safe. */
-final class SiteRegistry {
+public final class SiteRegistry {
     private final StoreServices services;
     private final Path directory;
     private final DiskBudget diskBudget;
@@ -29,7 +29,12 @@ final class SiteRegistry {
         this.services = services;
         this.directory = directory;
         this.diskBudget = diskBudget;
-        this.estimator = new ColumnEstimator(services);
+        this.estimator = new ColumnEstimator(
+                services.catalog(),
+                services.settings(),
+                services.gateway(),
+                services.clock(),
+                services.maxChangeBytes());
     }
 
     /** Restores the sites that have files. */
@@ -43,7 +48,7 @@ final class SiteRegistry {
         }
     }
 
-    RetainedSite getSite(int siteId) {
+    public RetainedSite getSite(int siteId) {
         RetainedSite site = sites.get(siteId);
         return site != null ? site : sites.computeIfAbsent(siteId, this::createSite);
     }
@@ -93,13 +98,42 @@ final class SiteRegistry {
     }
 
     private RetainedSite createSite(int siteId) {
-        SiteStore store = new SiteStore(siteId, services);
+        SiteStore store = new SiteStore(
+                siteId,
+                services.catalog(),
+                services.settings(),
+                services.gateway(),
+                services.clock(),
+                services.maxChangeBytes());
+        ColumnFetcher fetcher = new ColumnFetcher(
+                services.catalog(),
+                services.database(),
+                services.gateway(),
+                services.workers(),
+                services.clock(),
+                estimator,
+                store);
         return new RetainedSite(
                 store,
-                new Materializer(services, estimator, diskBudget, store),
-                new SiteMaintenance(services, store),
+                new Materializer(
+                        services.catalog(),
+                        services.settings(),
+                        services.clock(),
+                        estimator,
+                        fetcher,
+                        diskBudget,
+                        store),
+                new SiteMaintenance(
+                        services.catalog(),
+                        services.settings(),
+                        services.gateway(),
+                        services.workers(),
+                        services.clock(),
+                        services.maxChangeBytes(),
+                        store),
                 new SiteFiles(
-                        services,
+                        services.gateway(),
+                        services.clock(),
                         store,
                         new SegmentDirectory(directory.resolve(SiteLink.getNodeName(siteId))),
                         diskBudget));

@@ -3,6 +3,8 @@ package dev.carpool.hub.store;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.MergeIntervals;
 import dev.carpool.core.aggregate.ColumnDemand;
+import dev.carpool.hub.aggregate.MaterializedAggregate;
+import dev.carpool.hub.aggregate.SiteAggregates;
 import dev.carpool.hub.link.Freshness;
 import dev.carpool.hub.store.table.ChangedDates;
 import dev.carpool.hub.store.table.TableReplica;
@@ -26,7 +28,7 @@ import java.util.stream.Stream;
  * @param confirmations by version
  * @param merges complete for the confirmed versions, and for those that the change logs or the changed dates cover
  */
-record SiteState(
+public record SiteState(
         long incarnation,
         long headVersion,
         long discardedVersion,
@@ -57,12 +59,12 @@ record SiteState(
                 new SiteAggregates());
     }
 
-    TableReplica getTable(String name) {
+    public TableReplica getTable(String name) {
         return tables.getOrDefault(name, TableReplica.EMPTY);
     }
 
     /** Returns how current a version is at the site, if this state can be read at that version without asking it. */
-    Optional<Freshness> findFreshness(long version, boolean isSiteReachable) {
+    public Optional<Freshness> findFreshness(long version, boolean isSiteReachable) {
         if (version > headVersion) {
             return Optional.empty();
         }
@@ -74,7 +76,7 @@ record SiteState(
     }
 
     /** Returns the dates of a slice that the columns cannot supply at a version. */
-    IntRanges findMissingDates(ColumnDemand demand, IntRanges dates, long version) {
+    public IntRanges findMissingDates(ColumnDemand demand, IntRanges dates, long version) {
         return version > headVersion
                 ? dates
                 : demand.findMissingDates(
@@ -88,7 +90,7 @@ record SiteState(
     Stream<Segment> streamSegments() {
         return Stream.concat(
                 streamTableSegments(),
-                aggregates.getAllRevisions().stream().flatMap(AggregateRevision::streamSegments));
+                aggregates.getAllRevisions().stream().flatMap(MaterializedAggregate::streamSegments));
     }
 
     Map<Long, Segment> getSegmentsById() {

@@ -3,8 +3,10 @@ package dev.carpool.hub.store;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.catalog.Catalog;
 import dev.carpool.hub.compute.WorkerPool;
 import dev.carpool.hub.link.Freshness;
+import dev.carpool.hub.link.SiteGateway;
 import dev.carpool.hub.link.SiteGateway.SiteAdvance;
 import dev.carpool.hub.link.SiteGateway.TableChanges;
 import dev.carpool.hub.store.policy.MaterializationPolicy;
@@ -41,7 +43,7 @@ import org.slf4j.LoggerFactory;
  * are read from the site, so that they apply to the state for which they were requested. No other lock of the store is
  * held while a thread waits for updateLock.
  */
-final class SiteStore {
+public final class SiteStore {
     private static final Logger LOG = LoggerFactory.getLogger(SiteStore.class);
 
     /** Bounds the heap that all sites' appends use together. */
@@ -52,10 +54,14 @@ final class SiteStore {
 
     private static final Duration READ_VERSION_TIMEOUT = Duration.ofSeconds(30);
 
-    final int siteId;
-    final MaterializationPolicy policy = new MaterializationPolicy();
+    public final int siteId;
+    public final MaterializationPolicy policy = new MaterializationPolicy();
 
-    private final StoreServices services;
+    private final Catalog catalog;
+    private final StoreSettings settings;
+    private final SiteGateway gateway;
+    private final StoreClock clock;
+    private final long maxChangeBytes;
     private final ReentrantLock updateLock = new ReentrantLock(true);
     private final LogSubscriptions subscriptions;
     private final Map<Long, CompletableFuture<SiteState>> confirmationRequests = new ConcurrentHashMap<>();
@@ -66,17 +72,27 @@ final class SiteStore {
 
     private record VersionRead(long version, long nanos) {}
 
-    SiteStore(int siteId, StoreServices services) {
+    SiteStore(
+            int siteId,
+            Catalog catalog,
+            StoreSettings settings,
+            SiteGateway gateway,
+            StoreClock clock,
+            long maxChangeBytes) {
         this.siteId = siteId;
-        this.services = services;
-        this.subscriptions = new LogSubscriptions(services);
+        this.catalog = catalog;
+        this.settings = settings;
+        this.gateway = gateway;
+        this.clock = clock;
+        this.maxChangeBytes = maxChangeBytes;
+        this.subscriptions = new LogSubscriptions(catalog, settings, clock);
     }
 
-    SiteState getState() {
+    public SiteState getState() {
         return state;
     }
 
-    LogSubscriptions getSubscriptions() {
+    public LogSubscriptions getSubscriptions() {
         return subscriptions;
     }
 
@@ -91,19 +107,19 @@ final class SiteStore {
     }
 
     /** Keeps the change log back to a version for a while. A lost update only causes the log to be read again. */
-    void recordRead(long version) {
+    public void recordRead(long version) {
         if (version <= getOldestReadVersion()) {
-            oldestRead = new VersionRead(version, services.getNanos());
+            oldestRead = new VersionRead(version, clock.getNanos());
         }
     }
 
     long getOldestReadVersion() {
         VersionRead read = oldestRead;
-        return services.hasElapsed(read.nanos(), READ_VERSION_TIMEOUT) ? Long.MAX_VALUE : read.version();
+        return clock.hasElapsed(read.nanos(), READ_VERSION_TIMEOUT) ? Long.MAX_VALUE : read.version();
     }
 
     /** Closes a version at the site, and returns a state that has reached it. Calls for one version share the work. */
-    CompletableFuture<SiteState> confirmVersion(long version, List<Long> queryIds) {
+    public CompletableFuture<SiteState> confirmVersion(long version, List<Long> queryIds) {
         SiteState current = state;
         if (current.findFreshness(version, true).isPresent()) {
             return CompletableFuture.completedFuture(current);
@@ -112,13 +128,13 @@ final class SiteStore {
                 version,
                 (_, running) -> running != null && !running.isDone()
                         ? running
-                        : StoreServices.startTask(() -> callSite(() -> requestConfirmation(version, queryIds))));
+                        : BlockingTasks.startTask(() -> callSite(() -> requestConfirmation(version, queryIds))));
         var _ = request.whenComplete((_, _) -> confirmationRequests.remove(version, request));
         return request;
     }
 
     /** Makes a table's log complete for some columns from a version on, which is at most the head version. */
-    SiteState extendLog(String table, Set<String> columnNames, long fromVersion, List<Long> queryIds) {
+    public SiteState extendLog(String table, Set<String> columnNames, long fromVersion, List<Long> queryIds) {
         subscriptions.subscribe(table, columnNames);
         SiteState current = state;
         return current.getTable(table).getLog().getStartVersion(columnNames) <= fromVersion
@@ -141,7 +157,7 @@ final class SiteStore {
     }
 
     /** Forgets everything about an earlier incarnation. */
-    void observeIncarnation(long incarnation) {
+    public void observeIncarnation(long incarnation) {
         if (incarnation > state.incarnation()) {
             update(current -> incarnation > current.incarnation() ? SiteState.createEmpty(incarnation) : current);
         }
@@ -196,7 +212,7 @@ final class SiteStore {
         try {
             return update(_ -> {
                 // Otherwise queued requests would each wait for the same unreachable site in turn.
-                if (isQueued && !services.gateway().getConnectedSites().contains(siteId)) {
+                if (isQueued && !gateway.getConnectedSites().contains(siteId)) {
                     throw new CarpoolException(ErrorCode.CONNECTION_FAILURE, "Site is unreachable: site_id=" + siteId);
                 }
                 return request.get();
@@ -214,7 +230,7 @@ final class SiteStore {
         if (current.findFreshness(version, true).isPresent()) {
             return current;
         }
-        if (!services.settings().isRetaining()) {
+        if (!settings.isRetaining()) {
             current = current.moveHead(Math.max(version, current.headVersion()), ChangedDates.UNKNOWN);
         } else if (version > current.headVersion()) {
             isFollowingSite = true;
@@ -290,7 +306,7 @@ final class SiteStore {
         if (advance.incarnation() != current.incarnation()) {
             return SiteState.createEmpty(advance.incarnation());
         }
-        ChangeLog truncated = log.removeRowsAfter(services.catalog().getTable(table), fromVersion);
+        ChangeLog truncated = log.removeRowsAfter(catalog.getTable(table), fromVersion);
         return appendChanges(
                 current.addMerges(advance.merges())
                         .updateTable(table, replica -> replica.withLog(truncated, current.headVersion())),
@@ -303,7 +319,7 @@ final class SiteStore {
     /** Adds the changes from fromVersion to the state's head version to a log that ends at fromVersion. */
     private SiteState appendChanges(
             SiteState current, String table, List<String> columnNames, long fromVersion, SiteAdvance advance) {
-        if (ChangedDates.streamOtherNames(services.catalog(), table).anyMatch(advance.changes()::containsKey)) {
+        if (ChangedDates.streamOtherNames(catalog, table).anyMatch(advance.changes()::containsKey)) {
             // The site renamed the table during the request, so the reply lacks the rows of this name.
             return current.updateTable(table, _ -> TableReplica.EMPTY);
         }
@@ -315,8 +331,8 @@ final class SiteStore {
                     table,
                     replica -> decodeWithinLimit(changes.chunks())
                             .map(rows -> replica.getLog()
-                                    .appendRows(services.catalog().getTable(table), fromVersion, columnNames, rows))
-                            .map(log -> log.getDecodedBytes() > MAX_LOG_FACTOR * services.maxChangeBytes()
+                                    .appendRows(catalog.getTable(table), fromVersion, columnNames, rows))
+                            .map(log -> log.getDecodedBytes() > MAX_LOG_FACTOR * maxChangeBytes
                                     ? TableReplica.EMPTY
                                     : replica.withLog(log, current.headVersion()))
                             .orElseGet(() -> replica.skipChanges(changes.dates(), current.headVersion())));
@@ -331,7 +347,7 @@ final class SiteStore {
         for (byte[] chunk : chunks) {
             batches.add(ChunkCodec.decode(chunk));
             byteCount += batches.getLast().getDecodedBytes();
-            if (byteCount > services.maxChangeBytes()) {
+            if (byteCount > maxChangeBytes) {
                 return Optional.empty();
             }
         }
@@ -340,7 +356,7 @@ final class SiteStore {
 
     private SiteAdvance requestChanges(
             long fromVersion, long toVersion, Map<String, List<String>> columns, List<Long> queryIds) {
-        return WorkerPool.await(services.gateway().advance(siteId, fromVersion, toVersion, columns, queryIds));
+        return WorkerPool.await(gateway.advance(siteId, fromVersion, toVersion, columns, queryIds));
     }
 
     /** The site has just named its incarnation, so data of any other is dropped. */

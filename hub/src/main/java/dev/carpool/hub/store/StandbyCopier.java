@@ -33,7 +33,7 @@ final class StandbyCopier {
     /** Unchanged manifests are listed again at this interval, since this hub may have lost segments or gained space. */
     private static final Duration FULL_LISTING_INTERVAL = Duration.ofSeconds(20);
 
-    private final StoreServices services;
+    private final StoreClock clock;
     private final SiteRegistry sites;
     private final DiskBudget diskBudget;
     private final Supplier<RpcCaller> peer;
@@ -45,12 +45,12 @@ final class StandbyCopier {
     private long fullListingNanos;
     private volatile IntRanges unfilledSites = IntRanges.ALL;
 
-    StandbyCopier(StoreServices services, SiteRegistry sites, DiskBudget diskBudget, Supplier<RpcCaller> peer) {
-        this.services = services;
+    StandbyCopier(StoreClock clock, SiteRegistry sites, DiskBudget diskBudget, Supplier<RpcCaller> peer) {
+        this.clock = clock;
         this.sites = sites;
         this.diskBudget = diskBudget;
         this.peer = peer;
-        this.fullListingNanos = services.getNanos();
+        this.fullListingNanos = clock.getNanos();
     }
 
     /** Returns the sites whose first copy has neither finished nor failed. Any thread may call it. */
@@ -60,13 +60,13 @@ final class StandbyCopier {
 
     /** Copies what has changed at the peer. An unreachable peer has nothing. */
     void copySites(IntRanges siteIds) {
-        if (services.hasElapsed(fullListingNanos, FULL_LISTING_INTERVAL)) {
-            fullListingNanos = services.getNanos();
+        if (clock.hasElapsed(fullListingNanos, FULL_LISTING_INTERVAL)) {
+            fullListingNanos = clock.getNanos();
             stamps.clear();
         }
         try {
             // Ages count back from the request, so network delay can only increase them.
-            long requestedAtNanos = services.getNanos();
+            long requestedAtNanos = clock.getNanos();
             List<StampedManifest> manifests = WorkerPool.await(peer.get()
                             .call(
                                     StandbyProtocol.LIST_MANIFESTS,
@@ -103,7 +103,7 @@ final class StandbyCopier {
             // The peer may have replaced a segment meanwhile. An incomplete state is taken only if it is still
             // preferred.
             SiteState copied = manifest.createState(segments, requestedAtNanos, false);
-            SiteManifest copiedManifest = SiteManifest.describeState(site.store(), copied, List.of(), services);
+            SiteManifest copiedManifest = SiteManifest.describeState(site.store(), copied, List.of(), clock);
             site.store().importState(copied, copiedManifest::isPreferredTo);
             site.store().policy.restoreHistory(manifest.policy());
         }
@@ -117,7 +117,7 @@ final class StandbyCopier {
                 && manifest.incarnation() == site.store().getState().incarnation()) {
             copySegments(site, ids, segments);
             segments.keySet().retainAll(Set.copyOf(ids));
-            manifest.importAggregates(segments, site.store().getState(), services.getNanos());
+            manifest.importAggregates(segments, site.store().getState(), clock.getNanos());
         }
         listedAggregates.put(manifest.siteId(), Set.copyOf(manifest.aggregates()));
     }

@@ -19,13 +19,13 @@ final class StandbyService {
     /** Keeps the stamps of this process apart from those that a peer remembers of an earlier one. */
     private final long stampOffset = ThreadLocalRandom.current().nextLong();
 
-    private final StoreServices services;
+    private final StoreClock clock;
     private final SiteRegistry sites;
     private final int pageBytes;
 
     /** A page ends with the segment that reaches {@code pageBytes}. */
-    StandbyService(StoreServices services, SiteRegistry sites, int pageBytes) {
-        this.services = services;
+    StandbyService(StoreClock clock, SiteRegistry sites, int pageBytes) {
+        this.clock = clock;
         this.sites = sites;
         this.pageBytes = pageBytes;
     }
@@ -47,7 +47,7 @@ final class StandbyService {
                 manifests.add(new StampedManifest(
                         stamp,
                         SiteManifest.describeState(
-                                site, state, state.aggregates().getDurableRevisions(), services)));
+                                site, state, state.aggregates().getDurableRevisions(), clock)));
             }
         }
         return new ManifestList(manifests);

@@ -17,10 +17,10 @@ import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.query.WindowPlan;
+import dev.carpool.hub.aggregate.ShardReader.FragmentAggregateRows;
+import dev.carpool.hub.aggregate.ShardReader.SharedAggregateLease;
 import dev.carpool.hub.compute.WorkerPool;
 import dev.carpool.hub.link.SitesUnavailableException;
-import dev.carpool.hub.store.AggregateStore.FragmentAggregateRows;
-import dev.carpool.hub.store.AggregateStore.SharedAggregateLease;
 import dev.carpool.hub.store.StoreSettings.Materialization;
 import dev.carpool.hub.store.TestingGateway.Fetch;
 import dev.carpool.hub.store.policy.ColumnPartition;
@@ -267,8 +267,17 @@ class HubStoreTest {
         startHub(TestingHub.AGGREGATES);
         hub.verifyRead(new Slice(TestingDefinitions.TOTAL, SITES, IntRanges.ALL), 1);
         ColumnFetcher fetcher = new ColumnFetcher(
-                hub.services,
-                new ColumnEstimator(hub.services),
+                hub.services.catalog(),
+                hub.services.database(),
+                hub.services.gateway(),
+                hub.services.workers(),
+                hub.services.clock(),
+                new ColumnEstimator(
+                        hub.services.catalog(),
+                        hub.services.settings(),
+                        hub.services.gateway(),
+                        hub.services.clock(),
+                        hub.services.maxChangeBytes()),
                 hub.store.getSites().getSite(1).store());
         // Ranges with different columns are separate transfers.
         List<ColumnPartition> partitions = List.of(

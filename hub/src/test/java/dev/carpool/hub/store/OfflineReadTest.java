@@ -8,8 +8,11 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.Slice;
+import dev.carpool.hub.aggregate.AggregateRevision;
+import dev.carpool.hub.aggregate.RefreshStrategy;
+import dev.carpool.hub.aggregate.SiteAggregates;
+import dev.carpool.hub.aggregate.SiteAggregates.AggregateRowRequest;
 import dev.carpool.hub.link.SitesUnavailableException;
-import dev.carpool.hub.store.SiteAggregates.AggregateRowRequest;
 import dev.carpool.hub.store.StoreSettings.Materialization;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;

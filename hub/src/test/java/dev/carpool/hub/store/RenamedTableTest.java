@@ -15,9 +15,12 @@ import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.query.QueryContext;
-import dev.carpool.hub.store.disk.JsonSegments;
-import dev.carpool.hub.store.disk.SegmentDirectory;
+import dev.carpool.hub.aggregate.AggregateRevision;
+import dev.carpool.hub.aggregate.SiteAggregates;
 import dev.carpool.sql.SqlCompiler;
+import dev.carpool.storage.segment.JsonSegments;
+import dev.carpool.storage.segment.SegmentDirectory;
+import dev.carpool.storage.segment.SegmentStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -140,7 +143,7 @@ class RenamedTableTest {
         hub.close();
         for (int siteId : SITES.stream().toArray()) {
             SegmentDirectory files = new SegmentDirectory(directory.resolve("retained/site-" + siteId));
-            SegmentDirectory.Content content = files.loadContent().orElseThrow();
+            SegmentStore.Content content = files.loadContent().orElseThrow();
             ObjectNode manifest =
                     Json.MAPPER.valueToTree(JsonSegments.decodeValue(content.manifest(), SiteManifest.class));
             files.commitManifest(

@@ -3,7 +3,10 @@ package dev.carpool.hub.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.carpool.core.IntRanges;
-import dev.carpool.hub.store.SiteAggregates.AggregateRowRequest;
+import dev.carpool.hub.aggregate.AggregateUpdate;
+import dev.carpool.hub.aggregate.RefreshStrategy;
+import dev.carpool.hub.aggregate.SiteAggregates;
+import dev.carpool.hub.aggregate.SiteAggregates.AggregateRowRequest;
 import org.junit.jupiter.api.Test;
 
 class SiteAggregatesTest {

@@ -15,6 +15,7 @@ import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.query.WindowPlan;
+import dev.carpool.hub.aggregate.ShardReader;
 import dev.carpool.hub.link.SitesUnavailableException;
 import dev.carpool.hub.store.table.TableReplica;
 import java.nio.file.Path;
@@ -138,7 +139,7 @@ class StoreFallbackTest {
                 .toList();
         for (Slice slice : slices) {
             hub.nanos.incrementAndGet();
-            try (AggregateStore.SharedAggregateLease lease = hub.acquire(slice, List.of(slice), 1)) {
+            try (ShardReader.SharedAggregateLease lease = hub.acquire(slice, List.of(slice), 1)) {
                 lease.read(new WindowPlan.FragmentPlan(slice, 0)).join();
             }
         }
@@ -165,7 +166,7 @@ class StoreFallbackTest {
         Slice slice = new Slice(
                 new AggregateDefinition(TOTAL.source(), List.of(endless), List.of(), List.of()), SITES, IntRanges.ALL);
         CompletableFuture<?> read;
-        try (AggregateStore.SharedAggregateLease lease = hub.acquire(slice, List.of(slice), 1)) {
+        try (ShardReader.SharedAggregateLease lease = hub.acquire(slice, List.of(slice), 1)) {
             read = lease.read(new WindowPlan.FragmentPlan(slice, 0));
             Thread.sleep(500);
         }

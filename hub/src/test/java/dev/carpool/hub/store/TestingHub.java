@@ -11,11 +11,12 @@ import dev.carpool.core.catalog.LiveCatalog;
 import dev.carpool.core.config.Settings;
 import dev.carpool.core.query.WindowPlan;
 import dev.carpool.core.query.WindowPlan.SharedAggregate;
+import dev.carpool.hub.aggregate.ShardReader;
+import dev.carpool.hub.aggregate.ShardReader.FragmentAggregateRows;
+import dev.carpool.hub.aggregate.ShardReader.SharedAggregateLease;
 import dev.carpool.hub.compute.FragmentEvaluator;
 import dev.carpool.hub.compute.WorkerPool;
 import dev.carpool.hub.memory.MemoryPool;
-import dev.carpool.hub.store.AggregateStore.FragmentAggregateRows;
-import dev.carpool.hub.store.AggregateStore.SharedAggregateLease;
 import dev.carpool.hub.store.StoreSettings.Materialization;
 import dev.carpool.storage.Database;
 import dev.carpool.transport.codec.ChunkCodec;
@@ -89,8 +90,7 @@ final class TestingHub implements AutoCloseable {
                 gateway,
                 workers,
                 evaluator,
-                nanos::get,
-                InstantSource.fixed(Instant.EPOCH),
+                new StoreClock(nanos::get, InstantSource.fixed(Instant.EPOCH)),
                 maxChangeBytes);
         store = new HubStore(services, directory, usableDiskBytes::get);
     }
@@ -101,7 +101,7 @@ final class TestingHub implements AutoCloseable {
 
     SharedAggregateLease acquire(Slice sharedAggregate, List<Slice> fragments, long version) {
         return store.acquire(
-                        List.of(new AggregateStore.SharedAggregateDemand(
+                        List.of(new ShardReader.SharedAggregateDemand(
                                 new SharedAggregate(sharedAggregate, List.of(1L), 0), fragments)),
                         version)
                 .getFirst();

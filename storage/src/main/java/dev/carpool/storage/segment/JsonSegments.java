@@ -1,11 +1,10 @@
-package dev.carpool.hub.store.disk;
+package dev.carpool.storage.segment;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression.Column;
-import dev.carpool.storage.segment.Segment;
 import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.ColumnVector;
 import java.io.IOException;

@@ -1,4 +1,4 @@
-package dev.carpool.hub.store;
+package dev.carpool.hub.aggregate;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.carpool.core.IntRanges;
@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * The aggregates that a hub holds or is fetching of one incarnation of a site. It is thread-safe. Its monitor guards all
  * partitions, and nothing that runs under it blocks or takes another lock of the store.
  */
-final class SiteAggregates {
-    /** The newest revision, and older ones for the queries that an unreachable site holds back. */
+public final class SiteAggregates {
+    /** The most revisions of a partition. The older ones serve queries that read an unreachable site. */
     private static final int MAX_REVISIONS = 4;
 
     @GuardedBy("this")
@@ -42,7 +42,7 @@ final class SiteAggregates {
         private final IntRanges servedDates;
         private final NavigableMap<Long, AggregateRevision> revisions = new TreeMap<>();
 
-        /** Versions do not wait for each other, since a slow site would then serve only one in each round trip. */
+        /** The running updates by version. They overlap, so that a slow site serves several in a round trip. */
         private final NavigableMap<Long, AggregateUpdate> updates = new TreeMap<>();
 
         private final PinnedRevisions pinned = new PinnedRevisions();
@@ -76,21 +76,21 @@ final class SiteAggregates {
     }
 
     /** The aggregate rows that a read needs: at least missingDates, and no date outside readDates unless the date is a key. */
-    record AggregateRowRequest(
+    public record AggregateRowRequest(
             AggregateDefinition definition, boolean hasDateKey, IntRanges missingDates, IntRanges readDates) {}
 
     /** A partition's newest revision, its pinned ones, and when it was last read. */
-    record LastRead(AggregateRevision revision, List<AggregateRevision> pinnedRevisions, long readNanos) {
+    public record LastRead(AggregateRevision revision, List<AggregateRevision> pinnedRevisions, long readNanos) {
         /** Returns each segment once, though revisions share them. */
-        Stream<Segment> streamSegments() {
+        public Stream<Segment> streamSegments() {
             return Stream.concat(Stream.of(revision), pinnedRevisions.stream())
                     .flatMap(AggregateRevision::streamSegments)
                     .distinct();
         }
     }
 
-    /** Chooses the way to a partition's aggregate rows. */
-    interface Router {
+    /** Chooses the {@link RefreshStrategy} of a partition. */
+    public interface Router {
         RefreshStrategy findStrategy(IntRanges dates, NavigableMap<Long, AggregateRevision> revisions);
 
         default Optional<RefreshStrategy> findPinnedStrategy(IntRanges dates, PinnedRevisions pinned) {
@@ -98,7 +98,7 @@ final class SiteAggregates {
         }
     }
 
-    int getUpdateCount() {
+    public int getUpdateCount() {
         return updateCount.get();
     }
 
@@ -106,7 +106,7 @@ final class SiteAggregates {
      * Returns an update for each partition of a request, which is complete already if the aggregate rows are held. A partition
      * that is missing is created for sharedRequest, which contains the request, so that one transfer serves a window.
      */
-    synchronized List<AggregateUpdate> openUpdates(
+    public synchronized List<AggregateUpdate> openUpdates(
             AggregateRowRequest request,
             Supplier<AggregateRowRequest> sharedRequest,
             long version,
@@ -149,13 +149,13 @@ final class SiteAggregates {
     }
 
     /** Adds a revision from the disk or another hub, unless partitions with the date as a key have some of its dates. */
-    synchronized void importRevision(AggregateRevision revision, long nowNanos) {
+    public synchronized void importRevision(AggregateRevision revision, long nowNanos) {
         if (revision.description.pin() != null) {
             pinRevision(revision);
             return;
         }
-        IntRanges dates = revision.description.dates();
-        List<Partition> partitions = getPartitions(revision.description.definition());
+        IntRanges dates = revision.getDates();
+        List<Partition> partitions = getPartitions(revision.getDefinition());
         boolean hasDateKey = revision.base.getDateName() != null;
         if (partitions.stream()
                 .noneMatch(other -> hasDateKey ? other.dates.intersects(dates) : other.dates.equals(dates))) {
@@ -172,8 +172,8 @@ final class SiteAggregates {
 
     /** Keeps a revision that has a pin, unless its partition was removed. */
     synchronized void pinRevision(AggregateRevision revision) {
-        for (Partition partition : partitionsByDefinition.getOrDefault(revision.description.definition(), List.of())) {
-            if (partition.dates.equals(revision.description.dates())
+        for (Partition partition : partitionsByDefinition.getOrDefault(revision.getDefinition(), List.of())) {
+            if (partition.dates.equals(revision.getDates())
                     && !partition.revisions.isEmpty()
                     && partition.pinned.addRevision(revision)) {
                 updateCount.incrementAndGet();
@@ -182,7 +182,7 @@ final class SiteAggregates {
     }
 
     /** Returns whether a request needs nothing from the site. */
-    synchronized boolean isReadableOffline(AggregateRowRequest request, Router router) {
+    public synchronized boolean isReadableOffline(AggregateRowRequest request, Router router) {
         List<Partition> partitions = findPartitions(request, router);
         return subtractDates(request.missingDates(), partitions).isEmpty()
                 && partitions.stream().noneMatch(partition -> partition.needsSite(router));
@@ -196,7 +196,7 @@ final class SiteAggregates {
     }
 
     /** Returns the definitions and dates that the held aggregate rows serve, as slices without sites. */
-    synchronized List<Slice> getSlices() {
+    public synchronized List<Slice> getSlices() {
         List<Slice> slices = new ArrayList<>();
         partitionsByDefinition.forEach((definition, partitions) -> {
             List<Partition> held = partitions.stream()
@@ -211,7 +211,7 @@ final class SiteAggregates {
         return slices;
     }
 
-    synchronized List<AggregateRevision> getAllRevisions() {
+    public synchronized List<AggregateRevision> getAllRevisions() {
         return partitionsByDefinition.values().stream()
                 .flatMap(List::stream)
                 .flatMap(Partition::streamRevisions)
@@ -219,14 +219,14 @@ final class SiteAggregates {
     }
 
     /** Returns what the disk and the standby hold: each partition's newest revision, and after those the pinned ones. */
-    synchronized List<AggregateRevision> getDurableRevisions() {
+    public synchronized List<AggregateRevision> getDurableRevisions() {
         return Stream.concat(
                         getUsages().stream().map(LastRead::revision),
                         getAllRevisions().stream().filter(revision -> revision.description.pin() != null))
                 .toList();
     }
 
-    synchronized List<LastRead> getUsages() {
+    public synchronized List<LastRead> getUsages() {
         return partitionsByDefinition.values().stream()
                 .flatMap(List::stream)
                 .filter(partition -> !partition.revisions.isEmpty())
@@ -238,7 +238,7 @@ final class SiteAggregates {
     }
 
     /** Removes all revisions of each partition that has a matching one. */
-    synchronized void removeRevisions(Predicate<AggregateRevision> isRemoved) {
+    public synchronized void removeRevisions(Predicate<AggregateRevision> isRemoved) {
         for (List<Partition> partitions : partitionsByDefinition.values()) {
             for (Partition partition : partitions) {
                 if (partition.streamRevisions().anyMatch(isRemoved)) {
@@ -281,7 +281,7 @@ final class SiteAggregates {
             long firstVersion = partition.revisions.firstKey();
             partition
                     .revisions
-                    .tailMap(firstVersion, !revision.description.definition().isAdditive())
+                    .tailMap(firstVersion, !revision.getDefinition().isAdditive())
                     .pollFirstEntry();
         }
         partition.revisions.put(revision.getVersion(), revision);

@@ -1,12 +1,13 @@
-package dev.carpool.hub.store;
+package dev.carpool.hub.aggregate;
 
 import dev.carpool.core.IntRanges;
+import dev.carpool.hub.store.TransferConsumers;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** The work that brings one partition of an aggregate to a version. Its readers share it, and one of them runs it. */
-final class AggregateUpdate {
+public final class AggregateUpdate {
     final IntRanges dates;
     final IntRanges servedDates;
     final long version;
@@ -34,7 +35,7 @@ final class AggregateUpdate {
      * Returns whether the caller must start the work. A reader at another version only waits for it, since the revision
      * would otherwise be labelled with that reader's version of the reference tables.
      */
-    boolean addReader(long readerVersion) {
+    public boolean addReader(long readerVersion) {
         readers.addConsumer();
         return readerVersion == version && !isStarted.getAndSet(true);
     }

@@ -1,18 +1,27 @@
-package dev.carpool.hub.store;
+package dev.carpool.hub.aggregate;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.AggregateRows;
+import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.hub.aggregate.AggregateRevision.Description;
+import dev.carpool.hub.aggregate.AggregateRevision.ReferenceVersion;
+import dev.carpool.hub.compute.FragmentEvaluator;
 import dev.carpool.hub.compute.SiteRows;
+import dev.carpool.hub.compute.WorkerPool;
 import dev.carpool.hub.link.ReferenceStore.ReferenceSnapshot;
+import dev.carpool.hub.link.SiteGateway;
 import dev.carpool.hub.link.SiteGateway.Transfer;
 import dev.carpool.hub.link.TransferDeclinedException;
-import dev.carpool.hub.store.AggregateRevision.Description;
-import dev.carpool.hub.store.AggregateRevision.ReferenceVersion;
+import dev.carpool.hub.store.BlockingTasks;
+import dev.carpool.hub.store.Materializer;
+import dev.carpool.hub.store.ReadContext;
+import dev.carpool.hub.store.SiteState;
+import dev.carpool.hub.store.SiteStore;
 import dev.carpool.storage.EvaluationErrors;
 import dev.carpool.storage.segment.ColumnBatches;
 import dev.carpool.storage.segment.Segment;
@@ -38,19 +47,28 @@ final class AggregateUpdater {
     final DefinitionInputs inputs;
     final ReferenceVersion referenceVersion;
 
-    private final StoreServices services;
+    private final Catalog catalog;
+    private final SiteGateway gateway;
+    private final WorkerPool workers;
+    private final FragmentEvaluator evaluator;
     private final AggregateDefinition definition;
     private final ReadContext context;
     private final @Nullable ReferenceSnapshot references;
 
     /** {@code references} is null only if the definition reads no reference table. */
     AggregateUpdater(
-            StoreServices services,
+            Catalog catalog,
+            SiteGateway gateway,
+            WorkerPool workers,
+            FragmentEvaluator evaluator,
             AggregateDefinition definition,
             DefinitionInputs inputs,
             ReadContext context,
             @Nullable ReferenceSnapshot references) {
-        this.services = services;
+        this.catalog = catalog;
+        this.gateway = gateway;
+        this.workers = workers;
+        this.evaluator = evaluator;
         this.definition = definition;
         this.inputs = inputs;
         this.context = context;
@@ -69,7 +87,7 @@ final class AggregateUpdater {
             Supplier<Materializer.Miss> createMiss) {
         Metrics.counter("carpool.store.updates", "route", update.strategy.getMetricLabel())
                 .increment();
-        var _ = StoreServices.startTask(() -> update.strategy instanceof RefreshStrategy.Replay replay
+        var _ = BlockingTasks.startTask(() -> update.strategy instanceof RefreshStrategy.Replay replay
                         ? Optional.of(replayLog(site.siteId, update, replay))
                         : transferAggregateRows(site, state, update, createMiss.get()))
                 .whenComplete((revision, error) -> {
@@ -96,22 +114,19 @@ final class AggregateUpdater {
                 revisions.stream().map(revision -> revision.base).toList(),
                 changes.isEmpty()
                         ? null
-                        : changes.size() == 1
-                                ? changes.getFirst()
-                                : services.workers().call(0, () -> mergeAggregateRows(changes)),
+                        : changes.size() == 1 ? changes.getFirst() : workers.call(0, () -> mergeAggregateRows(changes)),
                 dates);
     }
 
     private AggregateRevision replayLog(int siteId, AggregateUpdate update, RefreshStrategy.Replay strategy) {
-        TableSchema table = services.catalog().getTable(Objects.requireNonNull(inputs.table()));
-        return services.workers().call(0, () -> {
+        TableSchema table = catalog.getTable(Objects.requireNonNull(inputs.table()));
+        return workers.call(0, () -> {
             Segment rows =
                     strategy.table().getDifference(table, strategy.source().getVersion(), update.version);
             return applyPatch(
                     update,
                     strategy.source(),
-                    services.evaluator()
-                            .aggregateChanges(definition, siteId, rows, strategy.changedDates(), references));
+                    evaluator.aggregateChanges(definition, siteId, rows, strategy.changedDates(), references));
         });
     }
 
@@ -154,15 +169,14 @@ final class AggregateUpdater {
             AggregateUpdate update,
             RefreshStrategy.@Nullable Diff diff,
             Materializer.Miss miss) {
-        Transfer transfer = update.readers.awaitRequest(services.gateway()
-                .fetch(
-                        site.siteId,
-                        definition,
-                        diff == null ? update.dates : diff.changedDates(),
-                        diff == null ? 0 : diff.source().getVersion(),
-                        update.version,
-                        context.getQueryIds(site.siteId),
-                        miss::shouldDownload));
+        Transfer transfer = update.readers.awaitRequest(gateway.fetch(
+                site.siteId,
+                definition,
+                diff == null ? update.dates : diff.changedDates(),
+                diff == null ? 0 : diff.source().getVersion(),
+                update.version,
+                context.getQueryIds(site.siteId),
+                miss::shouldDownload));
         long byteCount = ChunkCodec.getByteCount(transfer.chunks());
         context.recordTransfer(site.siteId, byteCount, diff == null);
         miss.recordTransfer(byteCount);
@@ -171,7 +185,7 @@ final class AggregateUpdater {
             return Optional.empty();
         }
         // Many reads can wait for one transfer, so its decoding goes ahead of scans of the same size.
-        return Optional.of(services.workers().call(ChunkCodec.getRowCount(transfer.chunks()) / 16, () -> {
+        return Optional.of(workers.call(ChunkCodec.getRowCount(transfer.chunks()) / 16, () -> {
             if (diff != null) {
                 return applyPatch(update, diff.source(), ChunkCodec.decodeAll(transfer.chunks()));
             }
@@ -201,7 +215,7 @@ final class AggregateUpdater {
     }
 
     private Segment mergeAggregateRows(List<Segment> segments) {
-        return createSegment(services.evaluator().mergeAggregateRows(definition, segments));
+        return createSegment(evaluator.mergeAggregateRows(definition, segments));
     }
 
     private Segment createSegment(List<ColumnBatch> aggregateRows) {

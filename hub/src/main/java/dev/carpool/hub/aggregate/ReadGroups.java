@@ -1,12 +1,14 @@
-package dev.carpool.hub.store;
+package dev.carpool.hub.aggregate;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Scheduler;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.Slice;
-import dev.carpool.hub.store.AggregateRevision.Pin;
-import dev.carpool.hub.store.AggregateStore.SharedAggregateDemand;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.hub.aggregate.AggregateRevision.Pin;
+import dev.carpool.hub.aggregate.ShardReader.SharedAggregateDemand;
+import dev.carpool.hub.store.StoreClock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,28 +22,31 @@ import java.util.concurrent.ConcurrentHashMap;
  * Finds the groups of aggregates that one query reads, in one window or in several stages, and pins their aggregate rows at the
  * query's version. A group's id is a hash, since a collision only releases a pin early. It is thread-safe.
  */
-final class ReadGroups {
+public final class ReadGroups {
     /** How long after its previous stage a query's next one joins its group. */
     private static final Duration STAGE_TIMEOUT = Duration.ofSeconds(30);
 
-    private final StoreServices services;
+    private final Catalog catalog;
+    private final StoreClock clock;
     private final Cache<QueryVersion, Map<Integer, SharedAggregateReads>> sharedAggregatesByQuery;
 
     private record QueryVersion(long queryId, long version) {}
 
     private record Group(int id, Set<SharedAggregateReads> members) {}
 
-    ReadGroups(StoreServices services) {
-        this.services = services;
+    public ReadGroups(Catalog catalog, StoreClock clock) {
+        this.catalog = catalog;
+        this.clock = clock;
         sharedAggregatesByQuery = Caffeine.newBuilder()
-                .ticker(services::getNanos)
+                .ticker(clock::getNanos)
                 .scheduler(Scheduler.systemScheduler())
                 .expireAfterAccess(STAGE_TIMEOUT)
                 .build();
     }
 
     /** Returns the recorder of each shared aggregate's reads. A repeated attempt's shared aggregate replaces the earlier one. */
-    synchronized List<SharedAggregateReads> addSharedAggregates(List<SharedAggregateDemand> demands, long version) {
+    public synchronized List<SharedAggregateReads> addSharedAggregates(
+            List<SharedAggregateDemand> demands, long version) {
         List<SharedAggregateReads> added = new ArrayList<>();
         Map<Long, Map<Integer, SharedAggregateReads>> sharedAggregatesByQueryId = new HashMap<>();
         for (SharedAggregateDemand demand : demands) {
@@ -77,7 +82,7 @@ final class ReadGroups {
     private int computeAggregateId(Slice slice) {
         boolean hasDateKey = slice.definition()
                 .source()
-                .findDateColumn(services.catalog())
+                .findDateColumn(catalog)
                 .filter(slice.definition().keys()::contains)
                 .isPresent();
         return List.of(slice.definition(), hasDateKey ? IntRanges.ALL : slice.dates())
@@ -85,7 +90,7 @@ final class ReadGroups {
     }
 
     /** The retained aggregate rows that were read for one shared aggregate at one version. It is thread-safe. */
-    static final class SharedAggregateReads {
+    public static final class SharedAggregateReads {
         private final int aggregateId;
         private final long version;
         private final IntRanges sites;
@@ -115,13 +120,11 @@ final class ReadGroups {
             for (AggregateRevision revision : revisions) {
                 boolean isWhole = revision.getVersion() == version && revision.description.pin() == null;
                 added.put(
-                        new Read(aggregates, revision),
-                        revision.description.dates().intersect(isWhole ? IntRanges.ALL : dates));
+                        new Read(aggregates, revision), revision.getDates().intersect(isWhole ? IntRanges.ALL : dates));
             }
             if (revisions.size() > 1) {
-                List<IntRanges> partitionDates = revisions.stream()
-                        .map(revision -> revision.description.dates())
-                        .toList();
+                List<IntRanges> partitionDates =
+                        revisions.stream().map(revision -> revision.getDates()).toList();
                 pinReads(added, Set.of(partitionDates.hashCode()));
             }
             Map<Read, IntRanges> before = readsBySite.get(siteId);

@@ -1,8 +1,9 @@
-package dev.carpool.hub.store;
+package dev.carpool.hub.aggregate;
 
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.Catalog;
-import dev.carpool.hub.store.AggregateRevision.ReferenceVersion;
+import dev.carpool.hub.aggregate.AggregateRevision.ReferenceVersion;
+import dev.carpool.hub.store.SiteState;
 import dev.carpool.hub.store.table.ChangedDates;
 import dev.carpool.hub.store.table.TableReplica;
 import java.util.Comparator;
@@ -13,7 +14,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /** The cheapest way to a partition's aggregate rows at a version. */
-sealed interface RefreshStrategy {
+public sealed interface RefreshStrategy {
     /** Returns the strategy's name in the metrics. */
     default String getMetricLabel() {
         return this instanceof UpToDate ? "Held" : getClass().getSimpleName();
@@ -31,18 +32,18 @@ sealed interface RefreshStrategy {
     /** All aggregate rows from the site. */
     record Fetch() implements RefreshStrategy {}
 
-    /** Returns whether the route needs the site. */
+    /** Returns whether the strategy needs the site. */
     default boolean isRemote() {
         return this instanceof Diff || this instanceof Fetch;
     }
 
-    /** Returns whether the route computes its aggregate rows from those of a revision. */
+    /** Returns whether the strategy computes its aggregate rows from those of a revision. */
     default boolean startsFrom(AggregateRevision revision) {
         return (this instanceof Replay replay && replay.source.equals(revision))
                 || (this instanceof Diff diff && diff.source.equals(revision));
     }
 
-    /** Chooses the routes to readDates at a version. */
+    /** Chooses the strategies for readDates at a version. */
     record Finder(
             Catalog catalog,
             SiteState state,

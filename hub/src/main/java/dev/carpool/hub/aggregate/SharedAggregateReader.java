@@ -1,4 +1,4 @@
-package dev.carpool.hub.store;
+package dev.carpool.hub.aggregate;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
@@ -6,19 +6,27 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.ColumnDemand;
 import dev.carpool.core.aggregate.Slice;
+import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.query.WindowPlan.FragmentPlan;
 import dev.carpool.core.query.WindowPlan.SharedAggregate;
+import dev.carpool.hub.aggregate.ReadGroups.SharedAggregateReads;
+import dev.carpool.hub.aggregate.ShardReader.FragmentAggregateRows;
+import dev.carpool.hub.aggregate.ShardReader.SharedAggregateDemand;
+import dev.carpool.hub.aggregate.SiteReader.SiteInput;
 import dev.carpool.hub.compute.FragmentEvaluator;
 import dev.carpool.hub.compute.FragmentEvaluator.AggregateRowInput;
 import dev.carpool.hub.compute.FragmentEvaluator.RowInput;
 import dev.carpool.hub.link.Freshness;
+import dev.carpool.hub.link.ReferenceStore;
 import dev.carpool.hub.link.ReferenceStore.ReferenceSnapshot;
+import dev.carpool.hub.link.SiteGateway;
 import dev.carpool.hub.link.SitesUnavailableException;
-import dev.carpool.hub.store.AggregateStore.FragmentAggregateRows;
-import dev.carpool.hub.store.AggregateStore.SharedAggregateDemand;
-import dev.carpool.hub.store.ReadGroups.SharedAggregateReads;
-import dev.carpool.hub.store.SiteReader.SiteInput;
+import dev.carpool.hub.store.BlockingTasks;
+import dev.carpool.hub.store.Materializer;
+import dev.carpool.hub.store.ReadContext;
+import dev.carpool.hub.store.SiteRegistry;
+import dev.carpool.hub.store.SiteStore;
 import dev.carpool.storage.EvaluationErrors;
 import dev.carpool.transport.codec.ChunkCodec;
 import io.micrometer.core.instrument.Metrics;
@@ -36,13 +44,17 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Reads the fragments of one shared aggregate at one version. Each read waits only for its own sites and dates. */
-final class SharedAggregateReader implements AggregateStore.SharedAggregateLease {
+final class SharedAggregateReader implements ShardReader.SharedAggregateLease {
     private static final Logger LOG = LoggerFactory.getLogger(SharedAggregateReader.class);
 
-    /** Each attempt drops the damaged segments that it meets, which may not be all of them. */
+    /** The most retries after DATA_CORRUPTED. Each attempt drops only the damaged segments that it has read. */
     private static final int MAX_CORRUPTION_RETRIES = 3;
 
-    private final StoreServices services;
+    private final ReaderFactory readerFactory;
+    private final Catalog catalog;
+    private final SiteGateway gateway;
+    private final ReferenceStore referenceStore;
+    private final FragmentEvaluator evaluator;
     private final SiteRegistry sites;
     private final AggregateDefinition sharedAggregate;
     private final Slice sharedAggregateSlice;
@@ -54,7 +66,11 @@ final class SharedAggregateReader implements AggregateStore.SharedAggregateLease
     private final IntRanges deferredSites;
 
     SharedAggregateReader(
-            StoreServices services,
+            ReaderFactory readerFactory,
+            Catalog catalog,
+            SiteGateway gateway,
+            ReferenceStore referenceStore,
+            FragmentEvaluator evaluator,
             SiteRegistry sites,
             SharedAggregateDemand demand,
             long version,
@@ -62,12 +78,16 @@ final class SharedAggregateReader implements AggregateStore.SharedAggregateLease
             IntRanges deferredSites) {
         this.sharedAggregateReads = sharedAggregateReads;
         this.deferredSites = deferredSites;
-        this.services = services;
+        this.readerFactory = readerFactory;
+        this.catalog = catalog;
+        this.gateway = gateway;
+        this.referenceStore = referenceStore;
+        this.evaluator = evaluator;
         this.sites = sites;
         this.sharedAggregateSlice = demand.sharedAggregate().slice();
         this.sharedAggregate = sharedAggregateSlice.definition();
         this.context = new ReadContext(version, demand.queryIdsBySite());
-        this.siteReader = new SiteReader(services, demand, context, sharedAggregateReads, true);
+        this.siteReader = readerFactory.createSiteReader(demand, context, sharedAggregateReads, true);
     }
 
     @Override
@@ -76,7 +96,7 @@ final class SharedAggregateReader implements AggregateStore.SharedAggregateLease
             return CompletableFuture.failedFuture(
                     new SitesUnavailableException(fragment.slice().sites().intersect(deferredSites), 0));
         }
-        return StoreServices.startTask(() -> {
+        return BlockingTasks.startTask(() -> {
             for (int attempt = 0; ; attempt++) {
                 try {
                     return readWithFallback(fragment);
@@ -133,8 +153,7 @@ final class SharedAggregateReader implements AggregateStore.SharedAggregateLease
             return readAggregateRows(
                     fragment,
                     slice.definition(),
-                    new SiteReader(
-                            services,
+                    readerFactory.createSiteReader(
                             new SharedAggregateDemand(ownSharedAggregate, List.of(slice)),
                             context,
                             sharedAggregateReads,
@@ -147,7 +166,7 @@ final class SharedAggregateReader implements AggregateStore.SharedAggregateLease
         return error.getCode() == ErrorCode.UNDEFINED_COLUMN
                 ? readsOtherColumn(slice, _ -> true)
                 : error instanceof SitesUnavailableException unavailable
-                        && services.gateway().getConnectedSites().containsAll(unavailable.getSites())
+                        && gateway.getConnectedSites().containsAll(unavailable.getSites())
                         && readsOtherColumn(slice, column -> column.addedVersion() > 0);
     }
 
@@ -159,7 +178,7 @@ final class SharedAggregateReader implements AggregateStore.SharedAggregateLease
                         .filter(name -> !ownColumns
                                 .getOrDefault(entry.getKey(), Set.of())
                                 .contains(name))
-                        .map(services.catalog().getTable(entry.getKey())::getColumn)
+                        .map(catalog.getTable(entry.getKey())::getColumn)
                         .anyMatch(filter));
     }
 
@@ -167,10 +186,10 @@ final class SharedAggregateReader implements AggregateStore.SharedAggregateLease
             FragmentPlan fragment, AggregateDefinition readSharedAggregate, SiteReader reader) {
         Slice slice = fragment.slice();
         CompletableFuture<ReferenceSnapshot> referenceRequest = slice.definition().getReadColumns().keySet().stream()
-                        .anyMatch(table -> services.catalog().getTable(table).isReference())
-                ? services.references().open(context.version())
+                        .anyMatch(table -> catalog.getTable(table).isReference())
+                ? referenceStore.open(context.version())
                 : null;
-        IntRanges connectedSites = services.gateway().getConnectedSites();
+        IntRanges connectedSites = gateway.getConnectedSites();
         List<SiteInput> inputs = readSites(reader, slice, connectedSites);
         ReferenceSnapshot references = referenceRequest == null ? null : context.await(referenceRequest);
         if (references != null) {
@@ -180,11 +199,9 @@ final class SharedAggregateReader implements AggregateStore.SharedAggregateLease
                 inputs.stream().flatMap(input -> input.rows().stream()).toList();
         List<AggregateRowInput> aggregateRows =
                 inputs.stream().flatMap(input -> input.aggregateRows().stream()).toList();
-        List<byte[]> chunks = services.evaluator()
-                .evaluate(
-                        new FragmentEvaluator.Request(
-                                slice.definition(), rows, readSharedAggregate, aggregateRows, references),
-                        context::isClosed);
+        List<byte[]> chunks = evaluator.evaluate(
+                new FragmentEvaluator.Request(slice.definition(), rows, readSharedAggregate, aggregateRows, references),
+                context::isClosed);
         String source = inputs.stream().anyMatch(SiteInput::neededSite)
                 ? "site"
                 : aggregateRows.isEmpty() ? "columns" : "aggregate";
@@ -202,7 +219,7 @@ final class SharedAggregateReader implements AggregateStore.SharedAggregateLease
     }
 
     private List<SiteInput> readSites(SiteReader reader, Slice slice, IntRanges connectedSites) {
-        ColumnDemand demand = ColumnDemand.of(slice.definition(), services.catalog());
+        ColumnDemand demand = ColumnDemand.of(slice.definition(), catalog);
         Map<Integer, CompletableFuture<SiteInput>> requests = new LinkedHashMap<>();
         slice.sites().stream()
                 .forEach(siteId -> requests.put(

@@ -1,4 +1,4 @@
-package dev.carpool.hub.store;
+package dev.carpool.hub.aggregate;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.carpool.core.CarpoolException;
@@ -7,15 +7,27 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.ColumnDemand;
 import dev.carpool.core.aggregate.ColumnDemand.TableDemand;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.hub.aggregate.ReadGroups.SharedAggregateReads;
+import dev.carpool.hub.aggregate.ShardReader.SharedAggregateDemand;
+import dev.carpool.hub.aggregate.SiteAggregates.AggregateRowRequest;
+import dev.carpool.hub.compute.FragmentEvaluator;
 import dev.carpool.hub.compute.FragmentEvaluator.AggregateRowInput;
 import dev.carpool.hub.compute.FragmentEvaluator.RowInput;
 import dev.carpool.hub.compute.SiteRows;
+import dev.carpool.hub.compute.WorkerPool;
 import dev.carpool.hub.link.Freshness;
+import dev.carpool.hub.link.ReferenceStore;
 import dev.carpool.hub.link.ReferenceStore.ReferenceSnapshot;
-import dev.carpool.hub.store.AggregateStore.SharedAggregateDemand;
+import dev.carpool.hub.link.SiteGateway;
+import dev.carpool.hub.store.BlockingTasks;
+import dev.carpool.hub.store.Materializer;
 import dev.carpool.hub.store.Materializer.ColumnRange;
-import dev.carpool.hub.store.ReadGroups.SharedAggregateReads;
-import dev.carpool.hub.store.SiteAggregates.AggregateRowRequest;
+import dev.carpool.hub.store.ReadContext;
+import dev.carpool.hub.store.RetainedSite;
+import dev.carpool.hub.store.SiteState;
+import dev.carpool.hub.store.SiteStore;
+import dev.carpool.hub.store.StoreClock;
 import dev.carpool.hub.store.table.TableReplica;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -37,7 +49,12 @@ final class SiteReader {
     /** A read plans again after each transfer of columns. Past this many attempts, it takes only aggregates. */
     private static final int MAX_MATERIALIZING_ATTEMPTS = 16;
 
-    private final StoreServices services;
+    private final Catalog catalog;
+    private final SiteGateway gateway;
+    private final ReferenceStore referenceStore;
+    private final WorkerPool workers;
+    private final FragmentEvaluator evaluator;
+    private final StoreClock clock;
     private final SharedAggregateDemand sharedAggregate;
     private final AggregateDefinition definition;
     private final ReadContext context;
@@ -63,18 +80,28 @@ final class SiteReader {
     private record FragmentDemand(ColumnDemand demand, IntRanges sites, IntRanges dates) {}
 
     /**
-     * Unless {@code sharesAggregateRows}, it neither reads nor retains the aggregates of other readers, whose dates may
+     * Unless {@code retainsAggregateRows}, it neither reads nor retains the aggregates of other readers, whose dates may
      * be wider.
      */
     SiteReader(
-            StoreServices services,
+            Catalog catalog,
+            SiteGateway gateway,
+            ReferenceStore referenceStore,
+            WorkerPool workers,
+            FragmentEvaluator evaluator,
+            StoreClock clock,
             SharedAggregateDemand sharedAggregate,
             ReadContext context,
             SharedAggregateReads sharedAggregateReads,
-            boolean sharesAggregateRows) {
+            boolean retainsAggregateRows) {
         this.sharedAggregateReads = sharedAggregateReads;
-        this.retainsAggregateRows = sharesAggregateRows && services.settings().isRetaining();
-        this.services = services;
+        this.retainsAggregateRows = retainsAggregateRows;
+        this.catalog = catalog;
+        this.gateway = gateway;
+        this.referenceStore = referenceStore;
+        this.workers = workers;
+        this.evaluator = evaluator;
+        this.clock = clock;
         this.sharedAggregate = sharedAggregate;
         this.definition = sharedAggregate.sharedAggregate().slice().definition();
         this.context = context;
@@ -83,7 +110,7 @@ final class SiteReader {
     /** A site whose columns have reached the version is read at once, without a thread or a request. */
     CompletableFuture<SiteInput> readSite(
             RetainedSite site, ColumnDemand demand, IntRanges dates, boolean isConnected) {
-        site.store().observeIncarnation(services.gateway().getIncarnation(site.store().siteId));
+        site.store().observeIncarnation(gateway.getIncarnation(site.store().siteId));
         site.store().recordRead(context.version());
         demand.tables().forEach(table -> site.store().getSubscriptions().recordRead(table.table()));
         SiteState state = site.store().getState();
@@ -95,7 +122,7 @@ final class SiteReader {
             return CompletableFuture.completedFuture(new SiteInput(
                     readRows(site.store().siteId, state, demand, dates), Optional.empty(), freshness.get(), false));
         }
-        return StoreServices.startTask(() -> {
+        return BlockingTasks.startTask(() -> {
             for (int attempt = 0; ; attempt++) {
                 Optional<SiteInput> input = tryRead(site, demand, dates, attempt);
                 if (input.isPresent()) {
@@ -133,12 +160,7 @@ final class SiteReader {
                 .isReadableOffline(
                         new AggregateRowRequest(definition, updater.inputs.dateKey() != null, missingDates, dates),
                         new RefreshStrategy.Finder(
-                                services.catalog(),
-                                state,
-                                updater.inputs,
-                                missingDates,
-                                version,
-                                updater.referenceVersion));
+                                catalog, state, updater.inputs, missingDates, version, updater.referenceVersion));
     }
 
     /** Returns nothing if the site's state has changed so that the read must be planned again. */
@@ -171,13 +193,8 @@ final class SiteReader {
                 () -> widenRequest(request, state, fragments),
                 context.version(),
                 new RefreshStrategy.Finder(
-                        services.catalog(),
-                        state,
-                        inputs,
-                        missingDates,
-                        context.version(),
-                        access.updater().referenceVersion),
-                services.getNanos());
+                        catalog, state, inputs, missingDates, context.version(), access.updater().referenceVersion),
+                clock.getNanos());
         for (AggregateUpdate update : updates) {
             if (update.addReader(context.version())) {
                 access.updater()
@@ -208,7 +225,7 @@ final class SiteReader {
     private SiteState confirmVersion(SiteStore site) {
         SiteState state = site.getState();
         boolean isReached = state.findFreshness(context.version(), false).isPresent();
-        if (isReached && !services.gateway().getConnectedSites().contains(site.siteId)) {
+        if (isReached && !gateway.getConnectedSites().contains(site.siteId)) {
             return state;
         }
         try {
@@ -229,7 +246,7 @@ final class SiteReader {
             IntRanges laterDates =
                     replica.getHeldDates(Set.of()).subtract(replica.getReadableDates(Set.of(), context.version()));
             if (laterDates.intersects(table.selectDates(dates))
-                    && services.gateway().getConnectedSites().contains(site.siteId)) {
+                    && gateway.getConnectedSites().contains(site.siteId)) {
                 try {
                     state = site.extendLog(
                             table.table(),
@@ -316,31 +333,30 @@ final class SiteReader {
                     table.table(),
                     state.getTable(table.table())
                             .readRows(
-                                    services.catalog().getTable(table.table()),
+                                    catalog.getTable(table.table()),
                                     table.selectDates(dates),
                                     context.version(),
-                                    services.getNanos()));
+                                    clock.getNanos()));
         }
         return Optional.of(new RowInput(siteId, tables));
     }
 
     private synchronized CompletableFuture<SharedAggregateAccess> openSharedAggregate() {
         if (sharedAggregateAccess == null) {
-            sharedAggregateAccess = StoreServices.startTask(this::createSharedAggregateAccess);
+            sharedAggregateAccess = BlockingTasks.startTask(this::createSharedAggregateAccess);
         }
         return sharedAggregateAccess;
     }
 
     private SharedAggregateAccess createSharedAggregateAccess() {
-        DefinitionInputs inputs = DefinitionInputs.of(definition, services.catalog());
-        ReferenceSnapshot references = inputs.referenceColumns().isEmpty()
-                ? null
-                : context.await(services.references().open(context.version()));
+        DefinitionInputs inputs = DefinitionInputs.of(definition, catalog);
+        ReferenceSnapshot references =
+                inputs.referenceColumns().isEmpty() ? null : context.await(referenceStore.open(context.version()));
         return new SharedAggregateAccess(
-                new AggregateUpdater(services, definition, inputs, context, references),
+                new AggregateUpdater(catalog, gateway, workers, evaluator, definition, inputs, context, references),
                 sharedAggregate.fragments().stream()
                         .map(slice -> new FragmentDemand(
-                                ColumnDemand.of(slice.definition(), services.catalog()), slice.sites(), slice.dates()))
+                                ColumnDemand.of(slice.definition(), catalog), slice.sites(), slice.dates()))
                         .distinct()
                         .toList());
     }

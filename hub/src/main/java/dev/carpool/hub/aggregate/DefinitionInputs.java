@@ -1,4 +1,4 @@
-package dev.carpool.hub.store;
+package dev.carpool.hub.aggregate;
 
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.AggregateRows;

@@ -1,8 +1,7 @@
-package dev.carpool.hub.store.disk;
+package dev.carpool.storage.segment;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.carpool.core.DurableFiles;
-import dev.carpool.storage.segment.Segment;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,13 +21,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The files of one site at a hub: immutable segment files, and a manifest that names the segments in use.
+ * A {@link SegmentStore} in a directory: immutable segment files, and a manifest that names the segments in use.
  *
  * <p>A commit syncs the new segments, replaces the manifest by a rename, and only then deletes unused files. A crash
  * therefore leaves the old state or the new one. Segment ids are random, so a file that is older or newer than the
  * manifest is ignored, and a segment that the manifest names is either the right one or missing.
  */
-public final class SegmentDirectory {
+public final class SegmentDirectory implements SegmentStore {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentDirectory.class);
     private static final String MANIFEST_NAME = "manifest";
     private static final String FILE_SUFFIX = ".segments";
@@ -41,16 +40,13 @@ public final class SegmentDirectory {
     @GuardedBy("this")
     private final Map<Long, StoredFile> filesBySegmentId = new HashMap<>();
 
-    /** The last committed manifest, and the readable segments by id. */
-    public record Content(Segment manifest, Map<Long, Segment> segments) {}
-
     private record StoredFile(Path path, long byteCount) {}
 
     public SegmentDirectory(Path directory) {
         this.directory = directory;
     }
 
-    /** Skips damaged files, whose content can be transferred again. The next commit deletes them. */
+    @Override
     public synchronized Optional<Content> loadContent() throws IOException {
         Segment manifest = null;
         Map<Long, Segment> segments = new HashMap<>();
@@ -70,7 +66,7 @@ public final class SegmentDirectory {
         return Optional.ofNullable(manifest).map(found -> new Content(found, segments));
     }
 
-    /** Writes the segments that have no file yet. They stay only if the next commit names them. */
+    @Override
     public synchronized void writeSegments(Collection<Segment> segments) throws IOException {
         Files.createDirectories(directory);
         List<Segment> smallSegments = new ArrayList<>();
@@ -89,7 +85,7 @@ public final class SegmentDirectory {
         }
     }
 
-    /** Makes a manifest and its segments durable. Returns the size of the files that it then deleted. */
+    @Override
     public synchronized long commitManifest(Segment manifest, Set<Segment> segments) throws IOException {
         filesBySegmentId
                 .keySet()
@@ -118,7 +114,7 @@ public final class SegmentDirectory {
         return deleteFiles(path -> !path.equals(manifestPath) && !usedPaths.contains(path));
     }
 
-    /** Frees space without writing: deletes the files that have none of some segments. Returns their size. */
+    @Override
     public synchronized long deleteOtherFiles(Set<Segment> segments) throws IOException {
         filesBySegmentId
                 .keySet()
@@ -126,10 +122,6 @@ public final class SegmentDirectory {
         Set<Path> usedPaths =
                 filesBySegmentId.values().stream().map(StoredFile::path).collect(Collectors.toSet());
         return deleteFiles(path -> !path.endsWith(MANIFEST_NAME) && !usedPaths.contains(path));
-    }
-
-    public static long sumBytes(Stream<Segment> segments) {
-        return segments.mapToLong(segment -> segment.getBytes().byteSize()).sum();
     }
 
     private long deleteFiles(Predicate<Path> isUnused) throws IOException {
@@ -152,7 +144,7 @@ public final class SegmentDirectory {
 
     @GuardedBy("this")
     private void registerFile(Path path, List<Segment> segments) {
-        StoredFile file = new StoredFile(path, sumBytes(segments.stream()));
+        StoredFile file = new StoredFile(path, SegmentStore.sumBytes(segments.stream()));
         for (Segment segment : segments) {
             filesBySegmentId.put(segment.getId(), file);
         }

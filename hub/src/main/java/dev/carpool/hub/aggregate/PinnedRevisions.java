@@ -1,7 +1,7 @@
-package dev.carpool.hub.store;
+package dev.carpool.hub.aggregate;
 
 import dev.carpool.core.IntRanges;
-import dev.carpool.hub.store.AggregateRevision.Pin;
+import dev.carpool.hub.aggregate.AggregateRevision.Pin;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;

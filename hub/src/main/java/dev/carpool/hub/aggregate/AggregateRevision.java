@@ -1,10 +1,10 @@
-package dev.carpool.hub.store;
+package dev.carpool.hub.aggregate;
 
 import com.github.benmanes.caffeine.cache.Interner;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
-import dev.carpool.hub.store.disk.JsonSegments;
+import dev.carpool.storage.segment.JsonSegments;
 import dev.carpool.storage.segment.Segment;
 import java.util.Objects;
 import java.util.Set;
@@ -12,12 +12,12 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The aggregate rows of one definition at one site, on some dates and at one version. It is immutable. */
-final class AggregateRevision {
-    /** Each site's revision is decoded by itself from the disk or from another hub, and they share one definition. */
+public final class AggregateRevision implements MaterializedAggregate {
+    /** Interns the definitions, since each site's revision is decoded separately from the disk or another hub. */
     private static final Interner<AggregateDefinition> DEFINITIONS = Interner.newWeakInterner();
 
-    final Description description;
-    final Segment base;
+    public final Description description;
+    public final Segment base;
 
     /** Signed aggregate rows to add to the base. Only an additive definition has them. */
     final @Nullable Segment changes;
@@ -31,14 +31,14 @@ final class AggregateRevision {
      * @param servedDates the dates of the reads that the aggregate rows were fetched for, of which columns supplied the others
      * @param pin null unless the revision is one of {@link PinnedRevisions}
      */
-    record Description(
+    public record Description(
             AggregateDefinition definition,
             IntRanges dates,
             IntRanges servedDates,
             long version,
             ReferenceVersion references,
             @Nullable Pin pin) {
-        Description {
+        public Description {
             definition = internDefinition(definition);
         }
     }
@@ -47,17 +47,17 @@ final class AggregateRevision {
     record Pin(IntRanges dates, Set<Integer> groupIds) {}
 
     /** Site 0's incarnation, and the last version that changed a reference column of a definition. */
-    record ReferenceVersion(long incarnation, long lastChangeVersion) {
-        static final ReferenceVersion NONE = new ReferenceVersion(0, 0);
+    public record ReferenceVersion(long incarnation, long lastChangeVersion) {
+        public static final ReferenceVersion NONE = new ReferenceVersion(0, 0);
     }
 
-    AggregateRevision(Description description, Segment base, @Nullable Segment changes) {
+    public AggregateRevision(Description description, Segment base, @Nullable Segment changes) {
         this.description = description;
         this.base = base;
         this.changes = changes;
     }
 
-    AggregateRevision(Segment storedDescription, Segment base, @Nullable Segment changes) {
+    public AggregateRevision(Segment storedDescription, Segment base, @Nullable Segment changes) {
         this(JsonSegments.decodeValue(storedDescription, Description.class), base, changes);
         this.storedDescription = storedDescription;
     }
@@ -66,7 +66,18 @@ final class AggregateRevision {
         return DEFINITIONS.intern(definition);
     }
 
-    long getVersion() {
+    @Override
+    public AggregateDefinition getDefinition() {
+        return description.definition();
+    }
+
+    @Override
+    public IntRanges getDates() {
+        return description.dates();
+    }
+
+    @Override
+    public long getVersion() {
         return description.version();
     }
 
@@ -98,7 +109,8 @@ final class AggregateRevision {
     }
 
     /** Returns the description, the base, and any changes. */
-    Stream<Segment> streamSegments() {
+    @Override
+    public Stream<Segment> streamSegments() {
         return Stream.concat(Stream.of(getStoredDescription(), base), Stream.ofNullable(changes));
     }
 }

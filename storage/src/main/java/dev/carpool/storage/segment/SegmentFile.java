@@ -1,8 +1,7 @@
-package dev.carpool.hub.store.disk;
+package dev.carpool.storage.segment;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
-import dev.carpool.storage.segment.Segment;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;

@@ -1,0 +1,52 @@
+package dev.carpool.hub.aggregate;
+
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.hub.aggregate.ReadGroups.SharedAggregateReads;
+import dev.carpool.hub.aggregate.ShardReader.SharedAggregateDemand;
+import dev.carpool.hub.compute.FragmentEvaluator;
+import dev.carpool.hub.compute.WorkerPool;
+import dev.carpool.hub.link.ReferenceStore;
+import dev.carpool.hub.link.SiteGateway;
+import dev.carpool.hub.store.ReadContext;
+import dev.carpool.hub.store.SiteRegistry;
+import dev.carpool.hub.store.StoreClock;
+
+/** Creates the readers of each lease. Unless isRetaining, their aggregate rows are dropped with the lease. */
+public record ReaderFactory(
+        Catalog catalog,
+        SiteGateway gateway,
+        ReferenceStore referenceStore,
+        WorkerPool workers,
+        FragmentEvaluator evaluator,
+        StoreClock clock,
+        boolean isRetaining) {
+    /** Creates a lease at version, for which deferredSites count as unavailable. */
+    public ShardReader.SharedAggregateLease createLease(
+            SiteRegistry sites,
+            SharedAggregateDemand demand,
+            long version,
+            SharedAggregateReads reads,
+            IntRanges deferredSites) {
+        return new SharedAggregateReader(
+                this, catalog, gateway, referenceStore, evaluator, sites, demand, version, reads, deferredSites);
+    }
+
+    SiteReader createSiteReader(
+            SharedAggregateDemand demand,
+            ReadContext context,
+            SharedAggregateReads reads,
+            boolean sharesAggregateRows) {
+        return new SiteReader(
+                catalog,
+                gateway,
+                referenceStore,
+                workers,
+                evaluator,
+                clock,
+                demand,
+                context,
+                reads,
+                sharesAggregateRows && isRetaining);
+    }
+}

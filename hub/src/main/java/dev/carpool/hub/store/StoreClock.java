@@ -1,0 +1,16 @@
+package dev.carpool.hub.store;
+
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.function.LongSupplier;
+
+/** The clocks of a hub's store. Only wallClock is comparable across restarts. */
+public record StoreClock(LongSupplier monotonicClock, InstantSource wallClock) {
+    public long getNanos() {
+        return monotonicClock.getAsLong();
+    }
+
+    boolean hasElapsed(long startNanos, Duration duration) {
+        return getNanos() - startNanos >= duration.toNanos();
+    }
+}
