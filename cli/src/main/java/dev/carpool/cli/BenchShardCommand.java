@@ -212,12 +212,11 @@ final class BenchShardCommand implements Callable<Integer> {
 
     /** Returns the chain's directory in the cache, after generating what it lacks. */
     private Path generateData(ChainSpec chain) throws IOException, InterruptedException {
-        String name = "%dx%dx%d-%s-%08x"
+        String name = "%dx%dx%d-%08x"
                 .formatted(
                         chain.storeCount(),
                         chain.dayCount(),
                         chain.linesPerDay(),
-                        chain.endDate(),
                         Json.toText(chain).hashCode());
         Path dataDirectory = directory.toAbsolutePath().resolve("data", name, "chain");
         reportProgress("Generating missing data in " + dataDirectory);

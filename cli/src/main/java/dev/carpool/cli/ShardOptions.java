@@ -6,8 +6,6 @@ import dev.carpool.bench.shard.Phase;
 import dev.carpool.bench.shard.ScheduleSpec;
 import dev.carpool.bench.workload.QueryTemplate;
 import dev.carpool.bench.workload.WorkloadSpec;
-import java.time.LocalDate;
-import java.time.ZoneOffset;
 import java.util.EnumSet;
 import java.util.Objects;
 import java.util.Set;
@@ -40,12 +38,6 @@ final class ShardOptions {
     @Option(names = "--products", paramLabel = "N")
     private int productCount = 40_000;
 
-    @Option(
-            names = "--end-date",
-            paramLabel = "DATE",
-            description = "The last generated day. With yesterday, current_date selects the live sales.")
-    private LocalDate endDate = LocalDate.now(ZoneOffset.UTC).minusDays(1);
-
     @Option(names = "--data-seed", paramLabel = "N")
     private long dataSeed = 1;
 
@@ -56,7 +48,7 @@ final class ShardOptions {
     private long seed = 1;
 
     @Option(names = "--workload", paramLabel = "KIND", description = "A workload with recurring bursts.")
-    private WorkloadSpec.Kind workload = WorkloadSpec.Kind.MIXED;
+    private WorkloadSpec.Kind workload = WorkloadSpec.Kind.DASHBOARDS;
 
     @Option(names = "--templates", paramLabel = "GROUP", description = "One of ${COMPLETION-CANDIDATES}.")
     private QueryTemplate.Group templates = QueryTemplate.Group.STANDARD;
@@ -116,7 +108,7 @@ final class ShardOptions {
                 dayCount,
                 productCount,
                 linesPerDay,
-                endDate.toString(),
+                ChainSpec.DEFAULT_END_DATE,
                 dataSeed,
                 GenerateCommand.computeLargestStoreSize(stores),
                 GenerateCommand.DEFAULT_SHIPMENT_DAY_COUNT);

@@ -96,7 +96,7 @@ public final class CentralDuckDb implements AutoCloseable {
             List<QueryOutcome> outcomes = timings.stream().map(Timing::outcome).toList();
             result = new BurstResult(
                     Waits.of(outcomes),
-                    Waits.groupByClass(outcomes),
+                    Waits.groupWaits(outcomes, TraceQuery::queryClass),
                     timings.stream().mapToDouble(Timing::cpuSeconds).sum(),
                     timings.stream()
                             .collect(Collectors.groupingBy(

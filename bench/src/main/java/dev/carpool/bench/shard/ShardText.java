@@ -28,6 +28,7 @@ public final class ShardText {
                 .strip());
         lines.add(formatWaits("all", figures.waits()));
         figures.waitsByClass().forEach((queryClass, waits) -> lines.add(formatWaits(queryClass.getLabel(), waits)));
+        figures.waitsByKind().forEach((kind, waits) -> lines.add(formatWaits("kind " + kind, waits)));
         lines.add("  CPU, s: hubs %.2f, coordinators %.2f, sites %.2f, all nodes %.2f; client %.2f"
                 .formatted(cpu.hubs(), cpu.coordinators(), cpu.sites(), cpu.getAllNodes(), cpu.client()));
         lines.add("  Rows read, millions: hubs %s, sites %s; streamed from the sites' DuckDB %s"
@@ -74,7 +75,7 @@ public final class ShardText {
     }
 
     private static String formatWaits(String label, Waits waits) {
-        return "  %-15s %,6d queries, median %s s, p99 %s s"
+        return "  %-24s %,6d queries, median %s s, p99 %s s"
                 .formatted(
                         label, waits.queryCount(), formatValue(waits.medianSeconds()), formatValue(waits.p99Seconds()));
     }

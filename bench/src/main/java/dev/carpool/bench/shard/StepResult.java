@@ -40,6 +40,7 @@ public record StepResult(
             double elapsedSeconds,
             Waits waits,
             Map<QueryClass, Waits> waitsByClass,
+            Map<String, Waits> waitsByKind,
             Map<String, Long> missCountsByCause,
             @Nullable Double snapshotAgeP99Seconds,
             CpuSeconds cpuSeconds,

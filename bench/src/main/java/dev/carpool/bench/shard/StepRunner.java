@@ -3,6 +3,7 @@ package dev.carpool.bench.shard;
 import dev.carpool.bench.replay.ApiClient;
 import dev.carpool.bench.replay.QueryOutcome;
 import dev.carpool.bench.replay.Replayer;
+import dev.carpool.bench.workload.TraceQuery;
 import dev.carpool.core.config.Role;
 import java.io.IOException;
 import java.util.List;
@@ -50,7 +51,12 @@ public final class StepRunner {
                         (startNanos - firstStartNanos) / 1e9,
                         elapsedSeconds,
                         Waits.of(outcomes),
-                        Waits.groupByClass(outcomes),
+                        Waits.groupWaits(outcomes, TraceQuery::queryClass),
+                        Waits.groupWaits(
+                                outcomes.stream()
+                                        .filter(outcome -> outcome.query().kind() != null)
+                                        .toList(),
+                                TraceQuery::getReportedKind),
                         outcomes.stream()
                                 .flatMap(outcome -> Stream.ofNullable(outcome.missCause()))
                                 .collect(Collectors.groupingBy(cause -> cause, TreeMap::new, Collectors.counting())),

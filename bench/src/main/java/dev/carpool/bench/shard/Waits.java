@@ -1,10 +1,11 @@
 package dev.carpool.bench.shard;
 
 import dev.carpool.bench.replay.QueryOutcome;
-import dev.carpool.bench.workload.QueryClass;
+import dev.carpool.bench.workload.TraceQuery;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,10 +20,11 @@ public record Waits(
         return new Waits(waitsMs.size(), findPercentileSeconds(waitsMs, 50), findPercentileSeconds(waitsMs, 99));
     }
 
-    static Map<QueryClass, Waits> groupByClass(List<QueryOutcome> outcomes) {
+    static <K extends Comparable<K>> Map<K, Waits> groupWaits(
+            List<QueryOutcome> outcomes, Function<TraceQuery, K> getKey) {
         return outcomes.stream()
                 .collect(Collectors.groupingBy(
-                        outcome -> outcome.query().queryClass(),
+                        outcome -> getKey.apply(outcome.query()),
                         TreeMap::new,
                         Collectors.collectingAndThen(Collectors.toList(), Waits::of)));
     }

@@ -23,6 +23,8 @@ import dev.carpool.storage.columnar.LookupTables;
 import dev.carpool.storage.columnar.UnsupportedAggregationException;
 import dev.carpool.storage.columnar.ValueDictionary;
 import dev.carpool.transport.codec.ColumnBatch;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Metrics;
 import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -46,6 +48,7 @@ import org.slf4j.LoggerFactory;
 /** Passes the blocks of a relation once through the aggregations of many targets. It is thread-safe. */
 final class SharedPasses {
     private static final Logger LOG = LoggerFactory.getLogger(SharedPasses.class);
+    private static final Counter SCANNED_ROWS = Metrics.counter("carpool.site.scan.rows");
 
     /** A target reads this many blocks before the next target evicts its code maps and groups from the CPU cache. */
     private static final int BLOCKS_PER_STEP = 16;
@@ -298,7 +301,10 @@ final class SharedPasses {
                     IntRanges dates = member.target().dates();
                     for (SelectedBlock selected : blocks) {
                         if (dates.intersects(selected.block().getDateRuns().getSpan())) {
-                            member.aggregation().add(selected.block(), dates.intersect(selected.dates()));
+                            IntRanges blockDates = dates.intersect(selected.dates());
+                            member.aggregation().add(selected.block(), blockDates);
+                            SCANNED_ROWS.increment(
+                                    selected.block().getDateRuns().countRows(blockDates));
                         }
                     }
                     return true;
