@@ -16,4 +16,4 @@
 
 **Cost:** 160 more rows in each catalog database. A user who owns a view no longer shares that database with other users.
 
-**Test:** `CatalogAgreementTest`, which also lists the columns that differ on purpose. The driver itself was run by hand on a cluster. Its `adbc_get_table_schema` lists the right columns in reverse order; its query appears to have no `ORDER BY`.
+**Test:** `CatalogAgreementTest`, which also lists the columns that differ on purpose. The driver itself was run by hand on a cluster. Its `adbc_get_table_schema` had [another bug](unordered_catalog_join_reverses_columns.md).

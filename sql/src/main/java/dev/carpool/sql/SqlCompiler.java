@@ -16,6 +16,7 @@ import dev.carpool.sql.function.TextFormat;
 import dev.carpool.sql.parser.SystemObjects;
 import dev.carpool.sql.plan.BoundQuery;
 import dev.carpool.sql.plan.Relation;
+import dev.carpool.sql.rewrite.AttributeOrder;
 import dev.carpool.sql.rewrite.ColumnAllocator;
 import dev.carpool.sql.rewrite.Normalizer;
 import dev.carpool.sql.rewrite.OrderedRelation;
@@ -33,6 +34,7 @@ public final class SqlCompiler {
 
     private final Catalog catalog;
     private final Binder binder;
+    private final boolean isSystemCatalog;
     private final Cache<CacheKey, CompiledQuery> cache = Caffeine.newBuilder()
             .maximumWeight(MAX_CACHED_CHARACTERS)
             .weigher((CacheKey key, CompiledQuery query) ->
@@ -59,6 +61,7 @@ public final class SqlCompiler {
     public SqlCompiler(Catalog catalog, @Nullable SystemObjects systemObjects) {
         this.catalog = catalog;
         this.binder = new Binder(catalog, systemObjects);
+        this.isSystemCatalog = systemObjects != null;
     }
 
     /** Throws a {@link CarpoolException} with an SQLSTATE if {@code sql} is invalid or unsupported. */
@@ -104,7 +107,8 @@ public final class SqlCompiler {
     private CompiledQuery decompose(BoundQuery bound, QueryContext context) {
         ColumnAllocator allocator = new ColumnAllocator();
         List<Expression.Column> output = bound.root().getOutput();
-        OrderedRelation ordered = OrderedRelation.of(bound.root(), allocator);
+        Relation root = isSystemCatalog ? AttributeOrder.sortAttributes(bound.root()) : bound.root();
+        OrderedRelation ordered = OrderedRelation.of(root, allocator);
         Relation normalized =
                 Normalizer.normalize(ordered.relation(), Predicates.concat(output, ordered.getKeyColumns()), catalog);
         Decomposer decomposer = new Decomposer(catalog, allocator);

@@ -62,6 +62,25 @@ class CatalogDatabaseTest {
         assertThat(queryRow("SELECT (" + call + ")::text", SCHEMA)).containsExactly(expected);
     }
 
+    /** The ADBC driver's query for a table's schema has no ORDER BY. */
+    @Test
+    void joinListsAttributesInColumnOrder() {
+        List<String> names = List.of("site_id", "amount", "note", "day");
+        TableSchema table = new TableSchema(
+                "orders",
+                names.stream().map(name -> new ColumnSchema(name, SqlType.INTEGER, true)).toList(),
+                List.of(),
+                null);
+        CatalogQuery query = createQuery("""
+                SELECT attname FROM pg_catalog.pg_class c
+                JOIN pg_catalog.pg_attribute a ON c.oid = a.attrelid
+                JOIN pg_catalog.pg_type t ON a.atttypid = t.oid
+                WHERE a.attnum >= 0 AND c.oid = 'orders'::regclass::oid
+                """, new VisibleSchema(List.of(table), List.of(), List.of()));
+
+        assertThat(CATALOG.executeQuery(query).rows()).map(List::getFirst).isEqualTo(names);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {300, 2000})
     void largeFunctionResultsAreRefused(int rowCount) {
