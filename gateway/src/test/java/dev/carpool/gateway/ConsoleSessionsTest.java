@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.carpool.core.Json;
 import dev.carpool.core.config.User;
 import dev.carpool.gateway.http.UserRoutes;
+import dev.carpool.transport.security.Credentials;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -64,19 +65,39 @@ final class ConsoleSessionsTest {
         }
     }
 
+    @Test
+    void signOutEndsTheSessionsOfARenamedUser(@TempDir Path directory) throws IOException {
+        try (TestingCoordinators cluster = new TestingCoordinators(directory, 1, Map.of())) {
+            String session = signIn(cluster, 0, "ann");
+            List<User> renamed = cluster.getConfig(0).users().stream()
+                    .map(user -> user.name().equals("ann")
+                            ? Credentials.createUser("anna", user.role(), 0, "ann", "ann")
+                            : user)
+                    .toList();
+            assertThat(cluster.send(0, "operator", "PUT", "/v1/users", Json.toText(UserRoutes.Change.of(null, renamed)))
+                            .status())
+                    .isEqualTo(200);
+
+            assertThat(cluster.send(0, session, "DELETE", "/v1/sessions", "").status())
+                    .isEqualTo(200);
+
+            assertThat(getStatus(cluster, 0, session)).isEqualTo(401);
+        }
+    }
+
     private static TestingCoordinators.Response postSession(TestingCoordinators cluster, int index, String token) {
         return cluster.send(index, token, "POST", "/v1/sessions", Json.toText(Map.of("token", token)));
     }
 
-    private static String signIn(TestingCoordinators cluster, int index, String token) {
+    static String signIn(TestingCoordinators cluster, int index, String token) {
         return postSession(cluster, index, token).body().get("token").asText();
     }
 
-    private static int getStatus(TestingCoordinators cluster, int index, String token) {
+    static int getStatus(TestingCoordinators cluster, int index, String token) {
         return cluster.send(index, token, "GET", "/v1/users/me", "").status();
     }
 
-    private static void awaitStatus(TestingCoordinators cluster, String token, int expectedStatus) {
+    static void awaitStatus(TestingCoordinators cluster, String token, int expectedStatus) {
         TestingCoordinators.waitUntil(
                 "every coordinator answers " + expectedStatus,
                 () -> IntStream.range(0, 3).allMatch(index -> getStatus(cluster, index, token) == expectedStatus));

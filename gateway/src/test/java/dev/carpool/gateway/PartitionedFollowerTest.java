@@ -28,11 +28,7 @@ final class PartitionedFollowerTest {
                 CommitIndexStore.Marks marks = cluster.getHubMarks();
                 // The read barrier makes the follower apply every entry up to the marks.
                 listViews(reader);
-                failAppends("coordinator-" + follower);
-                // Once another leader has committed an entry, the follower cannot win an election.
-                cluster.submitQuery(peer, Map.of("sql", "SELECT 1"));
-                TestingCoordinators.waitUntil(
-                        "another node leads", () -> !List.of(-1, follower).contains(cluster.getLeaderIndex(peer)));
+                partitionFollower(cluster, follower, peer);
                 writer.createStatement().execute("CREATE VIEW report AS SELECT 1");
 
                 // The follower now reaches only the hubs, and they have no mark from after the partition.
@@ -53,6 +49,39 @@ final class PartitionedFollowerTest {
         } finally {
             CodeInjectionForTesting.remove(INJECTION_POINT);
         }
+    }
+
+    @Test
+    void signOutIsRetriableAtAFollowerThatLacksTheSession(@TempDir Path directory) throws Exception {
+        try (TestingCoordinators cluster = new TestingCoordinators(directory, 3, Map.of())) {
+            int follower = (cluster.getLeaderIndex(0) + 1) % 3;
+            int peer = (follower + 1) % 3;
+            partitionFollower(cluster, follower, peer);
+            String session = ConsoleSessionsTest.signIn(cluster, peer, "ann");
+
+            assertThat(cluster.send(follower, session, "DELETE", "/v1/sessions", "")
+                            .status())
+                    .isEqualTo(503);
+            assertThat(ConsoleSessionsTest.getStatus(cluster, follower, session))
+                    .isEqualTo(503);
+
+            CodeInjectionForTesting.remove(INJECTION_POINT);
+            ConsoleSessionsTest.awaitStatus(cluster, session, 200);
+            assertThat(cluster.send(follower, session, "DELETE", "/v1/sessions", "")
+                            .status())
+                    .isEqualTo(200);
+            ConsoleSessionsTest.awaitStatus(cluster, session, 401);
+        } finally {
+            CodeInjectionForTesting.remove(INJECTION_POINT);
+        }
+    }
+
+    private static void partitionFollower(TestingCoordinators cluster, int follower, int peer) {
+        failAppends("coordinator-" + follower);
+        // Once another leader has committed an entry, the follower cannot win an election.
+        cluster.submitQuery(peer, Map.of("sql", "SELECT 1"));
+        TestingCoordinators.waitUntil(
+                "another node leads", () -> !List.of(-1, follower).contains(cluster.getLeaderIndex(peer)));
     }
 
     private static List<String> listViews(Connection connection) throws SQLException {

@@ -3,19 +3,27 @@ package dev.carpool.coordinator.access;
 import dev.carpool.coordinator.log.Command;
 import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.coordinator.log.SessionState;
+import dev.carpool.core.config.User;
 import dev.carpool.transport.http.Routes;
 import dev.carpool.transport.security.Credentials;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Exchanges a user's token for a session token, which every coordinator accepts until it expires or its user signs out. */
 public final class ConsoleSessions {
     private static final Duration LIFETIME = Duration.ofHours(24);
-    private static final String TOKEN_PREFIX = "carpool-session-";
     private static final long COMMIT_TIMEOUT_MS = 3000;
+
+    /** A token names the log's epoch, and an index by which the log has its session. */
+    private static final Pattern TOKEN =
+            Pattern.compile("carpool-session-(?<epoch>\\d{1,18})-(?<index>\\d{1,18})-(?<secret>.+)");
 
     private final QueryLog log;
 
@@ -32,25 +40,38 @@ public final class ConsoleSessions {
     /** Starts a session. Without a majority, it is valid only in this process. */
     public Token startSession(String userName, String userTokenSha256) {
         boolean hasMajority = tryCommit(new Command.Barrier());
-        String token = TOKEN_PREFIX + Credentials.generateSecret();
+        String secret = Credentials.generateSecret();
         long nowMs = System.currentTimeMillis();
         SessionState.Session session = new SessionState.Session(
-                Credentials.digestToken(token),
+                Credentials.digestToken(secret),
                 userName,
                 userTokenSha256,
                 log.getTable().getSessions().getGeneration(userName),
                 nowMs + LIFETIME.toMillis());
+        long logIndex = 0;
         if (hasMajority && tryCommit(new Command.StartSession(session, nowMs))) {
+            logIndex = getAppliedIndex();
             announceCommit();
         } else {
             localSessions.updateAndGet(sessions -> sessions.addSession(session, nowMs));
         }
-        return new Token(token, session.expiresAtMs());
+        return new Token("carpool-session-" + getEpochVersion() + "-" + logIndex + "-" + secret, session.expiresAtMs());
     }
 
-    /** Ends all sessions of a user, or throws CANNOT_CONNECT_NOW without a majority. */
-    public void endSessions(String userName) {
+    /** Ends all sessions of a user, also those under its former names, or throws CANNOT_CONNECT_NOW without a majority. */
+    public void endSessions(User user) {
         log.commit(new Command.Barrier());
+        List<String> tokenDigests =
+                user.listVerifiers().stream().map(User.Verifiers::tokenSha256).toList();
+        Stream<String> sessionUserNames = Stream.of(
+                        log.getTable().getSessions(), Objects.requireNonNull(localSessions.get()))
+                .flatMap(state -> state.sessions().stream())
+                .filter(session -> tokenDigests.contains(session.userTokenSha256()))
+                .map(SessionState.Session::userName);
+        Stream.concat(Stream.of(user.name()), sessionUserNames).distinct().forEach(this::raiseGeneration);
+    }
+
+    private void raiseGeneration(String userName) {
         log.commit(
                 new Command.EndSessions(userName, log.getTable().getSessions().getGeneration(userName)));
         announceCommit();
@@ -58,28 +79,44 @@ public final class ConsoleSessions {
 
     /** Implements {@link Routes.TokenResolver}. A token without a valid session stands for itself. */
     public Optional<String> resolveToken(String bearerToken) {
-        String sha256 = Credentials.digestToken(bearerToken);
-        if (!bearerToken.startsWith(TOKEN_PREFIX)) {
-            return Optional.of(sha256);
+        String bearerSha256 = Credentials.digestToken(bearerToken);
+        Matcher token = TOKEN.matcher(bearerToken);
+        if (!token.matches()) {
+            return Optional.of(bearerSha256);
         }
+        String sha256 = Credentials.digestToken(token.group("secret"));
         Optional<SessionState.Session> local =
                 Objects.requireNonNull(localSessions.get()).findSession(sha256);
         // A replica that replays its log after a restart may have a session, but not yet its end.
-        if (local.isEmpty() && !log.hasCaughtUp()) {
+        if (local.isEmpty() && (!log.hasCaughtUp() || isAheadOfReplica(token))) {
             return Optional.empty();
         }
         SessionState logged = log.getTable().getSessions();
         return Optional.of(local.or(() -> logged.findSession(sha256))
                 .filter(session -> logged.isValid(session, System.currentTimeMillis()))
                 .map(SessionState.Session::userTokenSha256)
-                .orElse(sha256));
+                .orElse(bearerSha256));
     }
 
     void endAllSessions() {
         log.getTable().getSessions().sessions().stream()
                 .map(SessionState.Session::userName)
                 .distinct()
-                .forEach(this::endSessions);
+                .forEach(this::raiseGeneration);
+    }
+
+    /** Returns whether this replica has yet to apply the token's sign-in. A restore can lower the index, but raises the epoch. */
+    private boolean isAheadOfReplica(Matcher token) {
+        int epochOrder = Long.compare(Long.parseLong(token.group("epoch")), getEpochVersion());
+        return epochOrder == 0 ? Long.parseLong(token.group("index")) > getAppliedIndex() : epochOrder > 0;
+    }
+
+    private long getEpochVersion() {
+        return log.getTable().getRestoreState().epochVersion();
+    }
+
+    private long getAppliedIndex() {
+        return log.getCommitMarks().lastEntry().index();
     }
 
     /** Makes the followers apply the last command now: they learn of a commit with the next entry or heartbeat. */

@@ -43,7 +43,7 @@ public final class SessionRoutes {
     }
 
     private HttpResponse endSessions(HttpRequest request) {
-        sessions.endSessions(request.getUser().name());
+        sessions.endSessions(request.getUser());
         audit.recordEvent(HistoryRoutes.getActor(request), "signed_out", "");
         return HttpResponse.json(200, Map.of());
     }

@@ -68,7 +68,9 @@ class CatalogDatabaseTest {
         List<String> names = List.of("site_id", "amount", "note", "day");
         TableSchema table = new TableSchema(
                 "orders",
-                names.stream().map(name -> new ColumnSchema(name, SqlType.INTEGER, true)).toList(),
+                names.stream()
+                        .map(name -> new ColumnSchema(name, SqlType.INTEGER, true))
+                        .toList(),
                 List.of(),
                 null);
         CatalogQuery query = createQuery("""

@@ -20,12 +20,19 @@ public final class AttributeOrder {
         return switch (relation) {
             case Project _, Filter _ -> Relations.mapInputs(relation, AttributeOrder::sortAttributes);
             case Apply apply ->
-                new Apply(sortAttributes(apply.input()), apply.kind(), apply.subquery(), apply.comparison(), apply.output());
+                new Apply(
+                        sortAttributes(apply.input()),
+                        apply.kind(),
+                        apply.subquery(),
+                        apply.comparison(),
+                        apply.output());
             case Join join -> {
                 List<SortKey> keys = Relations.streamNodes(join)
-                        .flatMap(node -> node instanceof Scan scan && scan.name().equals("pg_attribute")
-                                ? Stream.of("attrelid", "attnum").flatMap(name -> Relations.findScanColumn(scan, name).stream())
-                                : Stream.empty())
+                        .flatMap(node ->
+                                node instanceof Scan scan && scan.name().equals("pg_attribute")
+                                        ? Stream.of("attrelid", "attnum")
+                                                .flatMap(name -> Relations.findScanColumn(scan, name).stream())
+                                        : Stream.empty())
                         .filter(join.getOutput()::contains)
                         .map(column -> new SortKey(column, false, false))
                         .toList();
