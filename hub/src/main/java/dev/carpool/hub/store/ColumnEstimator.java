@@ -69,7 +69,6 @@ final class ColumnEstimator {
     private final Catalog catalog;
     private final StoreSettings settings;
     private final SiteGateway gateway;
-    private final StoreClock clock;
     private final long maxChangeBytes;
     private final Cache<SiteTable, CompletableFuture<TableLayout>> layouts;
     private final Cache<SizeClass, CompletableFuture<ColumnCosts>> costs =
@@ -90,7 +89,6 @@ final class ColumnEstimator {
         this.catalog = catalog;
         this.settings = settings;
         this.gateway = gateway;
-        this.clock = clock;
         this.maxChangeBytes = maxChangeBytes;
         this.layouts = Caffeine.newBuilder()
                 .ticker(clock::getNanos)
