@@ -69,3 +69,40 @@ The first run of `bench/distributed` (4 one-core stores, a warehouse, 2 hubs, MT
 
 The sites' interfaces counted 114.6% of the bytes that the ledgers had as sent, with packet headers, retransmissions and the HTTPS replies to the replay included.
 The counters come from the nodes' `/metrics`, so that one command can read all machines without a second server on each.
+
+## Dashboards
+
+At 640 sites, the slowest queries of warm bursts were of kinds that `mixed` lacks: the last hours by a timestamp alone, periods side by side, and a year by two attributes. `--workload dashboards` adds them, in pages.
+Six traces of the other workloads, at three rates, are byte for byte those of commit 77df4f52.
+
+### The clock
+
+| Option | Why or why not |
+| --- | --- |
+| Generate the data up to the real yesterday | Weekdays, seasons and "month to date" would differ between runs, and a 200 GB store would expire each night. Not built. |
+| Fake the nodes' clocks | It needs libfaketime on every machine, in the measured processes. Not built. |
+| Literals that follow the trace's time | The product would never see a clock function, and each refresh would be a new text. Not built. |
+| Shift the calls by an offset that the replay computes (chosen) | It needs nothing from the cluster, so it runs on earlier releases. The trace keeps marked literals, so the baselines and the simulator read it unchanged, with a stopped clock. |
+
+The first version took the offset from the start of the trace. That is wrong when several traces run over one live writer, so it now comes from the writer's start.
+
+The HTTP API does not return a query's `now()`. The check tries each second between the scheduled time and the acknowledgement. That alone would accept a bound that is a few seconds old, so the panels also return the second of `now()`, which fixes it.
+An empty answer has no such column, and is checked only against the interval.
+
+The sampled check knew only bounds on `sale_date`, so a panel of three hours would have needed the whole history. It now derives days from bounds on `sold_at`.
+
+With last year only in pages and sessions, 14% of the queries read it and 1.7% several years. Moving a fifth of the single panels back by a year, and one more panel on a store page, gave 17% and 3.1%.
+The default "today" is 31 December, so "year to date" and "month to date" have their greatest lengths.
+
+### Checks
+
+4 stores and a warehouse with 800 days (1 million rows), 2 hubs, sources committing, every answer compared. None was wrong.
+
+| Nodes | Trace | Answers |
+| --- | --- | --- |
+| 77df4f52 | `--rate 8000 --duration 1000 --speed 25`; the four cores refused another 682 queries | 2,002 |
+| 77df4f52 | Page panels at speed 1, across a midnight set with libfaketime | 700 |
+| 4f9c3ee2 | `--rate 10000 --duration 130 --seed 2` | 940 |
+| 4f9c3ee2 | `--templates held-out`, whose waits were not read | 1,351 |
+
+In the first run, 7% of the page panels selected no row. Of 148 texts with `current_date` that were answered at several versions, 127 had changing answers.
