@@ -27,7 +27,6 @@ public final class ReadGroups {
     private static final Duration STAGE_TIMEOUT = Duration.ofSeconds(30);
 
     private final Catalog catalog;
-    private final StoreClock clock;
     private final Cache<QueryVersion, Map<Integer, SharedAggregateReads>> sharedAggregatesByQuery;
 
     private record QueryVersion(long queryId, long version) {}
@@ -36,7 +35,6 @@ public final class ReadGroups {
 
     public ReadGroups(Catalog catalog, StoreClock clock) {
         this.catalog = catalog;
-        this.clock = clock;
         sharedAggregatesByQuery = Caffeine.newBuilder()
                 .ticker(clock::getNanos)
                 .scheduler(Scheduler.systemScheduler())
