@@ -148,6 +148,22 @@ public final class HistoryVerifier {
         return isProvisional() && !writer.isFenced() && !hasSeenIncarnation;
     }
 
+    /** Gives an id to an earlier release's copy if no hub has read it, as the hubs' {@code seenCommitVersion} tells. */
+    public void identifyUnreadCopy(long seenCommitVersion) {
+        if (isUnreadCopyWithoutId(seenCommitVersion)) {
+            writer.runLocked(() -> {
+                if (isUnreadCopyWithoutId(seenCommitVersion)) {
+                    saveIncarnation(tables.getState().incarnation().withNewCopyId());
+                }
+            });
+        }
+    }
+
+    private boolean isUnreadCopyWithoutId(long seenCommitVersion) {
+        Incarnation own = tables.getState().incarnation();
+        return own.copyId() == 0 && own.reloadVersion() > seenCommitVersion;
+    }
+
     /** Returns the id of the latest copy of a source or recovery that replaced the rows, or 0. */
     public long getCopyId() {
         return tables.getState().incarnation().copyId();

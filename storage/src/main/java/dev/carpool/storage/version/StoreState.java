@@ -3,6 +3,7 @@ package dev.carpool.storage.version;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import dev.carpool.core.MergeIntervals;
 import dev.carpool.core.catalog.ColumnStates;
+import java.security.SecureRandom;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +47,7 @@ record StoreState(
      * @param isProvisional whether the site has imported it by itself, and no hub has confirmed it yet
      * @param firstNumber its number before any {@link #withNumber}
      * @param reloadVersion the version at which a recovery last replaced the rows; or 0
-     * @param copyId a random id of that replacement; 0 without one, or if an earlier release made it
+     * @param copyId a random id of that replacement; 0 without one, or if an earlier release made and served it
      */
     @JsonIgnoreProperties("imported_tables") // Formats 3 and 4 have it.
     record Incarnation(
@@ -72,6 +73,14 @@ record StoreState(
         /** Keeps the history, but makes the hubs discard what they hold of it. */
         Incarnation withNumber(long newNumber) {
             return new Incarnation(newNumber, isAuthoritative, isProvisional, firstNumber, reloadVersion, copyId);
+        }
+
+        static long createCopyId() {
+            return new SecureRandom().nextLong(1, Long.MAX_VALUE);
+        }
+
+        Incarnation withNewCopyId() {
+            return new Incarnation(number, isAuthoritative, isProvisional, firstNumber, reloadVersion, createCopyId());
         }
 
         Incarnation withConfirmation() {

@@ -9,7 +9,6 @@ import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.storage.version.StoreState.Incarnation;
 import io.micrometer.core.instrument.Metrics;
 import java.io.IOException;
-import java.security.SecureRandom;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -257,7 +256,7 @@ final class StoreWriter implements AutoCloseable {
                     true,
                     false,
                     loader == null ? previous.reloadVersion() : version,
-                    loader == null ? previous.copyId() : new SecureRandom().nextLong(1, Long.MAX_VALUE));
+                    loader == null ? previous.copyId() : Incarnation.createCopyId());
             StoreState state = tables.getState().withIncarnation(incarnation, version, sourcePosition);
             if (loader == null) {
                 tables.saveState(state);

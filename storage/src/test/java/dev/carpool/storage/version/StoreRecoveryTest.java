@@ -67,6 +67,26 @@ class StoreRecoveryTest {
         assertThat(commitSale(1)).isGreaterThan(closedVersion);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void copyOfAnEarlierReleaseGetsAnIdUnlessAHubHasReadIt(boolean isRead) throws IOException {
+        long earlierVersion = commitSale(1);
+        restartWithEmptyDisk();
+        site.store.recover(ONE_ROW);
+        long copyVersion = site.store.getLatestCommitVersion();
+        site.database.execute("UPDATE store.state SET json = regexp_replace(json, ',\"copy_id\":\\d+', '')");
+        site.restart();
+        assertThat(site.store.getVerifier().getCopyId()).isZero();
+
+        site.store.getVerifier().identifyUnreadCopy(isRead ? copyVersion : earlierVersion);
+        long copyId = site.store.getVerifier().getCopyId();
+        site.restart();
+        site.store.getVerifier().identifyUnreadCopy(isRead ? copyVersion : earlierVersion);
+
+        assertThat(copyId == 0).isEqualTo(isRead);
+        assertThat(site.store.getVerifier().getCopyId()).isEqualTo(copyId);
+    }
+
     @Test
     void refusesToServeFromEmptyDiskUntilOperatorImports() throws IOException {
         long incarnation = site.store.getIncarnation();
