@@ -15,6 +15,9 @@ final class QueryMetrics {
             .mapToObj(Duration::ofMillis)
             .toArray(Duration[]::new);
 
+    /** Keeps unknown ages from overflowing the sum of the histogram. */
+    private static final long MAX_STALENESS_MS = TimeUnit.DAYS.toMillis(1);
+
     private QueryMetrics() {}
 
     static void recordOutcome(Outcome outcome, Duration duration) {
@@ -26,7 +29,8 @@ final class QueryMetrics {
         Metrics.counter("carpool.queries.finished", "sqlstate", sqlState).increment();
         if (outcome instanceof Outcome.Succeeded success) {
             getHistogram("carpool.answer.wait").record(duration);
-            getHistogram("carpool.answer.staleness").record(success.answer().stalenessMs(), TimeUnit.MILLISECONDS);
+            getHistogram("carpool.answer.staleness")
+                    .record(Math.min(success.answer().stalenessMs(), MAX_STALENESS_MS), TimeUnit.MILLISECONDS);
         }
     }
 

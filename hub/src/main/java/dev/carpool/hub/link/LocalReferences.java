@@ -2,6 +2,7 @@ package dev.carpool.hub.link;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.MonotonicClock;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.catalog.ColumnStates;
@@ -36,9 +37,6 @@ final class LocalReferences {
 
     /** A new leader's versions can lie below an earlier leader's, whose confirmation then only grows older. */
     static final Duration MAX_BORROWED_AGE = Duration.ofSeconds(5);
-
-    /** The age reported for a version that site 0 did not confirm, and that omits a change. */
-    private static final Duration UNCONFIRMED_AGE = Duration.ofDays(1);
 
     private final Catalog catalog;
     private final Database database;
@@ -208,7 +206,7 @@ final class LocalReferences {
         // An earlier version omits at least as much, so its confirmation is a bound.
         return findFreshness(current, version)
                 .or(() -> Optional.ofNullable(confirmations.floorEntry(version)).map(Map.Entry::getValue))
-                .orElse(new Freshness(System.nanoTime() - UNCONFIRMED_AGE.toNanos(), 0, IntRanges.EMPTY));
+                .orElse(new Freshness(System.nanoTime() - MonotonicClock.UNKNOWN_AGE.toNanos(), 0, IntRanges.EMPTY));
     }
 
     /** Discards a copy with other columns. The next one has the same history, so what was derived from it stays valid. */

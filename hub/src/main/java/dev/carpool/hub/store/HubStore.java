@@ -3,6 +3,7 @@ package dev.carpool.hub.store;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.MonotonicClock;
 import dev.carpool.core.aggregate.HeldColumns;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.config.LiveTopology;
@@ -131,7 +132,7 @@ public final class HubStore implements AggregateStore, AutoCloseable {
                 dependencies.references(),
                 dependencies.workers(),
                 dependencies.evaluator(),
-                new StoreClock(System::nanoTime, InstantSource.system()),
+                new StoreClock(System::nanoTime, MonotonicClock.readBootId(), InstantSource.system()),
                 Runtime.getRuntime().maxMemory() / 32);
         HubStore store = new HubStore(
                 services, config.dataDirectory(), config.dataDirectory().toFile()::getUsableSpace);

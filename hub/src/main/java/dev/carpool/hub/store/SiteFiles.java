@@ -14,7 +14,6 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -24,10 +23,7 @@ import org.slf4j.LoggerFactory;
 final class SiteFiles {
     private static final Logger LOG = LoggerFactory.getLogger(SiteFiles.class);
 
-    /**
-     * The least downtime assumed after a restart, which makes a restored confirmation stale. Only the wall clock spans a
-     * restart, and it may have been set back.
-     */
+    /** A restored confirmation makes an answer stale, since the site's history may have been replaced meanwhile. */
     private static final Duration MIN_DOWNTIME = Duration.ofSeconds(61);
 
     private final SiteGateway gateway;
@@ -113,9 +109,9 @@ final class SiteFiles {
                     "Unexpected manifest: format_version=%d, site_id=%d"
                             .formatted(manifest.formatVersion(), manifest.siteId()));
         }
-        long downtimeMs = Math.max(MIN_DOWNTIME.toMillis(), clock.wallClock().millis() - manifest.createdAtMs());
-        long createdAtNanos = clock.getNanos() - TimeUnit.MILLISECONDS.toNanos(downtimeMs);
-        site.importState(manifest.createState(content.segments(), createdAtNanos, true), _ -> true);
+        long nowNanos = clock.getNanos();
+        long downtimeNanos = Math.max(MIN_DOWNTIME.toNanos(), manifest.computeAgeNanos(clock));
+        site.importState(manifest.createState(content.segments(), nowNanos, downtimeNanos, true), _ -> true);
         site.policy.restoreHistory(manifest.policy());
         manifest.importAggregates(content.segments(), site.getState(), clock.getNanos());
         site.getState()

@@ -2,6 +2,7 @@ package dev.carpool.hub.store;
 
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.MergeIntervals;
+import dev.carpool.core.MonotonicClock;
 import dev.carpool.hub.aggregate.AggregateRevision;
 import dev.carpool.hub.aggregate.MaterializedAggregate;
 import dev.carpool.hub.aggregate.SiteAggregates;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param createdAtMs the Unix time from which the ages of the confirmations count back
  * @param writerNanos the same instant on the monotonic clock of the writer's machine; null in earlier releases
+ * @param bootId that of the writer's machine; null in earlier releases
  * @param aggregates the segment ids of each revision, in the order of {@link AggregateRevision#streamSegments}
  */
 record SiteManifest(
@@ -40,6 +42,7 @@ record SiteManifest(
         long discardedVersion,
         long createdAtMs,
         @Nullable Long writerNanos,
+        @Nullable Long bootId,
         List<ConfirmationEntry> confirmations,
         MergeIntervals merges,
         Map<String, TableEntry> tables,
@@ -80,6 +83,7 @@ record SiteManifest(
                 state.discardedVersion(),
                 clock.wallClock().millis(),
                 nowNanos,
+                clock.bootId(),
                 state.confirmations().entrySet().stream()
                         .map(entry -> new ConfirmationEntry(
                                 entry.getKey(),
@@ -136,19 +140,29 @@ record SiteManifest(
         return containsOwn ? isNewer : byteCount > ownByteCount;
     }
 
+    /** Returns an upper bound on the time since this hub saved the manifest. */
+    long computeAgeNanos(StoreClock clock) {
+        if (writerNanos != null) {
+            long ageNanos = clock.getNanos() - writerNanos;
+            long wallAgeNanos = TimeUnit.MILLISECONDS.toNanos(clock.wallClock().millis() - createdAtMs);
+            if (bootId == null ? MonotonicClock.matchesWallClock(ageNanos, wallAgeNanos) : bootId == clock.bootId()) {
+                return ageNanos;
+            }
+        }
+        return MonotonicClock.UNKNOWN_AGE.toNanos();
+    }
+
     /**
      * Returns the state without its aggregates. A missing segment is left out, and so is a table whose log is incomplete.
      *
-     * @param createdAtNanos an instant on this hub's monotonic clock that is not after the creation of this manifest
+     * @param manifestAgeNanos an upper bound on this manifest's age at {@code nowNanos}
      */
-    SiteState createState(Map<Long, Segment> segments, long createdAtNanos, boolean isRestored) {
-        // The monotonic clock outlives a process, and cannot be set back. A reboot only makes writerNanos too late.
-        long baseNanos =
-                isRestored && writerNanos != null && writerNanos - createdAtNanos < 0 ? writerNanos : createdAtNanos;
+    SiteState createState(Map<Long, Segment> segments, long nowNanos, long manifestAgeNanos, boolean isRestored) {
         NavigableMap<Long, SiteConfirmation> restored = new TreeMap<>();
         for (ConfirmationEntry entry : confirmations) {
-            Freshness freshness =
-                    new Freshness(baseNanos - entry.ageNanos(), entry.latestCommitVersion(), IntRanges.EMPTY);
+            // The cap keeps the unknown ages of several reboots from overflowing.
+            long ageNanos = Math.min(manifestAgeNanos + entry.ageNanos(), MonotonicClock.UNKNOWN_AGE.toNanos());
+            Freshness freshness = new Freshness(nowNanos - ageNanos, entry.latestCommitVersion(), IntRanges.EMPTY);
             restored.put(entry.version(), new SiteConfirmation(freshness, isRestored));
         }
         Map<String, TableReplica> replicas = new HashMap<>();

@@ -102,7 +102,7 @@ final class StandbyCopier {
             copySegments(site, ids, segments);
             // The peer may have replaced a segment meanwhile. An incomplete state is taken only if it is still
             // preferred.
-            SiteState copied = manifest.createState(segments, requestedAtNanos, false);
+            SiteState copied = manifest.createState(segments, requestedAtNanos, 0, false);
             SiteManifest copiedManifest = SiteManifest.describeState(site.store(), copied, List.of(), clock);
             site.store().importState(copied, copiedManifest::isPreferredTo);
             site.store().policy.restoreHistory(manifest.policy());

@@ -4,8 +4,8 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.function.LongSupplier;
 
-/** The clocks of a hub's store. Only wallClock is comparable across restarts. */
-public record StoreClock(LongSupplier monotonicClock, InstantSource wallClock) {
+/** The clocks of a hub's store. Values of monotonicClock are comparable under one bootId. */
+public record StoreClock(LongSupplier monotonicClock, long bootId, InstantSource wallClock) {
     public long getNanos() {
         return monotonicClock.getAsLong();
     }

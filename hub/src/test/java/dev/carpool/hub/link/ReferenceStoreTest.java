@@ -146,7 +146,7 @@ class ReferenceStoreTest {
         Freshness freshness = open(0, version).getFreshness();
         assertThat(freshness.unreachableSites()).isEqualTo(IntRanges.of(0));
         assertThat(Duration.ofNanos(System.nanoTime() - freshness.completeAtNanos()))
-                .isGreaterThan(Duration.ofHours(1));
+                .isGreaterThan(Duration.ofDays(3650));
         assertThatThrownBy(() -> open(0, laterVersion)).hasCauseInstanceOf(SitesUnavailableException.class);
 
         cluster.startSite(0);

@@ -568,6 +568,24 @@ class HubStoreTest {
     }
 
     @Test
+    void ageOfRestoredDataCoversAnyDowntimeOfEachReboot() {
+        startHub(TestingHub.COLUMNS);
+        hub.verifyRead(FINE_SLICE, 1);
+        for (int rebootCount = 0; rebootCount < 4; rebootCount++) {
+            // The change makes the hub save the restored confirmation again.
+            hub.gateway.connectedSites = SITES;
+            hub.verifyRead(FINE_SLICE, sources.change(1, false));
+            sources.hubBootId++;
+            restartHub(TestingHub.COLUMNS);
+            hub.gateway.connectedSites = IntRanges.of(2, 3);
+
+            assertThat(Duration.ofNanos(hub.nanos.get()
+                            - hub.verifyRead(FINE_SLICE, 1).freshness().completeAtNanos()))
+                    .isGreaterThan(Duration.ofDays(3650));
+        }
+    }
+
+    @Test
     void filesOfAnEarlierIncarnationAreNotServedAtTheirOwnVersion() {
         startHub(TestingHub.COLUMNS);
         long version = sources.insert(2, 3);

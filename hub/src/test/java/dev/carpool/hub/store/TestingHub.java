@@ -90,7 +90,7 @@ final class TestingHub implements AutoCloseable {
                 gateway,
                 workers,
                 evaluator,
-                new StoreClock(nanos::get, InstantSource.fixed(Instant.EPOCH)),
+                new StoreClock(nanos::get, sources.hubBootId, InstantSource.fixed(Instant.EPOCH)),
                 maxChangeBytes);
         store = new HubStore(services, directory, usableDiskBytes::get);
     }

@@ -38,6 +38,10 @@ final class TestingSources {
     final List<Change> changes = new CopyOnWriteArrayList<>();
     final NavigableMap<Long, Map<Long, Long>> categories = new ConcurrentSkipListMap<>();
     final Map<Integer, Long> incarnations = new ConcurrentHashMap<>();
+
+    /** The boot id of the hubs that start from now on. */
+    long hubBootId;
+
     private final Random random;
     private final AtomicLong version = new AtomicLong(1);
 

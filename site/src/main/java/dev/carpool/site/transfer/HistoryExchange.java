@@ -98,7 +98,10 @@ final class HistoryExchange implements ConnectionListener {
         }
         firstVerification.complete(true);
         store.findUnavailableReason().ifPresent(reason -> refuseHub(connection, reason));
-        store.getVerifier().identifyUnreadCopy(handshake.marks().stream().mapToLong(seen -> seen.latestCommitVersion()).reduce(0, Math::max));
+        store.getVerifier()
+                .identifyUnreadCopy(handshake.marks().stream()
+                        .mapToLong(seen -> seen.latestCommitVersion())
+                        .reduce(0, Math::max));
         CommitReport report = createReport();
         long nowNanos = System.nanoTime();
         lastReports.put(connection, new SentReport(report, nowNanos, nowNanos));

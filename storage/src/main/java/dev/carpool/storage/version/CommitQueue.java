@@ -1,5 +1,6 @@
 package dev.carpool.storage.version;
 
+import dev.carpool.core.MonotonicClock;
 import dev.carpool.core.WriteTracker;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,8 +35,10 @@ final class CommitQueue {
     CommitQueue(StoreOptions options, IdempotencyKeys keys, Supplier<OptionalLong> completeAtNanos) {
         this.clock = new HybridClock(options.clock(), options.maxClockSkew());
         this.completeAtNanos = completeAtNanos;
-        this.timeline =
-                new CommitTimeline(options.logDirectory().resolveSibling("commit-times.bin"), clock::getWallVersion);
+        this.timeline = new CommitTimeline(
+                options.logDirectory().resolveSibling("commit-times.bin"),
+                MonotonicClock.readBootId(),
+                clock::getWallVersion);
         this.gaps = new CommitGaps(options.logDirectory().resolveSibling("commit-gaps.json"));
         this.keys = keys;
         this.writes = options.writes();
