@@ -3,7 +3,11 @@ package dev.carpool.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.Json;
+import dev.carpool.core.catalog.ColumnSchema;
+import dev.carpool.core.catalog.SqlType;
 import dev.carpool.gateway.TestingCoordinators.Response;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -72,6 +76,34 @@ class HttpApiTest {
                             .body()
                             .get("tables"))
                     .isEmpty();
+        }
+    }
+
+    @Test
+    void catalogAddsRequiredColumnsOnlyWithConfirmation(@TempDir Path directory) throws IOException {
+        try (TestingCoordinators single = new TestingCoordinators(directory, 1, Map.of())) {
+            TestingCoordinators.waitUntil(
+                    "the catalog is logged",
+                    () -> single.send(0, "operator", "GET", "/v1/catalog", "").status() == 200);
+            ObjectNode change =
+                    Json.MAPPER.valueToTree(Map.of("expected_version", 0, "tables", TestingScheduler.CATALOG.tables()));
+            change.withArray("/tables/0/columns")
+                    .add(Json.MAPPER.<JsonNode>valueToTree(new ColumnSchema("quantity", SqlType.INTEGER, false)))
+                    .add(Json.MAPPER.<JsonNode>valueToTree(new ColumnSchema("remark", SqlType.TEXT, true)))
+                    .add(Json.MAPPER
+                            .<ObjectNode>valueToTree(new ColumnSchema("created", SqlType.DATE, true))
+                            .put("default_error", "current_date"));
+
+            Response refusal = single.send(0, "operator", "PUT", "/v1/catalog", change.toString());
+
+            assertThat(refusal.status()).isEqualTo(400);
+            assertThat(refusal.body().toString())
+                    .contains(".quantity", ".created")
+                    .doesNotContain("remark");
+            change.put("allow_required_columns", true);
+            assertThat(single.send(0, "operator", "PUT", "/v1/catalog", change.toString())
+                            .status())
+                    .isEqualTo(200);
         }
     }
 

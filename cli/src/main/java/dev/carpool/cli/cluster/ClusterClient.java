@@ -144,10 +144,11 @@ final class ClusterClient implements AutoCloseable {
         return callCoordinator("/v1/catalog/latest", HttpRequest.newBuilder(), CatalogSnapshot.class);
     }
 
-    /** The caller must have confirmed the drops from expectedVersion. */
+    /** The caller must have confirmed the drops from expectedVersion, and checked the added columns. */
     CatalogSnapshot changeCatalog(long expectedVersion, List<TableSchema> tables)
             throws IOException, InterruptedException {
-        byte[] body = Json.MAPPER.writeValueAsBytes(new MembershipRoutes.CatalogChange(expectedVersion, tables, true));
+        byte[] body =
+                Json.MAPPER.writeValueAsBytes(new MembershipRoutes.CatalogChange(expectedVersion, tables, true, true));
         return callCoordinator(
                 "/v1/catalog",
                 HttpRequest.newBuilder().PUT(HttpRequest.BodyPublishers.ofByteArray(body)),

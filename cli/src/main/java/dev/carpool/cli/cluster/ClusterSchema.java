@@ -118,14 +118,7 @@ public final class ClusterSchema {
         SchemaChange.Result change = SchemaChange.derive(current, declaredTables);
         for (TableSchema table : change.catalog().tables()) {
             for (ColumnSchema column : table.columns()) {
-                boolean hasValue = column.isNullable()
-                        || (column.defaultValue() != null
-                                && column.defaultValue().text() != null);
-                if (column.addedVersion() > current.version()
-                        && !findEmbeddedSites(spec, table).isEmpty()) {
-                    column.checkDefault();
-                }
-                if (column.addedVersion() > current.version() && !hasValue) {
+                if (column.addedVersion() > current.version() && column.requiresValue()) {
                     checkNoEmbeddedSite(spec, table, column);
                 }
             }
@@ -218,6 +211,7 @@ public final class ClusterSchema {
 
     private static void checkNoEmbeddedSite(ClusterSpec spec, TableSchema table, ColumnSchema column) {
         findEmbeddedSites(spec, table).stream().findFirst().ifPresent(site -> {
+            column.checkDefault();
             throw new CarpoolException(
                     ErrorCode.CONFIG_FILE_ERROR,
                     ("The schema change is refused, and nothing was altered:\ncolumn %s.%s is NOT NULL without a constant"

@@ -74,9 +74,11 @@ public final class CatalogService {
 
     /**
      * Commits the tables of a schema file. It throws OBJECT_NOT_IN_PREREQUISITE_STATE unless the catalog is at
-     * expectedVersion or already has these tables, and INVALID_PARAMETER_VALUE for a drop without allowsDrop.
+     * expectedVersion or already has these tables, and INVALID_PARAMETER_VALUE for a drop without allowsDrop, or an
+     * added column that requires a value without allowsRequiredColumns.
      */
-    public CatalogSnapshot changeCatalog(long expectedVersion, List<TableSchema> declaredTables, boolean allowsDrop) {
+    public CatalogSnapshot changeCatalog(
+            long expectedVersion, List<TableSchema> declaredTables, boolean allowsDrop, boolean allowsRequiredColumns) {
         CatalogSnapshot current = getCatalog();
         CatalogSnapshot next = findSiteCatalog(current)
                 .map(siteCatalog -> checkSiteCatalog(siteCatalog, declaredTables))
@@ -89,6 +91,9 @@ public final class CatalogService {
                         "The schema change is refused, and nothing was altered. It drops %s. Sites with the embedded source delete those values; confirm with allow_drop=true"
                                 .formatted(String.join(", ", drops)));
             }
+            if (!allowsRequiredColumns) {
+                checkNoRequiredColumns(current, next);
+            }
             log.commit(new Command.ChangeCatalog(next));
         }
         CatalogSnapshot result = getCatalog();
@@ -99,6 +104,21 @@ public final class CatalogService {
                             .formatted(expectedVersion, result.version()));
         }
         return result;
+    }
+
+    /** Refuses added columns that an embedded site cannot fill. Only the caller knows the sites' sources. */
+    private static void checkNoRequiredColumns(CatalogSnapshot current, CatalogSnapshot next) {
+        List<String> names = next.tables().stream()
+                .flatMap(table -> table.columns().stream()
+                        .filter(column -> column.addedVersion() > current.version() && column.requiresValue())
+                        .map(column -> table.declaredName() + "." + column.declaredName()))
+                .toList();
+        if (!names.isEmpty()) {
+            throw new CarpoolException(
+                    ErrorCode.INVALID_PARAMETER_VALUE,
+                    "The schema change is refused, and nothing was altered. The rows of an embedded site would have no value for the added columns %s. If only PostgreSQL sites hold these tables, confirm with allow_required_columns=true"
+                            .formatted(names));
+        }
     }
 
     /** Derives a successor. After a restore, that needs a report from each site, since one with a later catalog would refuse it. */

@@ -75,6 +75,11 @@ public record ColumnSchema(
                 name, type, isNullable, declaredName, defaultValue, addedVersion, initialValue, timePrecision, error);
     }
 
+    /** Returns whether a row that omits this column gets neither a default nor a valid NULL. */
+    public boolean requiresValue() {
+        return defaultError != null || (!isNullable && (defaultValue == null || defaultValue.text() == null));
+    }
+
     /** Throws if a row that omits this column cannot get its declared default. */
     public void checkDefault() {
         if (defaultError != null) {

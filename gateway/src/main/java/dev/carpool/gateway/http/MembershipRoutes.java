@@ -23,7 +23,11 @@ public final class MembershipRoutes {
 
     /** The body of {@code PUT /v1/catalog}: the tables of a schema file. */
     public record CatalogChange(
-            long expectedVersion, @Nullable List<TableSchema> tables, boolean allowDrop) {}
+            long expectedVersion, @Nullable List<TableSchema> tables, boolean allowDrop, boolean allowRequiredColumns) {
+        public CatalogChange(long expectedVersion, List<TableSchema> tables, boolean allowDrop) {
+            this(expectedVersion, tables, allowDrop, false);
+        }
+    }
 
     /** The body of {@code POST /v1/recovery}. */
     record Recovery(@Nullable String mode) {}
@@ -51,7 +55,8 @@ public final class MembershipRoutes {
             return applyChange(
                     change.tables(),
                     "tables",
-                    tables -> catalog.changeCatalog(change.expectedVersion(), tables, change.allowDrop()));
+                    tables -> catalog.changeCatalog(
+                            change.expectedVersion(), tables, change.allowDrop(), change.allowRequiredColumns()));
         });
         routes.add("GET", "/v1/membership", Access.OPERATOR, _ -> HttpResponse.json(200, service.getStatus()));
         routes.add("PUT", "/v1/membership", Access.OPERATOR, request -> {
