@@ -12,6 +12,7 @@ import dev.carpool.gateway.TestingCoordinators.Response;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -206,6 +207,11 @@ class HttpApiTest {
 
         // The second failure is that of the recomputed result.
         cluster.scheduler.pageReadFailures.addAll(List.of(ErrorCode.UNDEFINED_OBJECT, ErrorCode.UNDEFINED_OBJECT));
+        assertThat(cluster.awaitQuery(0, queryId).body().at("/rows/0/0").asText())
+                .isEqualTo("1");
+
+        // A read gives up after the original result and eight replacements.
+        cluster.scheduler.pageReadFailures.addAll(Collections.nCopies(9, ErrorCode.UNDEFINED_OBJECT));
         assertThat(cluster.awaitQuery(0, queryId))
                 .extracting(Response::status, Response::getErrorCode)
                 .containsExactly(410, "55000");
