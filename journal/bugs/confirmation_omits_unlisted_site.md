@@ -12,4 +12,4 @@
 
 **Cost:** A machine that was both added and removed after the backup needs one more confirmation if it connects later.
 
-**Test:** `SignedStateRestoreIT.siteThatAnOutdatedTopologyOmitsSuspendsTheClusterAgain`.
+**Test:** `SignedStateRestoreIT.siteThatAnOutdatedTopologyOmitsSuspendsTheClusterAgain` and `RestoreStateTest`.

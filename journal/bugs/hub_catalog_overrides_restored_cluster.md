@@ -16,3 +16,5 @@ leader. Hubs that keep their data still pass their catalog on, so a restore must
 **Test:** `LiveCatalogTest.aHubForgetsItsSavedCatalogWithItsDataDirectory`.
 
 The reproduction drops a table or column, which now needs `--allow-drop`. It passes in a copy that adds this option, with the same trigger and expected values.
+
+The reproduction passes in a copy that runs `cluster confirm-restore` when the coordinator asks for it, with the same trigger and expected values.

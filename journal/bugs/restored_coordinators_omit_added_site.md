@@ -13,3 +13,5 @@
 **Cost:** The restore needs `POST /v1/recovery`.
 
 **Test:** `RestoreIT`.
+
+The reproduction passes in a copy that runs `cluster confirm-restore` when the coordinator asks for it, with the same trigger and expected values.

@@ -13,3 +13,5 @@
 **Cost:** After the first restart of a coordinator, ids have 12 digits.
 
 **Test:** `CoordinatorFailureTest.restoredCoordinatorsServeOnceTheLossIsAcceptedAndReuseNoId`.
+
+The reproduction passes in a copy that runs `cluster confirm-restore` when the coordinator asks for it, with the same trigger and expected values.

@@ -85,6 +85,29 @@ final class CoordinatorRestoreTest {
     }
 
     @Test
+    void restoreDoesNotBringBackASignedOutSession() throws IOException {
+        try (TestingCoordinators cluster = new TestingCoordinators(directory, 1, Map.of())) {
+            CoordinatorFailureTest.runQueries(cluster, 0, 1);
+            String session = startSession(cluster);
+            CommitIndexStore.Marks marks = createBackup(cluster, List.of(0));
+            startNodes(cluster, List.of(0));
+            assertThat(getStatusCode(cluster, session)).isEqualTo(200);
+            cluster.send(0, session, "DELETE", "/v1/sessions", "");
+            assertThat(getStatusCode(cluster, session)).isEqualTo(401);
+
+            restoreBackup(cluster, List.of(0), marks);
+            cluster.startNode(0);
+            awaitSuspension(cluster);
+            assertThat(getStatusCode(cluster, session)).isEqualTo(401);
+
+            String laterSession = startSession(cluster);
+            assertThat(getStatusCode(cluster, laterSession)).isEqualTo(200);
+            confirmRestore(cluster, 0);
+            assertThat(getStatusCode(cluster, laterSession)).isEqualTo(401);
+        }
+    }
+
+    @Test
     void confirmationNeedsTheAuthoritysKeyAndIsValidOnce() throws IOException {
         try (TestingCoordinators cluster = new TestingCoordinators(directory, 1, Map.of())) {
             CoordinatorFailureTest.runQueries(cluster, 0, 1);
@@ -190,6 +213,17 @@ final class CoordinatorRestoreTest {
                         .get("unavailable_reason")
                         .asText())
                 .contains(QueryLog.RESTORE_ADVICE);
+    }
+
+    private static String startSession(TestingCoordinators cluster) {
+        return cluster.send(0, "operator", "POST", "/v1/sessions", Json.toText(Map.of("token", "operator")))
+                .body()
+                .get("token")
+                .asText();
+    }
+
+    private static int getStatusCode(TestingCoordinators cluster, String token) {
+        return cluster.send(0, token, "GET", "/v1/status", "").status();
     }
 
     private void confirmRestore(TestingCoordinators cluster, int... siteIds) throws IOException {

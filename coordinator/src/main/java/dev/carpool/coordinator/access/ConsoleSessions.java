@@ -98,13 +98,6 @@ public final class ConsoleSessions {
                 .orElse(bearerSha256));
     }
 
-    void endAllSessions() {
-        log.getTable().getSessions().sessions().stream()
-                .map(SessionState.Session::userName)
-                .distinct()
-                .forEach(this::raiseGeneration);
-    }
-
     /** Returns whether this replica has yet to apply the token's sign-in. A restore can lower the index, but raises the epoch. */
     private boolean isAheadOfReplica(Matcher token) {
         int epochOrder = Long.compare(Long.parseLong(token.group("epoch")), getEpochVersion());

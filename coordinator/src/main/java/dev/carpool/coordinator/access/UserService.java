@@ -85,10 +85,9 @@ public final class UserService implements AutoCloseable {
         commitUsers(expectedVersion, getMaxSiteVersion(), requested);
     }
 
-    /** Replaces the users after a restore, at a new version, which it returns. It also ends the restored console sessions. */
+    /** Replaces the users after a restore, at a new version, which it returns. */
     public long confirmUsers(List<User> requested) {
         commitUsers(null, Math.max(getUsers().version() + 1, getMaxSiteVersion()), requested);
-        sessions.endAllSessions();
         return users.get().version();
     }
 

@@ -99,11 +99,11 @@ public final class QueryTable {
                 yield Optional.empty();
             }
             case Command.ReportRestore report -> {
-                restoreState = restoreState.applyReport(report);
+                applyRestoreReport(restoreState.applyReport(report));
                 yield Optional.empty();
             }
             case Command.ReportChange report -> {
-                restoreState = restoreState.applyReport(report);
+                applyRestoreReport(restoreState.applyReport(report));
                 yield Optional.empty();
             }
             case Command.ReportSites report -> {
@@ -322,11 +322,20 @@ public final class QueryTable {
         }
     }
 
+    /** Ends the console sessions if next begins a suspension, since the log may have lost their sign-outs. */
+    private void applyRestoreReport(RestoreState next) {
+        if (restoreState.suspensionCause() == null && next.suspensionCause() != null) {
+            sessions = sessions.removeAllSessions();
+        }
+        restoreState = next;
+    }
+
     private void confirmRestore(Command.ConfirmRestore confirmation, long term) {
         Command.ChangeMembership change = confirmation.change();
         if (change.expectedVersion() == getMembershipVersion()) {
             changeMembership(change);
             restoreState = restoreState.startEpoch(confirmation, term);
+            sessions = sessions.removeAllSessions();
         }
     }
 

@@ -58,6 +58,10 @@ public record SessionState(List<Session> sessions, Map<String, Long> generations
         return new SessionState(valid, generationsByUser);
     }
 
+    SessionState removeAllSessions() {
+        return new SessionState(List.of(), generationsByUser);
+    }
+
     SessionState endSessions(String userName, long generation) {
         Map<String, Long> generations = new TreeMap<>(generationsByUser);
         generations.merge(userName, generation + 1, Math::max);
