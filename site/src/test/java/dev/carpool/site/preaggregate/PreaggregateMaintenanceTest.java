@@ -2,6 +2,7 @@ package dev.carpool.site.preaggregate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.carpool.core.Json;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.catalog.Catalog;
@@ -60,18 +61,7 @@ class PreaggregateMaintenanceTest {
     @Test
     void upgradeDropsOnlyThePreaggregatesOfJavaFunctions() {
         try (Database database = Database.openInMemory()) {
-            PreaggregateTables tables = new PreaggregateTables(database, CATALOG);
-            tables.load();
-            List<String> keys = List.of("flags", "flags::text ~ '[[:<:]]1'");
-            for (int index = 0; index < keys.size(); index++) {
-                String sql = "SELECT day, %s, count(*) FROM sales GROUP BY 1, 2".formatted(keys.get(index));
-                AggregateDefinition definition = new SqlCompiler(CATALOG)
-                        .compile(sql, new QueryContext(0, "UTC", List.of()))
-                        .fragments()
-                        .getFirst()
-                        .definition();
-                tables.build(new Preaggregate(index, 1, definition, 1, 0, 0), List.of(), _ -> "");
-            }
+            PreaggregateTables tables = buildWithoutZoneDigests(database, "flags", "flags::text ~ '[[:<:]]1'");
             assertThat(tables.load()).hasSize(2);
 
             database.execute(
@@ -79,6 +69,34 @@ class PreaggregateMaintenanceTest {
 
             assertThat(tables.load()).extracting(Preaggregate::id).containsExactly(0L);
         }
+    }
+
+    @Test
+    void upgradeDropsThePreaggregatesOfOtherZoneRules() {
+        try (Database database = Database.openInMemory()) {
+            String key = "CASE WHEN flags = 1 THEN timestamp '2026-01-01' END AT TIME ZONE ";
+            PreaggregateTables tables = buildWithoutZoneDigests(database, key + "'+09:00'", key + "'Asia/Tokyo'");
+
+            assertThat(tables.load()).extracting(Preaggregate::id).containsExactly(0L);
+        }
+    }
+
+    /** Builds a pre-aggregate for each key as earlier releases did. Its id is the key's index. */
+    private static PreaggregateTables buildWithoutZoneDigests(Database database, String... keys) {
+        PreaggregateTables tables = new PreaggregateTables(database, CATALOG);
+        tables.load();
+        for (int index = 0; index < keys.length; index++) {
+            String sql = "SELECT day, %s, count(*) FROM sales GROUP BY 1, 2".formatted(keys[index]);
+            String json = Json.toText(new SqlCompiler(CATALOG)
+                    .compile(sql, new QueryContext(0, "UTC", List.of()))
+                    .fragments()
+                    .getFirst()
+                    .definition());
+            AggregateDefinition definition =
+                    Json.fromText(json.replaceAll("@\\p{XDigit}{12}", ""), AggregateDefinition.class);
+            tables.build(new Preaggregate(index, 1, definition, 1, 0, 0), List.of(), _ -> "");
+        }
+        return tables;
     }
 
     @Test

@@ -7,6 +7,7 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
 import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.config.Settings;
 import dev.carpool.storage.schema.SchemaParser;
 import dev.carpool.storage.version.Transaction;
@@ -66,11 +67,29 @@ class TransactionParserTest {
                         error -> assertThat(error.getCode()).isEqualTo(ErrorCode.PROGRAM_LIMIT_EXCEEDED));
     }
 
+    @Test
+    void readsAnOutdatedSpellingOnlyInAStoredDefault() {
+        String json = Json.toText(parseCatalog("v date DEFAULT '2026-03-08'").getTable("t"));
+        Catalog stored = Catalog.of(List.of(Json.fromText(json.replace("03-08", "03/08"), TableSchema.class)));
+
+        assertThat(parseRows(stored, Long.MAX_VALUE, "{}").changes().getFirst().values())
+                .contains("2026-03-08");
+        assertThatThrownBy(() -> parseRows(stored, Long.MAX_VALUE, "{\"v\": \"2026-03/08\"}"))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_DATETIME_FORMAT);
+    }
+
+    private static Catalog parseCatalog(String columns) {
+        return SchemaParser.parse("CREATE TABLE t (" + columns + ");", Set.of(), Settings.EMPTY);
+    }
+
     private static Transaction parseRows(String columns, long maxBytes, String... rows) {
+        return parseRows(parseCatalog(columns), maxBytes, rows);
+    }
+
+    private static Transaction parseRows(Catalog catalog, long maxBytes, String... rows) {
         String body = Arrays.stream(rows)
                 .map(row -> "{\"table\": \"t\", \"operation\": \"upsert\", \"row\": " + row + "}")
                 .collect(Collectors.joining(",", "{\"changes\": [", "], \"idempotency_key\": \"k\"}"));
-        Catalog catalog = SchemaParser.parse("CREATE TABLE t (" + columns + ");", Set.of(), Settings.EMPTY);
         return new TransactionParser(catalog, 7, maxBytes)
                 .parse(Json.fromText(body, TransactionRequest.class), body.getBytes(StandardCharsets.UTF_8));
     }
