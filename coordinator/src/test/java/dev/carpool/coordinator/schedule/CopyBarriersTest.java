@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -65,6 +66,21 @@ class CopyBarriersTest {
         simulation.runFor(Duration.ofSeconds(30));
 
         assertThat(getVersion(runQuery(Sites.ALL, 0))).isEqualTo(version);
+    }
+
+    @Test
+    @ExpectedToFail(value = "lost_query_log_hides_offline_site", withExceptions = AssertionError.class)
+    void offlineSiteIsServedAfterTheQueryLogHasLostItsBarrier() {
+        runQuery(Sites.ALL, 0);
+        hubs.setSiteOffline(COPIED_SITE_ID, true);
+        // The hub reports the copy that it has read to a log without its barrier.
+        hubs.newCopyIds.put(COPIED_SITE_ID, nextCopyId);
+        simulation.runFor(Duration.ofSeconds(30));
+
+        Submission submission = runQuery(Sites.ALL, 0);
+        simulation.runFor(Duration.ofSeconds(30));
+
+        assertThat(submission.outcome).isCompleted();
     }
 
     @Test

@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -195,6 +196,18 @@ class PostgresSourceTest extends TestingSourceBase {
         site.start();
         site.assertEqualToSource(ACCOUNTS, "accounts");
         assertThat(site.getIncarnation()).isGreaterThan(incarnation);
+    }
+
+    /** A writer passes the result as min_version at a third site, whose queries need not read this copy. */
+    @Test
+    @ExpectedToFail(value = "unread_copy_breaks_transitive_order", withExceptions = AssertionError.class)
+    void commitVersionOfACopiedWriteIsAboveItsMinVersion() throws SQLException {
+        long minVersion = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()) + TimeUnit.MINUTES.toMicros(10);
+        site.execute("DELETE FROM accounts WHERE id = 0; SELECT pg_logical_emit_message(true, 'carpool.min_version', '%d')".formatted(minVersion));
+
+        site.start();
+
+        assertThat(site.awaitVersion()).isGreaterThan(minVersion);
     }
 
     @Test
