@@ -24,9 +24,9 @@ import java.util.stream.IntStream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PostgresSourceTest extends TestingSourceBase {
     private static final String SCHEMA = """
@@ -203,7 +203,9 @@ class PostgresSourceTest extends TestingSourceBase {
     @ExpectedToFail(value = "unread_copy_breaks_transitive_order", withExceptions = AssertionError.class)
     void commitVersionOfACopiedWriteIsAboveItsMinVersion() throws SQLException {
         long minVersion = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()) + TimeUnit.MINUTES.toMicros(10);
-        site.execute("DELETE FROM accounts WHERE id = 0; SELECT pg_logical_emit_message(true, 'carpool.min_version', '%d')".formatted(minVersion));
+        site.execute(
+                "DELETE FROM accounts WHERE id = 0; SELECT pg_logical_emit_message(true, 'carpool.min_version', '%d')"
+                        .formatted(minVersion));
 
         site.start();
 
