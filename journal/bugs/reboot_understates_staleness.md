@@ -10,6 +10,6 @@
 
 **What failed on the way:** A bound from the leader's monotonic clock was considered. It is lost in an election, so the unknown age is needed anyway.
 
-**Cost:** These answers were already marked stale, but their `staleness_ms` no longer estimates the age. Earlier releases stored no boot id, so their times still count if both clocks agree within a second.
+**Cost:** These answers were already marked stale, but their `staleness_ms` no longer estimates the age. Earlier releases stored no boot id, so an upgrade counts as a reboot.
 
 **Test:** `CommitTimelineTest.ageCoversAnyDowntimeOfAReboot`, `HubStoreTest.ageOfRestoredDataCoversAnyDowntimeOfEachReboot` and `ReferenceStoreTest.restartingEveryNodeCostsOnlyChangesAndNeedsNoSource`.

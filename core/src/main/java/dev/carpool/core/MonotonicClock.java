@@ -12,8 +12,6 @@ public final class MonotonicClock {
     /** The age of an instant that no monotonic clock has measured: 100 years, which exceeds every real age. */
     public static final Duration UNKNOWN_AGE = Duration.ofDays(36_500);
 
-    private static final Duration MAX_CLOCK_DRIFT = Duration.ofSeconds(1);
-
     private MonotonicClock() {}
 
     /** Returns a random number that the kernel changes with each boot. */
@@ -25,10 +23,5 @@ public final class MonotonicClock {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-    }
-
-    /** Returns whether both clocks give one age to an instant that an earlier release has stored without a boot id. */
-    public static boolean matchesWallClock(long monotonicAgeNanos, long wallAgeNanos) {
-        return monotonicAgeNanos >= 0 && Math.abs(wallAgeNanos - monotonicAgeNanos) <= MAX_CLOCK_DRIFT.toNanos();
     }
 }

@@ -142,14 +142,9 @@ record SiteManifest(
 
     /** Returns an upper bound on the time since this hub saved the manifest. */
     long computeAgeNanos(StoreClock clock) {
-        if (writerNanos != null) {
-            long ageNanos = clock.getNanos() - writerNanos;
-            long wallAgeNanos = TimeUnit.MILLISECONDS.toNanos(clock.wallClock().millis() - createdAtMs);
-            if (bootId == null ? MonotonicClock.matchesWallClock(ageNanos, wallAgeNanos) : bootId == clock.bootId()) {
-                return ageNanos;
-            }
-        }
-        return MonotonicClock.UNKNOWN_AGE.toNanos();
+        return writerNanos != null && bootId != null && bootId == clock.bootId()
+                ? clock.getNanos() - writerNanos
+                : MonotonicClock.UNKNOWN_AGE.toNanos();
     }
 
     /**

@@ -36,9 +36,7 @@ final class CommitQueue {
         this.clock = new HybridClock(options.clock(), options.maxClockSkew());
         this.completeAtNanos = completeAtNanos;
         this.timeline = new CommitTimeline(
-                options.logDirectory().resolveSibling("commit-times.bin"),
-                MonotonicClock.readBootId(),
-                clock::getWallVersion);
+                options.logDirectory().resolveSibling("commit-times.bin"), MonotonicClock.readBootId());
         this.gaps = new CommitGaps(options.logDirectory().resolveSibling("commit-gaps.json"));
         this.keys = keys;
         this.writes = options.writes();

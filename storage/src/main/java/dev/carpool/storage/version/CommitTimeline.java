@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,20 +29,17 @@ final class CommitTimeline {
 
     private static final int FORMAT_VERSION = 2;
 
-    /** Its records have the wall clock's time in place of the boot id. */
-    private static final int WALL_CLOCK_FORMAT_VERSION = 1;
-
     private final Path file;
     private final long bootId;
     private final TreeMap<Long, Long> nanosByVersion = new TreeMap<>();
     private int nextRecordIndex;
 
-    CommitTimeline(Path file, long bootId, LongSupplier wallMicros) {
+    CommitTimeline(Path file, long bootId) {
         this.file = file;
         this.bootId = bootId;
         try {
             if (Files.exists(file)) {
-                readMarks(ByteBuffer.wrap(Files.readAllBytes(file)), wallMicros.getAsLong());
+                readMarks(ByteBuffer.wrap(Files.readAllBytes(file)));
             }
         } catch (IOException e) {
             LOGGER.warn("Cannot read {}, so the age of earlier commits is unknown: {}", file, e.toString());
@@ -85,8 +81,8 @@ final class CommitTimeline {
         }
     }
 
-    /** Skips the marks from before a reboot, since no clock has measured the downtime. */
-    private void readMarks(ByteBuffer records, long nowMicros) {
+    /** Skips the marks from before a reboot, since no clock has measured the downtime. Format 1 has no boot id. */
+    private void readMarks(ByteBuffer records) {
         long nowNanos = System.nanoTime();
         long minAgeNanos = Long.MAX_VALUE;
         for (int index = 0; index < records.limit() / RECORD_BYTES; index++) {
@@ -94,13 +90,7 @@ final class CommitTimeline {
             int formatVersion = record.getInt();
             long version = record.getLong();
             long nanos = record.getLong();
-            boolean isSameBoot = switch (formatVersion) {
-                case FORMAT_VERSION -> record.getLong() == bootId;
-                case WALL_CLOCK_FORMAT_VERSION ->
-                    MonotonicClock.matchesWallClock(
-                            nowNanos - nanos, TimeUnit.MICROSECONDS.toNanos(nowMicros - record.getLong()));
-                default -> false;
-            };
+            boolean isSameBoot = formatVersion == FORMAT_VERSION && record.getLong() == bootId;
             if (!isSameBoot || record.getInt() != computeChecksum(record)) {
                 continue;
             }

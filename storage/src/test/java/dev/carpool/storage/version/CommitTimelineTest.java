@@ -24,30 +24,21 @@ class CommitTimelineTest {
 
     @BeforeEach
     void writeMarks() {
-        CommitTimeline timeline = openTimeline(0);
+        CommitTimeline timeline = openTimeline();
         timeline.addMark(10, startNanos - 200 * SECOND_NANOS);
         timeline.addMark(20, startNanos - 5 * SECOND_NANOS);
     }
 
     @Test
     void keepsTheTimesOfCommitsAcrossARestart() {
-        CommitTimeline timeline = openTimeline(0);
+        CommitTimeline timeline = openTimeline();
         assertThat(timeline.getCompleteAtNanos(19)).isEqualTo(startNanos - 200 * SECOND_NANOS);
         assertThat(timeline.getCompleteAtNanos(20)).isEqualTo(startNanos - 5 * SECOND_NANOS);
     }
 
-    @Test
-    void keepsTheTimesOfCommitsIfTheClockWasSetBack() {
-        CommitTimeline timeline = openTimeline(-300);
-        assertThat(timeline.getCompleteAtNanos(19)).isEqualTo(startNanos - 200 * SECOND_NANOS);
-        assertThat(timeline.getCompleteAtNanos(20)).isEqualTo(startNanos - 5 * SECOND_NANOS);
-    }
-
-    /** A machine without a battery starts both clocks at the same values in each boot. */
     @Test
     void ageCoversAnyDowntimeOfAReboot() {
-        CommitTimeline timeline =
-                new CommitTimeline(directory.resolve("times"), BOOT_ID + 1, () -> System.nanoTime() / 1000);
+        CommitTimeline timeline = new CommitTimeline(directory.resolve("times"), BOOT_ID + 1);
         timeline.addMark(30, startNanos);
 
         assertThat(timeline.getCompleteAtNanos(20)).isLessThan(startNanos - DECADE_NANOS);
@@ -55,7 +46,7 @@ class CommitTimelineTest {
     }
 
     @Test
-    void readsAMarkWithoutABootIdOnlyIfBothClocksAgree() throws IOException {
+    void ageOfAMarkWithoutABootIdIsUnknown() throws IOException {
         ByteBuffer record = ByteBuffer.allocate(32)
                 .putInt(1)
                 .putLong(10)
@@ -64,8 +55,7 @@ class CommitTimelineTest {
         record.putInt(Checksums.computeCrc32c(record.slice(0, record.position())));
         Files.write(directory.resolve("times"), record.array());
 
-        assertThat(openTimeline(0).getCompleteAtNanos(10)).isEqualTo(startNanos);
-        assertThat(openTimeline(-300).getCompleteAtNanos(10)).isLessThan(startNanos - DECADE_NANOS);
+        assertThat(openTimeline().getCompleteAtNanos(10)).isLessThan(startNanos - DECADE_NANOS);
     }
 
     @Test
@@ -73,13 +63,10 @@ class CommitTimelineTest {
         byte[] bytes = Files.readAllBytes(directory.resolve("times"));
         bytes[bytes.length - 14] ^= 1;
         Files.write(directory.resolve("times"), bytes);
-        assertThat(openTimeline(0).getCompleteAtNanos(20)).isEqualTo(startNanos - 200 * SECOND_NANOS);
+        assertThat(openTimeline().getCompleteAtNanos(20)).isEqualTo(startNanos - 200 * SECOND_NANOS);
     }
 
-    private CommitTimeline openTimeline(long clockOffsetSeconds) {
-        return new CommitTimeline(
-                directory.resolve("times"),
-                BOOT_ID,
-                () -> (System.nanoTime() + clockOffsetSeconds * SECOND_NANOS) / 1000);
+    private CommitTimeline openTimeline() {
+        return new CommitTimeline(directory.resolve("times"), BOOT_ID);
     }
 }
