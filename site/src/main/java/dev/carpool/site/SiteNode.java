@@ -119,7 +119,8 @@ public final class SiteNode implements Node {
         transfers.addRoutes(routes);
         source.followUsers(links.getUsers());
         Supplier<SourceHealth> healthSupplier = () -> new SourceHealth(
-                store.findWriteRefusal()
+                store.getHealth()
+                        .findWriteRefusal()
                         .or(source::findUnavailableReason)
                         .or(links::findSchemaMismatch)
                         .orElse(null),
@@ -129,8 +130,9 @@ public final class SiteNode implements Node {
                 source.getUndeclaredAbsences());
         links.reportSourceHealth(healthSupplier);
         routes.add("GET", "/v1/source_health", Access.OPERATOR, _ -> HttpResponse.json(200, healthSupplier.get()));
-        failureCheck = store::findDiskFailure;
-        routes.addHealth(() -> store.findWriteRefusal()
+        failureCheck = store.getHealth()::findDiskFailure;
+        routes.addHealth(() -> store.getHealth()
+                .findWriteRefusal()
                 .or(() -> Optional.of(SchemaStatus.ALTERING_REASON).filter(_ -> isAltering.get()))
                 .or(source::findUnavailableReason)
                 .or(transfers::findUnavailableReason));
@@ -144,7 +146,8 @@ public final class SiteNode implements Node {
         Metrics.gauge("carpool.site.history.rows", historyRowCount);
         var _ = purger.scheduleWithFixedDelay(
                 () -> purgeHistory(store), intervalSeconds, intervalSeconds, TimeUnit.SECONDS);
-        if ((store.findUnavailableReason().isEmpty() || store.getVerifier().isProvisional())
+        if ((store.getHealth().findUnavailableReason().isEmpty()
+                        || store.getVerifier().isProvisional())
                 && !config.topology().hubs().isEmpty()) {
             links.awaitFirstHandshake(HANDSHAKE_WAIT);
         }

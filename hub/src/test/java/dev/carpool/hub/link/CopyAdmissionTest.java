@@ -89,7 +89,7 @@ class CopyAdmissionTest {
     private void reloadSite() {
         VersionedStore store = cluster.getSite(1).store();
         store.fence("The test replaces the rows.");
-        store.recover(TableLoader.EMPTY);
+        store.getLifecycle().recover(TableLoader.EMPTY);
     }
 
     private void restartHub() {

@@ -53,10 +53,11 @@ class HighWaterMarkTest {
             cluster.startSite(1, options -> options.withHubs(true));
             waitUntil(() -> cluster.getSite(1)
                     .store()
+                    .getHealth()
                     .findUnavailableReason()
                     .orElse("")
                     .contains("has served"));
-            cluster.getSite(1).store().recover(TableLoader.EMPTY);
+            cluster.getSite(1).store().getLifecycle().recover(TableLoader.EMPTY);
             waitUntil(() -> cluster.getGateway(0).getConnectedSites().contains(1));
 
             assertThat(cluster.commit(1, List.of(upsert("stock", 1, 1, 5)))).isGreaterThan(futureVersion);
@@ -93,6 +94,7 @@ class HighWaterMarkTest {
             cluster.startSite(1);
             waitUntil(() -> cluster.getSite(1)
                     .store()
+                    .getHealth()
                     .findUnavailableReason()
                     .filter(reason -> reason.contains("commit_version=" + version))
                     .isPresent());
@@ -117,6 +119,7 @@ class HighWaterMarkTest {
             cluster.startHub(1);
             waitUntil(() -> cluster.getSite(1)
                     .store()
+                    .getHealth()
                     .findUnavailableReason()
                     .filter(reason -> reason.contains("commit_version=" + version))
                     .isPresent());
@@ -163,7 +166,7 @@ class HighWaterMarkTest {
             cluster.startHub(0);
             cluster.startSite(1, options -> options.withHubs(true));
             cluster.getSite(1).transfers().getLinks().awaitFirstHandshake(Duration.ofSeconds(60));
-            assertThat(cluster.getSite(1).store().findUnavailableReason())
+            assertThat(cluster.getSite(1).store().getHealth().findUnavailableReason())
                     .get()
                     .asString()
                     .contains("waits for its hubs");

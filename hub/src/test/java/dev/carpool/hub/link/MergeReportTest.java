@@ -76,6 +76,7 @@ class MergeReportTest {
         long endVersion = startVersion + 10_000_000;
         cluster.getSite(siteId)
                 .store()
+                .getApplier()
                 .applyReplicated(
                         new ReplicatedCommit(endVersion, 0, ""), OptionalLong.of(startVersion), Stream.of(List.of()));
         return endVersion;

@@ -257,7 +257,7 @@ class ReferenceStoreTest {
         long incarnation = open(0, version).getIncarnation();
         cluster.getGateway(0).countRecoveries();
         cluster.getSite(0).store().fence("test");
-        cluster.getSite(0).store().recover(TableLoader.EMPTY);
+        cluster.getSite(0).store().getLifecycle().recover(TableLoader.EMPTY);
         waitUntil(() -> cluster.getGateway(0).getIncarnation(0) > incarnation);
         cluster.stopSite(0);
 
@@ -281,7 +281,7 @@ class ReferenceStoreTest {
         open(0, cluster.commit(0, List.of(upsert("suppliers", 1, "NL"))));
         List.of(0, 1, 2).forEach(cluster::stopHub);
         cluster.getSite(0).store().fence("test");
-        cluster.getSite(0).store().recover(TableLoader.EMPTY);
+        cluster.getSite(0).store().getLifecycle().recover(TableLoader.EMPTY);
         long version = cluster.commit(0, List.of(upsert("suppliers", 2, "BE")));
         cluster.startHub(0);
         waitUntil(() -> cluster.getGateway(0).getConnectedSites().contains(0));
@@ -360,7 +360,7 @@ class ReferenceStoreTest {
 
         long bytesBeforeRedial = cluster.getProxy(0, 0).getBytesToSite();
         cluster.getSite(0).store().fence("test");
-        cluster.getSite(0).store().recover(TableLoader.EMPTY);
+        cluster.getSite(0).store().getLifecycle().recover(TableLoader.EMPTY);
         waitUntil(() -> cluster.getProxy(0, 0).getBytesToSite() > bytesBeforeRedial + 500
                 && cluster.getGateway(0).getConnectedSites().contains(0));
         long after = cluster.commit(0, List.of(upsert("products", 2, "milk", 1, "b")));
@@ -423,7 +423,7 @@ class ReferenceStoreTest {
     private void startHubsAndSource() {
         List.of(0, 1, 2).forEach(cluster::startHub);
         cluster.startSite(0);
-        cluster.getSite(0).store().confirmRestore(Instant.MAX);
+        cluster.getSite(0).store().getLifecycle().confirmRestore(Instant.MAX);
         waitUntil(() -> cluster.getGateway(0).getConnectedSites().containsAll(IntRanges.of(0, 1)));
     }
 }

@@ -53,6 +53,7 @@ class SiteClockTest {
         long version = cluster.commit(0, List.of(upsert("suppliers", 1, "NO")));
         long futureVersion = cluster.getSite(1)
                 .store()
+                .getCommitter()
                 .commit(new Transaction(
                         null, version + TimeUnit.MINUTES.toMicros(50), List.of(upsert("stock", 1, 1, 5))));
 

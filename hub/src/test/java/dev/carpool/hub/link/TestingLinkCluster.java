@@ -189,7 +189,7 @@ final class TestingLinkCluster implements AutoCloseable {
 
     /** Commits after every earlier commit, and returns the version. */
     long commit(int siteId, List<Change> changes) {
-        version.set(getSite(siteId).store().commit(new Transaction(null, version.get(), changes)));
+        version.set(getSite(siteId).store().getCommitter().commit(new Transaction(null, version.get(), changes)));
         return version.get();
     }
 
@@ -253,7 +253,8 @@ final class TestingLinkCluster implements AutoCloseable {
         return hubs.size() < HUB_NAMES.size()
                 || sites.size() < proxies.size()
                 || sites.values().stream()
-                        .anyMatch(site -> site.store().findUnavailableReason().isPresent())
+                        .anyMatch(site ->
+                                site.store().getHealth().findUnavailableReason().isPresent())
                 || proxies.stream().flatMap(List::stream).anyMatch(TestingProxy::isStalled);
     }
 

@@ -410,7 +410,8 @@ class TransferTest {
 
         cluster.startSite(1);
 
-        waitUntil(() -> cluster.getSite(1).store().findUnavailableReason().isPresent());
+        waitUntil(() ->
+                cluster.getSite(1).store().getHealth().findUnavailableReason().isPresent());
         assertThatThrownBy(fetch(0, SMALL, version)::join)
                 .matches(error -> CarpoolException.from(error).getCode() == ErrorCode.CONNECTION_FAILURE);
     }
@@ -432,7 +433,8 @@ class TransferTest {
 
         cluster.startSite(1);
 
-        waitUntil(() -> cluster.getSite(1).store().findUnavailableReason().isPresent());
+        waitUntil(() ->
+                cluster.getSite(1).store().getHealth().findUnavailableReason().isPresent());
         assertThatThrownBy(fetch(1, SMALL, version)::join)
                 .matches(error -> CarpoolException.from(error).getCode() == ErrorCode.CONNECTION_FAILURE);
     }

@@ -38,7 +38,8 @@ final class Absences {
     Absences(StoreOptions options, VersionedStore store, Settings settings) {
         this.options = options;
         this.store = store;
-        this.additions = new AwaitedAdditions(options.withCatalog(store.getCatalog()), store.getSourcePosition());
+        this.additions = new AwaitedAdditions(
+                options.withCatalog(store.getCatalog()), store.getApplier().getSourcePosition());
         this.rolloutTimeout = settings.get(SourceSettings.SCHEMA_ROLLOUT_TIMEOUT);
         this.declaredNames = AbsentTables.getNames(settings, options.siteId());
     }
@@ -79,11 +80,11 @@ final class Absences {
      * connection to the database, and must not run during a session.
      */
     synchronized void revokeDisallowedAbsences() {
-        if (store.findUnavailableReason().isPresent()) {
+        if (store.getHealth().findUnavailableReason().isPresent()) {
             return;
         }
         updateDeadlines(Set.of());
-        String positionJson = store.getSourcePosition().orElseThrow();
+        String positionJson = store.getApplier().getSourcePosition().orElseThrow();
         for (TableSchema table : options.withCatalog(store.getCatalog()).getTables()) {
             if (!SourcePosition.hasTable(positionJson, table)) {
                 revokeUnlessAllowed(store.getColumnStates().getState(table.name(), ColumnStates.ROWS));
@@ -98,7 +99,7 @@ final class Absences {
         revokeDisallowedAbsences();
         for (ColumnStates.State state : store.getColumnStates().getStates(Status.MISSING)) {
             if (names.contains(state.describe(store.getCatalog()))
-                    && store.findUnavailableReason().isEmpty()) {
+                    && store.getHealth().findUnavailableReason().isEmpty()) {
                 store.createColumnFiller().setStatus(state.table(), state.column(), Status.PENDING);
             }
         }

@@ -28,13 +28,13 @@ final class AddedTables {
     record Selection(SourceCatalog catalog, @Nullable String error) {}
 
     AddedTables(List<TableSchema> schemas, String publication, VersionedStore store, SourceState state) {
-        this.position = store.getSourcePosition();
+        this.position = store.getApplier().getSourcePosition();
         this.schemas = schemas;
         this.publication = publication;
         this.isOptional = table ->
                 position.map(json -> !SourcePosition.hasTable(json, table)).orElse(table.addedVersion() > 0);
         this.state = state;
-        this.isFenced = store.findUnavailableReason().isPresent();
+        this.isFenced = store.getHealth().findUnavailableReason().isPresent();
         this.columnStates = store.getColumnStates();
     }
 

@@ -150,10 +150,11 @@ final class CommitGate {
                 batches.forEach(merge::addChanges);
             }
         } else {
-            store.applyReplicated(
-                    toReplicatedCommit(boundary),
-                    isMerge ? OptionalLong.of(appliedMicros) : OptionalLong.empty(),
-                    batches);
+            store.getApplier()
+                    .applyReplicated(
+                            toReplicatedCommit(boundary),
+                            isMerge ? OptionalLong.of(appliedMicros) : OptionalLong.empty(),
+                            batches);
             markApplied();
         }
         confirmHeartbeat(boundary.heartbeatNanos);
@@ -191,7 +192,7 @@ final class CommitGate {
                 merge.addBoundary(entry.boundary);
                 merge.addChanges(entry.changes);
             } else {
-                store.addReplicated(toReplicatedCommit(entry.boundary), entry.changes);
+                store.getApplier().addReplicated(toReplicatedCommit(entry.boundary), entry.changes);
                 markApplied();
             }
         }
@@ -206,10 +207,11 @@ final class CommitGate {
 
     private void applyMerge(Stream<List<Change>> lastBatches) throws IOException {
         try (Stream<List<Change>> batches = merge.drainBatches()) {
-            store.applyReplicated(
-                    merge.takeCommit(encodePosition()),
-                    OptionalLong.of(appliedMicros),
-                    Stream.concat(batches, lastBatches));
+            store.getApplier()
+                    .applyReplicated(
+                            merge.takeCommit(encodePosition()),
+                            OptionalLong.of(appliedMicros),
+                            Stream.concat(batches, lastBatches));
         }
         markApplied();
         heartbeatNanos.ifPresent(heartbeats::receive);

@@ -60,11 +60,12 @@ final class InitialCopy implements TableLoader {
         try {
             long copyMicros = importSnapshot(Objects.requireNonNull(slotInfo.getSnapshotName()));
             awaitVisibility(monitor);
-            store.replaceWithCopy(
-                    this,
-                    copyMicros,
-                    new SourcePosition.Encoder(timeline, catalog, Map.of(), Map.of())
-                            .encode(slotInfo.getConsistentPoint().asLong(), copyMicros, 0, catalog));
+            store.getLifecycle()
+                    .replaceWithCopy(
+                            this,
+                            copyMicros,
+                            new SourcePosition.Encoder(timeline, catalog, Map.of(), Map.of())
+                                    .encode(slotInfo.getConsistentPoint().asLong(), copyMicros, 0, catalog));
             source.setAutoCommit(true);
         } catch (SQLException | RuntimeException e) {
             // An unused slot would retain WAL until the source's disk is full.

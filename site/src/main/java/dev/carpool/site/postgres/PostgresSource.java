@@ -148,7 +148,7 @@ public final class PostgresSource implements SiteSource {
     @Override
     public Optional<String> findUnavailableReason() {
         String reason = Stream.of(
-                        store.findUnavailableReason(),
+                        store.getHealth().findUnavailableReason(),
                         heartbeats.findOutageReason().map(outage -> "PostgreSQL at %s: %s".formatted(address, outage)),
                         Optional.ofNullable(state.copyError).map(error -> COPY_ERROR_PREFIX + error),
                         Optional.ofNullable(state.additionError))
@@ -190,7 +190,7 @@ public final class PostgresSource implements SiteSource {
 
     @Override
     public void changeCatalog(CatalogSnapshot catalog) {
-        runBetweenSessions("the schema is changing", () -> store.changeCatalog(catalog));
+        runBetweenSessions("the schema is changing", () -> store.getLifecycle().changeCatalog(catalog));
     }
 
     /** Saves and applies a new value of the site's absent_tables setting. */
@@ -269,7 +269,8 @@ public final class PostgresSource implements SiteSource {
 
     private void confirmPosition() {
         ReplicationSlot slot = new ReplicationSlot(address.getSlotName());
-        long lsn = SourcePosition.parse(store.getSourcePosition().orElseThrow()).lsn();
+        long lsn = SourcePosition.parse(store.getApplier().getSourcePosition().orElseThrow())
+                .lsn();
         try (Connection connection = address.connect()) {
             slot.awaitRelease(connection);
             if (slot.findConfirmedLsn(connection).orElse(lsn) < lsn) {
@@ -293,7 +294,7 @@ public final class PostgresSource implements SiteSource {
         }
         store.close();
         if (state.warnings.contains(SourceState.WAL_WARNING)
-                && store.getSourcePosition().isPresent()) {
+                && store.getApplier().getSourcePosition().isPresent()) {
             dropUnlimitedSlot();
         }
     }
@@ -402,7 +403,7 @@ public final class PostgresSource implements SiteSource {
         } else if (error instanceof SQLException sqlError
                 && !isConnectionLoss(sqlError)
                 && Objects.requireNonNull(session).isCopying()
-                && store.findUnavailableReason().isPresent()) {
+                && store.getHealth().findUnavailableReason().isPresent()) {
             state.copyError = error.getMessage();
         }
         return MIN_RETRY_DELAY;

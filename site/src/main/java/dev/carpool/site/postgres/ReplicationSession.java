@@ -76,8 +76,8 @@ final class ReplicationSession {
         try {
             Connection control = register(address.connect());
             BackendMonitor.requireSinglePrimary(address);
-            Optional<String> position = store.getSourcePosition();
-            boolean isFenced = store.findUnavailableReason().isPresent();
+            Optional<String> position = store.getApplier().getSourcePosition();
+            boolean isFenced = store.getHealth().findUnavailableReason().isPresent();
             if (isFenced && position.isPresent()) {
                 // The slot is of no more use, and would retain WAL for as long as the preflight check fails.
                 slot.awaitRelease(control);
@@ -136,7 +136,7 @@ final class ReplicationSession {
         SourceTimeline timeline = SourceTimeline.read(replication);
         if (!isFenced) {
             timeline.requireContinuation(
-                    SourcePosition.parse(store.getSourcePosition().orElseThrow())
+                    SourcePosition.parse(store.getApplier().getSourcePosition().orElseThrow())
                             .timeline());
         }
         return timeline;
@@ -146,7 +146,7 @@ final class ReplicationSession {
     private void revokeLocalTimes(Connection control) throws SQLException {
         for (SourceTable table :
                 SourceCatalog.read(control, options.getTables(), slot.name()).tables()) {
-            if (!ZoneConversions.findDefects(control, table, store.getSourcePosition())
+            if (!ZoneConversions.findDefects(control, table, store.getApplier().getSourcePosition())
                     .isEmpty()) {
                 store.createColumnFiller()
                         .setStatus(table.schema().name(), ColumnStates.ROWS, ColumnStates.Status.MISSING);
@@ -290,7 +290,8 @@ final class ReplicationSession {
             throws Exception {
         // The commits of an earlier session that are still in memory count towards the position.
         store.flush();
-        SourcePosition position = SourcePosition.parse(store.getSourcePosition().orElseThrow());
+        SourcePosition position =
+                SourcePosition.parse(store.getApplier().getSourcePosition().orElseThrow());
         long confirmedLsn = slot.requireContinuation(source.control, position.lsn());
         ColumnBackfill backfill =
                 new ColumnBackfill(store, state, absences, catalog, options.siteId(), () -> aborted.getCount() == 0);
@@ -457,7 +458,7 @@ final class ReplicationSession {
 
     /** A stalled site gives up its slot before the WAL fills the database's disk, unless the server has its own limit. */
     private void checkWalLimit(Connection connection, String stallReason) throws SQLException {
-        if (store.findUnavailableReason().isEmpty()
+        if (store.getHealth().findUnavailableReason().isEmpty()
                 && slot.getUnconfirmedBytes(connection) > address.getMaxWalMib() << 20
                 && !ReplicationSlot.hasWalLimit(connection)) {
             throw new CopyRequiredException("Replication slot %s was given up at max_wal_mib=%d, after this stall: %s."

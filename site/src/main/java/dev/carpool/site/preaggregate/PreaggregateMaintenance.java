@@ -134,7 +134,7 @@ public final class PreaggregateMaintenance implements AutoCloseable {
             tables.drop(id);
             retiredIds.remove(id);
         }
-        if (store.findUnavailableReason().isPresent()) {
+        if (store.getHealth().findUnavailableReason().isPresent()) {
             return;
         }
         Map<String, TableStatistics> statistics = store.getStatistics();

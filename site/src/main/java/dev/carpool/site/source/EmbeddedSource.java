@@ -110,7 +110,7 @@ public final class EmbeddedSource implements SiteSource {
 
     @Override
     public Optional<String> findUnavailableReason() {
-        return store.findUnavailableReason();
+        return store.getHealth().findUnavailableReason();
     }
 
     @Override
@@ -123,7 +123,7 @@ public final class EmbeddedSource implements SiteSource {
 
     @Override
     public List<String> getWarnings() {
-        List<String> warnings = new ArrayList<>(store.findImportFailures());
+        List<String> warnings = new ArrayList<>(store.getLifecycle().findImportFailures());
         if (hasUnconvertedRows) {
             warnings.add("Some acknowledged rows did not fit a table or column that was added again. They are in the"
                     + " directory unconverted of the site's data directory");
@@ -139,7 +139,7 @@ public final class EmbeddedSource implements SiteSource {
     public void changeCatalog(CatalogSnapshot catalog) {
         catalogLock.writeLock().lock();
         try {
-            store.changeCatalog(catalog);
+            store.getLifecycle().changeCatalog(catalog);
             inspectTables();
         } finally {
             catalogLock.writeLock().unlock();
@@ -150,7 +150,7 @@ public final class EmbeddedSource implements SiteSource {
     public void addRoutes(Routes routes) {
         routes.add("POST", "/v1/transactions", Access.WRITE, request -> {
             // Every thread of the pool may be waiting for the disk.
-            store.getWriteTracker().findStall().ifPresent(reason -> {
+            store.getHealth().getWriteTracker().findStall().ifPresent(reason -> {
                 throw new CarpoolException(ErrorCode.CANNOT_CONNECT_NOW, reason);
             });
             return callOnPool(() -> commitTransaction(request));
@@ -189,7 +189,8 @@ public final class EmbeddedSource implements SiteSource {
         try {
             long startNanos = System.nanoTime();
             TransactionRequest body = request.readJson(TransactionRequest.class);
-            long version = store.prepareCommit(body.idempotencyKey(), body.getRequestDigest())
+            long version = store.getCommitter()
+                    .prepareCommit(body.idempotencyKey(), body.getRequestDigest())
                     .orElseGet(() -> {
                         checkPreviousCommit(request, body.previousCommitVersion());
                         long newVersion = parseAndCommit(body, request.getBody());
@@ -227,11 +228,13 @@ public final class EmbeddedSource implements SiteSource {
             transaction = createParser().parse(request, body);
         } catch (CarpoolException e) {
             return Optional.ofNullable(request.idempotencyKey())
-                    .flatMap(key -> store.findEarlierReleaseCommit(
-                            key, () -> createParser().withoutTimePrecision().parse(request, body)))
+                    .flatMap(key -> store.getCommitter()
+                            .findEarlierReleaseCommit(
+                                    key,
+                                    () -> createParser().withoutTimePrecision().parse(request, body)))
                     .orElseThrow(() -> e);
         }
-        return store.commit(transaction);
+        return store.getCommitter().commit(transaction);
     }
 
     private TransactionParser createParser() {
@@ -248,7 +251,7 @@ public final class EmbeddedSource implements SiteSource {
         // An unconfirmed import has not accounted for its tables and fields, so it is repeated.
         boolean keepsRows = "accept".equals(body.mode()) && !store.getVerifier().isProvisional();
         try {
-            store.recover(keepsRows ? null : loader, loader);
+            store.getLifecycle().recover(keepsRows ? null : loader, loader);
         } catch (CarpoolException e) {
             audit.recordEvent(
                     request, "recovery_failed", "SQLSTATE " + e.getCode().getSqlState());

@@ -63,7 +63,7 @@ final class HistoryExchange implements ConnectionListener {
                     .join();
         } while (!isVerified
                 && !connections.isEmpty()
-                && store.findUnavailableReason().isEmpty()
+                && store.getHealth().findUnavailableReason().isEmpty()
                 && System.nanoTime() - startNanos < MAX_VERIFICATION_WAIT.toNanos());
     }
 
@@ -76,7 +76,7 @@ final class HistoryExchange implements ConnectionListener {
                             .formatted(handshake.protocolVersion(), LinkProtocol.VERSION));
         }
         refusedConnections.remove(connection);
-        store.getWriteTracker().findStall().ifPresent(reason -> refuseHub(connection, reason));
+        store.getHealth().getWriteTracker().findStall().ifPresent(reason -> refuseHub(connection, reason));
         HistoryVerifier verifier = store.getVerifier();
         handshake.marks().forEach(seen -> verifier.verifyCommit(seen.incarnation(), seen.latestCommitVersion()));
         handshake.marks().forEach(seen -> verifier.observeCatalogVersion(seen.catalogVersion()));
@@ -97,7 +97,7 @@ final class HistoryExchange implements ConnectionListener {
             store.getVerifier().confirmImport();
         }
         firstVerification.complete(true);
-        store.findUnavailableReason().ifPresent(reason -> refuseHub(connection, reason));
+        store.getHealth().findUnavailableReason().ifPresent(reason -> refuseHub(connection, reason));
         store.getVerifier()
                 .identifyUnreadCopy(handshake.marks().stream()
                         .mapToLong(seen -> seen.latestCommitVersion())
@@ -114,8 +114,8 @@ final class HistoryExchange implements ConnectionListener {
 
     /** Sends a new commit or a step of the clock to the hubs that have verified this incarnation. The owner calls it periodically. */
     void reportCommits() {
-        if (store.findUnavailableReason().isPresent()
-                || store.getWriteTracker().findStall().isPresent()) {
+        if (store.getHealth().findUnavailableReason().isPresent()
+                || store.getHealth().getWriteTracker().findStall().isPresent()) {
             return;
         }
         // A new connection gets its handshake at once, while a refused one waits for the hub's backoff.

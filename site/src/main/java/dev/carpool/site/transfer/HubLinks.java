@@ -76,7 +76,7 @@ public final class HubLinks implements AutoCloseable {
         catalog = LiveCatalog.from(config.catalog());
         PublishCatalog.register(handlers, catalog);
         SiteUsers.register(handlers, config, users);
-        SignedState.register(handlers, config, store::confirmRestore);
+        SignedState.register(handlers, config, store.getLifecycle()::confirmRestore);
         RpcOptions options = RpcOptions.of(config).withByteListener(new LedgerListener());
         dialer = new HubDialer(
                 () -> getDialedHubs(config), hub -> RpcClient.start(hub, options, handlers), this::isHubIdle);
@@ -214,7 +214,7 @@ public final class HubLinks implements AutoCloseable {
             dialer.updateConnections(unusedHubConnections.stream()
                     .map(RpcConnection::getPeerName)
                     .collect(Collectors.toSet()));
-            if (store.getWriteTracker().findStall().isPresent()) {
+            if (store.getHealth().getWriteTracker().findStall().isPresent()) {
                 // The hubs then treat the site as offline, and it refuses their handshakes until the disk responds.
                 sessions.keySet().forEach(RpcConnection::close);
             }

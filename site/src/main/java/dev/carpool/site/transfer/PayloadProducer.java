@@ -275,7 +275,7 @@ final class PayloadProducer {
                         .ifPresent(statistics -> rowCounts.put(table.name(), statistics.rowCount())));
         rowCounts.entrySet().stream()
                 .filter(table -> table.getValue() >= ScanWarmUp.MIN_ROW_COUNT
-                        && store.findUnavailableReason().isEmpty())
+                        && store.getHealth().findUnavailableReason().isEmpty())
                 .max(Map.Entry.comparingByValue())
                 .map(Map.Entry::getKey)
                 .ifPresent(table -> {

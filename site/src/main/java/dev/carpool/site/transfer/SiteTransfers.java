@@ -39,7 +39,7 @@ public final class SiteTransfers implements AutoCloseable {
         maintenance = PreaggregateMaintenance.create(config, database, store);
         producer = new PayloadProducer(config, database, store, maintenance, pools, spool);
         links = new HubLinks(config, store, producer, spool, ledger);
-        files = new TransferFiles(ledger, spool, store.getWriteTracker());
+        files = new TransferFiles(ledger, spool, store.getHealth().getWriteTracker());
     }
 
     /** Starts the background work and the dialing of the hubs, and returns at once. */

@@ -129,8 +129,8 @@ final class TestingReplica implements AutoCloseable {
         try (Database stopped = openDatabase();
                 VersionedStore store = VersionedStore.openReplica(stopped, options, new Heartbeats())) {
             String position = replacement.apply(
-                    Json.MAPPER.readTree(store.getSourcePosition().orElseThrow()));
-            store.addReplicated(new ReplicatedCommit(0, 0, position), List.of(changes));
+                    Json.MAPPER.readTree(store.getApplier().getSourcePosition().orElseThrow()));
+            store.getApplier().addReplicated(new ReplicatedCommit(0, 0, position), List.of(changes));
             store.flush();
         }
     }

@@ -114,13 +114,14 @@ class PreaggregateMaintenanceTest {
                     .isNotEmpty()
                     .allMatch(built -> built.definition().measures().size() == 2);
 
-            store.closeVersion(store.commit(new Transaction(
-                    null,
-                    0,
-                    List.of(new Change(
-                            "sales",
-                            Change.Operation.UPSERT,
-                            List.of("1", "0", "2024-01-01", "1.50", Long.toString(Long.MIN_VALUE)))))));
+            store.closeVersion(store.getCommitter()
+                    .commit(new Transaction(
+                            null,
+                            0,
+                            List.of(new Change(
+                                    "sales",
+                                    Change.Operation.UPSERT,
+                                    List.of("1", "0", "2024-01-01", "1.50", Long.toString(Long.MIN_VALUE)))))));
             maintenance.run();
 
             assertThat(maintenance.getPreaggregates().getAll())

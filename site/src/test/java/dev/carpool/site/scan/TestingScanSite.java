@@ -401,7 +401,7 @@ final class TestingScanSite implements AutoCloseable {
     }
 
     private long commit(List<Change> changes) {
-        long version = store.commit(new Transaction(null, 0, changes));
+        long version = store.getCommitter().commit(new Transaction(null, 0, changes));
         store.closeVersion(version);
         return version;
     }

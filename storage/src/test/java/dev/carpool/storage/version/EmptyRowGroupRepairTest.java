@@ -62,7 +62,7 @@ class EmptyRowGroupRepairTest {
         assertThat(site.store.getIncarnation()).isEqualTo(incarnation + 1);
         site.restart();
         assertThat(site.store.getIncarnation()).isEqualTo(incarnation + 1);
-        assertThat(site.store.findUnavailableReason()).isEmpty();
+        assertThat(site.store.getHealth().findUnavailableReason()).isEmpty();
     }
 
     @Test
@@ -126,12 +126,15 @@ class EmptyRowGroupRepairTest {
         PathUtils.copyDirectory(backupDirectory, site.dataDirectory);
         site.open();
         site.store.getVerifier().verifyCommit(seenIncarnation, commitVersion);
-        assertThat(site.store.findUnavailableReason()).get().asString().contains("accept");
-        site.store.recover(null);
+        assertThat(site.store.getHealth().findUnavailableReason())
+                .get()
+                .asString()
+                .contains("accept");
+        site.store.getLifecycle().recover(null);
         site.store.getVerifier().verifyCommit(seenIncarnation, commitVersion);
 
         assertThat(site.store.getIncarnation()).isGreaterThan(seenIncarnation);
-        assertThat(site.store.findUnavailableReason()).isEmpty();
+        assertThat(site.store.getHealth().findUnavailableReason()).isEmpty();
     }
 
     private void purgeHistory() {

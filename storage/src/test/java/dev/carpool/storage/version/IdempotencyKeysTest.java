@@ -63,7 +63,7 @@ class IdempotencyKeysTest {
             assertFails(
                     ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
                     "commit_version=" + version,
-                    () -> site.store.commit(new Transaction("old", 0, other)));
+                    () -> site.store.getCommitter().commit(new Transaction("old", 0, other)));
         }
     }
 
@@ -73,7 +73,7 @@ class IdempotencyKeysTest {
         site.store.flush();
         long pendingVersion = commitChanges("pending", SECOND);
         site.store.fence("A test fences it.");
-        site.store.recover(TableLoader.EMPTY);
+        site.store.getLifecycle().recover(TableLoader.EMPTY);
         site.restart();
 
         assertFails(
@@ -88,6 +88,6 @@ class IdempotencyKeysTest {
     }
 
     private long commitChanges(String key, Change... changes) {
-        return site.store.commit(new Transaction(key, 0, List.of(changes)));
+        return site.store.getCommitter().commit(new Transaction(key, 0, List.of(changes)));
     }
 }

@@ -53,9 +53,12 @@ class RecoveryImportTest {
         writeFile("t", "id\n2\n");
         deriveCatalog(DDL_WITH_PRICE);
         restartWithEmptyDisk();
-        assertThat(site.store.findUnavailableReason()).get().asString().contains("is empty");
+        assertThat(site.store.getHealth().findUnavailableReason())
+                .get()
+                .asString()
+                .contains("is empty");
 
-        site.store.recover(createRecoveryLoader(List.of(), List.of()));
+        site.store.getLifecycle().recover(createRecoveryLoader(List.of(), List.of()));
 
         assertThat(readRows("t")).containsExactly("7|2|0");
     }
@@ -64,12 +67,12 @@ class RecoveryImportTest {
     void offlineRecoveryRefusesAFieldThatTheSiteLearnsOfLater() throws IOException {
         restartWithEmptyDisk();
         writeFile("t", "id,price,Row Note\n1,3,x\n");
-        assertThatThrownBy(() -> site.store.recover(createRecoveryLoader(List.of(), List.of())))
+        assertThatThrownBy(() -> site.store.getLifecycle().recover(createRecoveryLoader(List.of(), List.of())))
                 .hasMessageContaining("\"ignored_fields\": [\"t.price\",\"t.Row Note\"]");
 
         deriveCatalog(DDL_WITH_PRICE);
-        site.store.changeCatalog(catalog);
-        site.store.recover(createRecoveryLoader(List.of(), List.of("t.Row Note")));
+        site.store.getLifecycle().changeCatalog(catalog);
+        site.store.getLifecycle().recover(createRecoveryLoader(List.of(), List.of("t.Row Note")));
 
         assertThat(readRows("t")).containsExactly("7|1|3");
     }
@@ -82,9 +85,9 @@ class RecoveryImportTest {
         TableLoader loader = createRecoveryLoader(List.of(), List.of());
 
         writeFile("t", "id,price\n1,3\n");
-        assertThatThrownBy(() -> site.store.recover(loader)).hasMessageContaining("t.price");
+        assertThatThrownBy(() -> site.store.getLifecycle().recover(loader)).hasMessageContaining("t.price");
         writeFile("added", "id\n1\n");
-        assertThatThrownBy(() -> site.store.recover(loader)).hasMessageContaining("added.csv");
+        assertThatThrownBy(() -> site.store.getLifecycle().recover(loader)).hasMessageContaining("added.csv");
     }
 
     @Test
@@ -99,13 +102,13 @@ class RecoveryImportTest {
         PathUtils.deleteDirectory(site.dataDirectory);
         Files.move(directory.resolve("backup"), site.dataDirectory);
         openStore();
-        assertThat(site.store.findUnavailableReason()).isPresent();
+        assertThat(site.store.getHealth().findUnavailableReason()).isPresent();
         TableLoader loader = createRecoveryLoader(List.of(), List.of());
-        assertThatThrownBy(() -> site.store.recover(null, loader))
+        assertThatThrownBy(() -> site.store.getLifecycle().recover(null, loader))
                 .hasMessageContaining("\"empty_tables\": [\"added\"]");
 
         writeFile("added", "id\n2\n");
-        site.store.recover(null, loader);
+        site.store.getLifecycle().recover(null, loader);
 
         assertThat(readRows("added")).containsExactly("7|2");
         assertThat(readRows("t")).containsExactly("7|1");
@@ -114,15 +117,18 @@ class RecoveryImportTest {
     @Test
     void recoveryUnderAnOutdatedSchemaDoesNotEmptyATableThatTheSiteHasServed() throws IOException {
         restartWithEmptyDisk();
-        site.store.recover(createRecoveryLoader(List.of(), List.of()));
+        site.store.getLifecycle().recover(createRecoveryLoader(List.of(), List.of()));
         deriveCatalog(DDL + ADDED_DDL);
 
         site.store.getVerifier().observeCatalogVersion(catalog.version());
-        site.store.changeCatalog(catalog);
+        site.store.getLifecycle().changeCatalog(catalog);
         site.restart();
 
-        assertThat(site.store.findUnavailableReason()).get().asString().contains("lacks table added");
-        site.store.recover(null, createRecoveryLoader(List.of("added"), List.of()));
+        assertThat(site.store.getHealth().findUnavailableReason())
+                .get()
+                .asString()
+                .contains("lacks table added");
+        site.store.getLifecycle().recover(null, createRecoveryLoader(List.of("added"), List.of()));
         assertThat(readRows("added")).isEmpty();
     }
 
@@ -130,7 +136,7 @@ class RecoveryImportTest {
     void tableWithAFileCannotBeDeclaredEmpty() throws IOException {
         restartWithEmptyDisk();
 
-        assertThatThrownBy(() -> site.store.recover(createRecoveryLoader(List.of("t"), List.of())))
+        assertThatThrownBy(() -> site.store.getLifecycle().recover(createRecoveryLoader(List.of("t"), List.of())))
                 .hasMessageContaining("\"empty_tables\": []");
     }
 

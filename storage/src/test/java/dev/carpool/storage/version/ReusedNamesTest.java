@@ -50,15 +50,15 @@ class ReusedNamesTest {
         long version = upsertRow("1", "3");
         deriveCatalog(OTHER_TABLE.formatted(""), OTHER_TABLE.formatted(", id int"), INITIAL_DDL);
         if (!isAppliedAtStart) {
-            store.changeCatalog(catalog);
+            store.getLifecycle().changeCatalog(catalog);
         }
         closeStore();
         openStore();
 
-        assertThat(store.findUnavailableReason().orElse("")).contains("table t (unconverted/t.3.0.csv)");
+        assertThat(store.getHealth().findUnavailableReason().orElse("")).contains("table t (unconverted/t.3.0.csv)");
         assertThat(directory.resolve("unconverted/t.3.0.csv"))
                 .hasContent("site_id,id,code,%s\n7,1,3,%d".formatted(VersionedTable.ADDED.replace("\"", ""), version));
-        store.recover(null);
+        store.getLifecycle().recover(null);
         assertThat(readRows(upsertRow("2", "4"))).containsExactly("7|2|4");
     }
 
@@ -67,11 +67,12 @@ class ReusedNamesTest {
         upsertRow("1", null);
         upsertRow("2", "3");
         deriveCatalog(TABLE.formatted(""), TABLE.formatted(", code int DEFAULT 9"));
-        store.changeCatalog(catalog);
+        store.getLifecycle().changeCatalog(catalog);
 
-        assertThat(store.findUnavailableReason().orElse("")).contains("column t.code (unconverted/t.2.0.csv)");
+        assertThat(store.getHealth().findUnavailableReason().orElse(""))
+                .contains("column t.code (unconverted/t.2.0.csv)");
         assertThat(directory.resolve("unconverted/t.2.0.csv")).content().contains("\n7,1,,", "\n7,2,3,");
-        store.recover(null);
+        store.getLifecycle().recover(null);
         assertThat(readRows(upsertRow("2", "3"))).containsExactlyInAnyOrder("7|1|9", "7|2|3");
     }
 
@@ -80,15 +81,16 @@ class ReusedNamesTest {
         upsertRow("1", "3");
         store.fence("The site was restored.");
         deriveCatalog(OTHER_TABLE.formatted(""), INITIAL_DDL);
-        store.changeCatalog(catalog);
+        store.getLifecycle().changeCatalog(catalog);
 
-        assertThat(store.findUnavailableReason().orElse("")).contains("was restored", "unconverted/t.2.0.csv");
+        assertThat(store.getHealth().findUnavailableReason().orElse(""))
+                .contains("was restored", "unconverted/t.2.0.csv");
     }
 
     @Test
     void migratesATableWithoutCommits() {
         deriveCatalog(OTHER_TABLE.formatted(""), INITIAL_DDL);
-        store.changeCatalog(catalog);
+        store.getLifecycle().changeCatalog(catalog);
 
         assertThat(readRows(upsertRow("1", "3"))).containsExactly("7|1|3");
         assertThat(directory.resolve("unconverted")).doesNotExist();
@@ -99,7 +101,7 @@ class ReusedNamesTest {
         long version = upsertRow("1", "3");
         deriveCatalog(
                 TABLE.formatted(", code bigint"), "CREATE TABLE t (site_id int, id bigint PRIMARY KEY, code bigint);");
-        store.changeCatalog(catalog);
+        store.getLifecycle().changeCatalog(catalog);
 
         assertThat(readRows(version)).containsExactly("7|1|3");
         assertThat(directory.resolve("unconverted")).doesNotExist();
@@ -112,8 +114,11 @@ class ReusedNamesTest {
     }
 
     private long upsertRow(String id, String code) {
-        return store.commit(new Transaction(
-                null, 0, List.of(new Change(getTableName(), Change.Operation.UPSERT, Arrays.asList("7", id, code)))));
+        return store.getCommitter()
+                .commit(new Transaction(
+                        null,
+                        0,
+                        List.of(new Change(getTableName(), Change.Operation.UPSERT, Arrays.asList("7", id, code)))));
     }
 
     private List<String> readRows(long version) {

@@ -59,7 +59,7 @@ class StoreRecoveryTest {
 
         restartWithEmptyDisk();
         assertUnavailable("is empty");
-        site.store.recover(ONE_ROW);
+        site.store.getLifecycle().recover(ONE_ROW);
         site.store.getVerifier().verifyCommit(incarnation, VersionedStore.IMPORT_VERSION);
 
         assertThat(site.store.getIncarnation()).isGreaterThan(incarnation);
@@ -72,7 +72,7 @@ class StoreRecoveryTest {
     void copyOfAnEarlierReleaseGetsAnIdUnlessAHubHasReadIt(boolean isRead) throws IOException {
         long earlierVersion = commitSale(1);
         restartWithEmptyDisk();
-        site.store.recover(ONE_ROW);
+        site.store.getLifecycle().recover(ONE_ROW);
         long copyVersion = site.store.getLatestCommitVersion();
         site.database.execute("UPDATE store.state SET json = regexp_replace(json, ',\"copy_id\":\\d+', '')");
         site.restart();
@@ -94,14 +94,20 @@ class StoreRecoveryTest {
         restartWithEmptyDisk();
         site.restart();
         assertUnavailable("is empty");
-        assertFails(ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE, "hasData=false", () -> site.store.recover(null));
+        assertFails(
+                ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "hasData=false",
+                () -> site.store.getLifecycle().recover(null));
 
-        site.store.recover(ONE_ROW);
+        site.store.getLifecycle().recover(ONE_ROW);
         site.restart();
         site.store.getVerifier().verifyCommit(incarnation, version);
         assertThat(site.store.getIncarnation()).isGreaterThan(incarnation);
         assertThat(site.readRows("sales", commitSale(2))).hasSize(2);
-        assertFails(ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE, "isFenced=false", () -> site.store.recover(ONE_ROW));
+        assertFails(
+                ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "isFenced=false",
+                () -> site.store.getLifecycle().recover(ONE_ROW));
     }
 
     @Test
@@ -110,7 +116,7 @@ class StoreRecoveryTest {
         loseNextCommit();
         site.open();
         assertUnavailable("ends at commit_version");
-        site.store.recover(null);
+        site.store.getLifecycle().recover(null);
         assertThat(site.readRows("sales", site.store.getLatestCommitVersion())).hasSize(2);
     }
 
@@ -123,7 +129,7 @@ class StoreRecoveryTest {
         site.open();
         site.store.getVerifier().verifyCommit(site.store.getIncarnation(), keptVersion);
         site.store.getVerifier().verifyCommit(site.store.getIncarnation(), commitSale(3));
-        assertThat(site.store.findUnavailableReason()).isEmpty();
+        assertThat(site.store.getHealth().findUnavailableReason()).isEmpty();
 
         site.store.getVerifier().verifyCommit(site.store.getIncarnation(), lostVersion);
         site.restart();
@@ -142,7 +148,7 @@ class StoreRecoveryTest {
             site.restart();
         }
         keptVersions.forEach(version -> site.store.getVerifier().verifyCommit(site.store.getIncarnation(), version));
-        assertThat(site.store.findUnavailableReason()).isEmpty();
+        assertThat(site.store.getHealth().findUnavailableReason()).isEmpty();
 
         site.store.getVerifier().verifyCommit(site.store.getIncarnation(), lostVersion);
         assertUnavailable("commit_version=" + lostVersion);
@@ -208,15 +214,15 @@ class StoreRecoveryTest {
                 .mapToObj(index ->
                         new Transaction("k" + index, 0, List.of(upsertSale(1, 1, "2029-12-31", index + ".00"))))
                 .toList();
-        transactions.forEach(site.store::commit);
+        transactions.forEach(site.store.getCommitter()::commit);
         site.close();
         damageFirstLogRecord();
         site.open();
-        site.store.recover(null);
+        site.store.getLifecycle().recover(null);
         site.restart();
         assertThat(site.readRows("sales", site.store.getLatestCommitVersion())).hasSize(1);
 
-        transactions.forEach(site.store::commit);
+        transactions.forEach(site.store.getCommitter()::commit);
         assertThat(site.readRows("sales", site.store.getLatestCommitVersion())).contains("7|1|1|2029-12-31|2.00");
     }
 
@@ -231,7 +237,7 @@ class StoreRecoveryTest {
         site.restart();
         assertUnavailable("Cannot apply commit_version=" + version);
 
-        site.store.recover(null);
+        site.store.getLifecycle().recover(null);
         site.restart();
         assertThat(site.readRows("sales", commitSale(6))).hasSize(4);
     }
@@ -249,18 +255,20 @@ class StoreRecoveryTest {
 
     @Test
     void doesNotReplayTheOldLogAfterAnImport() throws IOException {
-        site.store.commit(new Transaction(
-                "k", site.getWallVersion() + 300_000_000, List.of(upsertSale(1, 1, "2029-12-31", "1"))));
+        site.store
+                .getCommitter()
+                .commit(new Transaction(
+                        "k", site.getWallVersion() + 300_000_000, List.of(upsertSale(1, 1, "2029-12-31", "1"))));
         site.close();
         Files.delete(site.dataDirectory.resolve("site.duckdb"));
         site.open();
-        site.store.recover(ONE_ROW);
+        site.store.getLifecycle().recover(ONE_ROW);
         site.restart();
         assertThat(site.readRows("sales", commitSale(2))).hasSize(2);
         assertFails(
                 ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
                 "precedes a recovery",
-                () -> site.store.commit(new Transaction("k", 0, List.of())));
+                () -> site.store.getCommitter().commit(new Transaction("k", 0, List.of())));
     }
 
     @Test
@@ -365,11 +373,11 @@ class StoreRecoveryTest {
                             "IO Error: Corrupt database file: computed checksum 1 does not match stored checksum 2");
                 }));
         assertFails(ErrorCode.CANNOT_CONNECT_NOW, "site.duckdb is corrupt", () -> commitSale(2));
-        assertThat(site.store.findDiskFailure()).isEmpty();
+        assertThat(site.store.getHealth().findDiskFailure()).isEmpty();
         site.restart();
         assertFails(ErrorCode.CANNOT_CONNECT_NOW, "site.duckdb is corrupt", () -> commitSale(2));
 
-        site.store.recover(ONE_ROW);
+        site.store.getLifecycle().recover(ONE_ROW);
         site.restart();
         assertThat(site.readRows("sales", commitSale(2))).hasSize(2);
     }
@@ -378,7 +386,7 @@ class StoreRecoveryTest {
     void reportsAFailedWriteToTheLogAsADiskFailure() throws IOException {
         Files.delete(site.dataDirectory.resolve("commit-log"));
         assertFails(ErrorCode.IO_ERROR, "commit-log", () -> commitSale(1));
-        assertThat(site.store.findDiskFailure()).get().asString().contains("commit-log");
+        assertThat(site.store.getHealth().findDiskFailure()).get().asString().contains("commit-log");
     }
 
     @ParameterizedTest
@@ -391,7 +399,7 @@ class StoreRecoveryTest {
                 .isInstanceOfSatisfying(
                         CarpoolException.class,
                         error -> assertThat(error.getCode()).isIn(ErrorCode.IO_ERROR, ErrorCode.DISK_FULL));
-        assertThat(site.store.findDiskFailure()).get().asString().contains(cause);
+        assertThat(site.store.getHealth().findDiskFailure()).get().asString().contains(cause);
     }
 
     @Test
@@ -401,7 +409,10 @@ class StoreRecoveryTest {
         site.restart();
         try (var _ = site.writes.beginWrite()) {
             nowNanos.set(WriteTracker.STALL_THRESHOLD.toNanos());
-            assertThat(site.store.findWriteRefusal()).get().asString().contains("stalled");
+            assertThat(site.store.getHealth().findWriteRefusal())
+                    .get()
+                    .asString()
+                    .contains("stalled");
             assertFails(ErrorCode.CANNOT_CONNECT_NOW, "stalled", () -> commitSale(1));
         }
         assertThat(site.readRows("sales", commitSale(1))).hasSize(2);
@@ -467,7 +478,8 @@ class StoreRecoveryTest {
     }
 
     private void assertUnavailable(String expectedReason) {
-        assertThat(site.store.findUnavailableReason().orElseThrow()).contains(expectedReason, "/v1/recovery");
+        assertThat(site.store.getHealth().findUnavailableReason().orElseThrow())
+                .contains(expectedReason, "/v1/recovery");
         assertFails(ErrorCode.CANNOT_CONNECT_NOW, expectedReason, () -> commitSale(9));
         assertFails(ErrorCode.CANNOT_CONNECT_NOW, expectedReason, () -> site.store.closeVersion(1));
         assertFails(ErrorCode.CANNOT_CONNECT_NOW, expectedReason, () -> site.store.openReader(1));

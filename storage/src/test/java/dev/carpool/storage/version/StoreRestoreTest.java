@@ -61,7 +61,7 @@ class StoreRestoreTest {
         assertThatThrownBy(() -> commitSale(3)).hasMessageContaining("restored from a backup");
         assertThatThrownBy(() -> site.readRows("sales", keptVersion)).hasMessageContaining("restored from a backup");
 
-        site.store.recover(null);
+        site.store.getLifecycle().recover(null);
         site.restart();
 
         assertThat(site.readRows("sales", commitSale(3))).hasSize(2);
@@ -85,10 +85,10 @@ class StoreRestoreTest {
         restoreFiles();
         site.open();
         site.store.getVerifier().verifyCommit(site.store.getIncarnation(), isLossKnown ? lostVersion : keptVersion);
-        site.store.confirmRestore(Instant.MAX);
+        site.store.getLifecycle().confirmRestore(Instant.MAX);
         site.restart();
 
-        assertThat(site.store.findUnavailableReason().isPresent()).isEqualTo(isLossKnown);
+        assertThat(site.store.getHealth().findUnavailableReason().isPresent()).isEqualTo(isLossKnown);
     }
 
     @Test
@@ -98,10 +98,10 @@ class StoreRestoreTest {
         site.open();
         site.restart();
 
-        site.store.confirmRestore(restoreTime.minusMillis(1));
+        site.store.getLifecycle().confirmRestore(restoreTime.minusMillis(1));
         assertThatThrownBy(() -> commitSale(2)).hasMessageContaining("restored from a backup");
 
-        site.store.confirmRestore(restoreTime.plusMillis(1));
+        site.store.getLifecycle().confirmRestore(restoreTime.plusMillis(1));
         assertThat(site.readRows("sales", commitSale(2))).hasSize(2);
     }
 
@@ -132,7 +132,7 @@ class StoreRestoreTest {
         }
         site.open();
         if (isAccepted) {
-            site.store.recover(null);
+            site.store.getLifecycle().recover(null);
         }
         commitSale(2);
 

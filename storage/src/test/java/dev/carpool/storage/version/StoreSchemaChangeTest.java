@@ -80,17 +80,22 @@ class StoreSchemaChangeTest {
     void addedAndWidenedFloatsKeepNegativeZero() {
         createStore("id int PRIMARY KEY, a int");
         changeTable("id int PRIMARY KEY, a float8, b float8");
-        long version = store.commit(new Transaction(
-                null,
-                0,
-                IntStream.range(0, 5000)
-                        .mapToObj(id -> new Change(
-                                "t",
-                                Change.Operation.UPSERT,
-                                id == 9
-                                        ? List.of("7", "9", "-0.0", "-0.0")
-                                        : List.of("7", "" + id, id < 2500 ? "0.0" : "1.0", id < 2500 ? "0.0" : "1.0")))
-                        .toList()));
+        long version = store.getCommitter()
+                .commit(new Transaction(
+                        null,
+                        0,
+                        IntStream.range(0, 5000)
+                                .mapToObj(id -> new Change(
+                                        "t",
+                                        Change.Operation.UPSERT,
+                                        id == 9
+                                                ? List.of("7", "9", "-0.0", "-0.0")
+                                                : List.of(
+                                                        "7",
+                                                        "" + id,
+                                                        id < 2500 ? "0.0" : "1.0",
+                                                        id < 2500 ? "0.0" : "1.0")))
+                                .toList()));
         store.flush();
         database.execute("CHECKPOINT");
         restartStore(catalog);
@@ -104,8 +109,9 @@ class StoreSchemaChangeTest {
         createStore(key + ", a float8, b real");
         upsertRow("3", "-0.0", "0.0");
         long version = upsertRow("4", "0.0", "-0.0");
-        store.commit(new Transaction(
-                null, 0, List.of(new Change("t", Change.Operation.DELETE, List.of("7", "3", "-0.0", "0.0")))));
+        store.getCommitter()
+                .commit(new Transaction(
+                        null, 0, List.of(new Change("t", Change.Operation.DELETE, List.of("7", "3", "-0.0", "0.0")))));
         store.flush();
         database.execute("CHECKPOINT");
         restartStore(catalog);
@@ -137,8 +143,8 @@ class StoreSchemaChangeTest {
         restartStore(catalog);
 
         assertThat(getTable().name()).isEqualTo("t#2");
-        assertThat(store.findUnavailableReason().orElse("")).contains("column t.note");
-        store.recover(null);
+        assertThat(store.getHealth().findUnavailableReason().orElse("")).contains("column t.note");
+        store.getLifecycle().recover(null);
         long version = store.getLatestCommitVersion();
         assertThat(readRows(version)).containsExactly("7|3|1|5");
         version = upsertRow("4", "1", "new note", "6");
@@ -154,14 +160,18 @@ class StoreSchemaChangeTest {
         openStore(catalog);
         Files.writeString(importDirectory.resolve("t.csv"), "id\nx\n");
         catalog = deriveCatalog(otherDdl + createDdl("id int PRIMARY KEY"));
-        store.changeCatalog(catalog);
+        store.getLifecycle().changeCatalog(catalog);
         restartStore(catalog);
-        assertThat(store.findImportFailures()).singleElement().asString().contains("table t ");
+        assertThat(store.getLifecycle().findImportFailures())
+                .singleElement()
+                .asString()
+                .contains("table t ");
         assertFails(ErrorCode.UNDEFINED_COLUMN, "table t ", () -> store.checkReadable(Map.of("t", List.of()), 1));
         assertFails(ErrorCode.CANNOT_CONNECT_NOW, "table t ", () -> upsertRow("5"));
         store.checkReadable(Map.of("other", List.of("id")), 1);
-        store.commit(
-                new Transaction(null, 0, List.of(new Change("other", Change.Operation.UPSERT, List.of("7", "1")))));
+        store.getCommitter()
+                .commit(new Transaction(
+                        null, 0, List.of(new Change("other", Change.Operation.UPSERT, List.of("7", "1")))));
 
         Files.writeString(importDirectory.resolve("t.csv"), "id\n1\n");
         restartStore(catalog);
@@ -230,7 +240,7 @@ class StoreSchemaChangeTest {
         createStore("id int PRIMARY KEY, v interval");
         upsertRow("1", "0 months 0 days " + Long.MIN_VALUE + " microseconds");
         restartStore(catalog);
-        assertThat(store.findUnavailableReason()).isEmpty();
+        assertThat(store.getHealth().findUnavailableReason()).isEmpty();
         assertThat(database.queryLong(
                         "SELECT count(*) FROM live.t WHERE v = to_microseconds(%d - 1)".formatted(-Long.MAX_VALUE)))
                 .isOne();
@@ -303,7 +313,7 @@ class StoreSchemaChangeTest {
 
     private void changeTable(String columns) {
         catalog = deriveCatalog(createDdl(columns));
-        store.changeCatalog(catalog);
+        store.getLifecycle().changeCatalog(catalog);
     }
 
     private CatalogSnapshot deriveCatalog(String ddl) {
@@ -316,8 +326,8 @@ class StoreSchemaChangeTest {
 
     private long upsertRow(String... values) {
         List<String> row = Arrays.asList(("7|" + String.join("|", values)).split("\\|", -1));
-        return store.commit(
-                new Transaction(null, 0, List.of(new Change(getTable().name(), Change.Operation.UPSERT, row))));
+        return store.getCommitter()
+                .commit(new Transaction(null, 0, List.of(new Change(getTable().name(), Change.Operation.UPSERT, row))));
     }
 
     private List<String> readRows(long version) {

@@ -83,7 +83,7 @@ final class TestingStore implements AutoCloseable {
     }
 
     long commit(Change... changes) {
-        return store.commit(new Transaction(null, 0, List.of(changes)));
+        return store.getCommitter().commit(new Transaction(null, 0, List.of(changes)));
     }
 
     /** Logs a commit while the store is closed, as an earlier release may have done. */

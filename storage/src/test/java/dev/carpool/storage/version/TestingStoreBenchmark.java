@@ -132,7 +132,7 @@ public final class TestingStoreBenchmark {
     }
 
     private void commit(List<Change> changes) {
-        store.commit(new Transaction(Long.toString(random.nextLong()), 0, changes));
+        store.getCommitter().commit(new Transaction(Long.toString(random.nextLong()), 0, changes));
     }
 
     private static void printTime(String name, int runCount, Runnable action) {

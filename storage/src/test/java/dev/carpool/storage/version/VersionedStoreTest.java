@@ -138,41 +138,47 @@ class VersionedStoreTest {
     @Test
     void honoursMinVersionWithinClockSkewLimit() {
         long skewedVersion = site.getWallVersion() + Duration.ofMinutes(30).toNanos() / 1000;
-        assertThat(site.store.commit(new Transaction(null, skewedVersion, List.of())))
+        assertThat(site.store.getCommitter().commit(new Transaction(null, skewedVersion, List.of())))
                 .isEqualTo(skewedVersion + 1);
         assertFails(
                 ErrorCode.INVALID_PARAMETER_VALUE,
                 "min_version",
-                () -> site.store.commit(new Transaction(null, Long.MAX_VALUE, List.of())));
+                () -> site.store.getCommitter().commit(new Transaction(null, Long.MAX_VALUE, List.of())));
         assertFails(ErrorCode.INVALID_PARAMETER_VALUE, "ahead", () -> site.store.closeVersion(Long.MAX_VALUE));
     }
 
     @Test
     void retainsLatestIdempotencyKeysAcrossRestarts() {
-        long appliedVersion = site.store.commit(new Transaction("a", 0, List.of(upsertSale(1, 1, DAY, "1.00"))));
+        long appliedVersion =
+                site.store.getCommitter().commit(new Transaction("a", 0, List.of(upsertSale(1, 1, DAY, "1.00"))));
         site.store.flush();
-        long loggedVersion = site.store.commit(new Transaction("b", 0, List.of(deleteSale(1, 1))));
+        long loggedVersion = site.store.getCommitter().commit(new Transaction("b", 0, List.of(deleteSale(1, 1))));
         site.restart();
-        assertThat(site.store.commit(new Transaction("b", 0, List.of(deleteSale(1, 1)))))
+        assertThat(site.store.getCommitter().commit(new Transaction("b", 0, List.of(deleteSale(1, 1)))))
                 .isEqualTo(loggedVersion);
-        assertThat(site.store.commit(new Transaction("a", 0, List.of(upsertSale(1, 1, DAY, "1.00")))))
+        assertThat(site.store.getCommitter().commit(new Transaction("a", 0, List.of(upsertSale(1, 1, DAY, "1.00")))))
                 .isEqualTo(appliedVersion);
         for (String key : List.of("a", "b")) {
             Transaction other = new Transaction(key, 0, List.of(upsertSale(2, 1, DAY, "1.00")));
-            assertFails(ErrorCode.UNIQUE_VIOLATION, "other changes", () -> site.store.commit(other));
+            assertFails(
+                    ErrorCode.UNIQUE_VIOLATION,
+                    "other changes",
+                    () -> site.store.getCommitter().commit(other));
         }
         assertThat(site.readRows("sales", loggedVersion + 10)).isEmpty();
 
-        IntStream.range(0, 99).forEach(index -> site.store.commit(new Transaction("key" + index, 0, List.of())));
+        IntStream.range(0, 99)
+                .forEach(index -> site.store.getCommitter().commit(new Transaction("key" + index, 0, List.of())));
         site.store.flush();
         site.advanceClock(IdempotencyKeys.MIN_RETENTION.plusSeconds(1));
         site.store.purgeHistory();
         assertThat(site.database.queryLong("SELECT count(*) FROM store.idempotency_keys"))
                 .isEqualTo(100);
         site.restart();
-        assertThat(site.store.commit(new Transaction("b", 0, List.of(deleteSale(1, 1)))))
+        assertThat(site.store.getCommitter().commit(new Transaction("b", 0, List.of(deleteSale(1, 1)))))
                 .isEqualTo(loggedVersion);
-        assertThat(site.store.commit(new Transaction("a", 0, List.of()))).isGreaterThan(loggedVersion);
+        assertThat(site.store.getCommitter().commit(new Transaction("a", 0, List.of())))
+                .isGreaterThan(loggedVersion);
     }
 
     @Test
