@@ -29,6 +29,28 @@ The last choice was checked with 600 queries on 3 stores of 430 days and 1,000 l
 The data first ended yesterday, so that `current_date` would select live sales. That invalidated the cache every day. The workload
 shifts its clock expressions to the data's dates instead.
 
+## First figures
+
+Commits 77df4f52 and 09b4237c ran alternately on an otherwise idle machine, with [this command](../docs/performance.md#one-shards-first-bursts). The second has the redesigned restores, merges, copy barriers and revocations, and no speed work. No query missed, and no compared answer differed.
+
+| Three runs each | 77df4f52 | 09b4237c |
+| --- | --- | --- |
+| Cold burst, median s | 10.1, 11.0, 12.0 | 10.5, 11.2, 11.0 |
+| Cold burst, p99 s | 39.9, 39.7, 44.2 | 37.8, 42.8, 39.5 |
+| Third and fourth bursts, median s | 2.72, 2.92, 3.03 | 2.99, 3.07, 3.28 |
+| Third and fourth bursts, p99 s | 20.5, 22.3, 20.0 | 21.3, 24.8, 19.1 |
+| Their longer planning time, s | 1.21, 1.18, 1.86 | 1.55, 1.23, 1.39 |
+| Between bursts, median s | 0.105, 0.114, 0.134 | 0.101, 0.122, 0.154 |
+| Between bursts, p99 s | 4.5, 5.9, 6.5 | 7.2, 5.4, 5.6 |
+| Site links, MB | 76, 65, 66 | 56, 75, 56 |
+| Fourth burst, CPU s at the hub | 43, 44, 44 | 41, 40, 44 |
+| The same at the coordinator | 13, 16, 16 | 18, 15, 17 |
+| The same at the sites | 176, 182, 179 | 192, 177, 182 |
+
+Every pair of ranges overlaps. The warm median was 5% to 10% higher in each pair, which may be a real cost.
+
+Sites are the bottleneck: in the fourth burst they take three quarters of the CPU time. They read 9 billion rows, of which they stream 0.9 billion from DuckDB, while the hub reads 0.7 to 1.2 billion.
+
 ## Limits
 
 - `one-store` uses HTTP, with two requests and a history entry for each query, so that its answers are checked. The earlier figure of
