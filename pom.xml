@@ -13,6 +13,7 @@
     <module>protocol</module>
     <module>sql</module>
     <module>planner</module>
+    <module>engine</module>
     <module>site</module>
     <module>hub</module>
     <module>coordinator</module>

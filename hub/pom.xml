@@ -11,7 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.carpool</groupId>
-      <artifactId>carpool-sql</artifactId>
+      <artifactId>carpool-engine</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

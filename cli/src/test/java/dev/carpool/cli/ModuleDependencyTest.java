@@ -16,6 +16,7 @@ class ModuleDependencyTest {
             "coordinator",
             "hub",
             "site",
+            "engine",
             "planner",
             "sql",
             "protocol",
@@ -35,8 +36,9 @@ class ModuleDependencyTest {
 
     @Test
     void rolesShareOnlyLowerModules() {
-        forbidDependencies("coordinator", List.of("hub", "site"));
+        forbidDependencies("coordinator", List.of("hub", "site", "engine"));
         forbidDependencies("hub", List.of("site", "planner"));
+        forbidDependencies("engine", List.of("planner", "protocol"));
     }
 
     @Test

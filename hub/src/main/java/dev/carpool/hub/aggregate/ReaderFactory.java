@@ -2,10 +2,10 @@ package dev.carpool.hub.aggregate;
 
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.Catalog;
+import dev.carpool.engine.compute.FragmentEvaluator;
+import dev.carpool.engine.compute.WorkerPool;
 import dev.carpool.hub.aggregate.ReadGroups.SharedAggregateReads;
 import dev.carpool.hub.aggregate.ShardReader.SharedAggregateDemand;
-import dev.carpool.hub.compute.FragmentEvaluator;
-import dev.carpool.hub.compute.WorkerPool;
 import dev.carpool.hub.link.ReferenceStore;
 import dev.carpool.hub.link.SiteGateway;
 import dev.carpool.hub.store.ReadContext;

@@ -2,10 +2,10 @@ package dev.carpool.hub.aggregate;
 
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.Catalog;
+import dev.carpool.engine.table.ChangedDates;
+import dev.carpool.engine.table.TableReplica;
 import dev.carpool.hub.aggregate.AggregateRevision.ReferenceVersion;
 import dev.carpool.hub.store.SiteState;
-import dev.carpool.hub.store.table.ChangedDates;
-import dev.carpool.hub.store.table.TableReplica;
 import java.util.Comparator;
 import java.util.NavigableMap;
 import java.util.Objects;

@@ -8,7 +8,7 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.HeapSize;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.query.FragmentFilter;
-import dev.carpool.hub.compute.WorkerPool;
+import dev.carpool.engine.compute.WorkerPool;
 import dev.carpool.hub.link.ReferenceStore;
 import dev.carpool.hub.link.ReferenceStore.ReferenceSnapshot;
 import dev.carpool.protocol.Failure;

@@ -1,8 +1,8 @@
 package dev.carpool.hub.execute;
 
 import com.github.benmanes.caffeine.cache.Cache;
+import dev.carpool.engine.compute.WorkerPool;
 import dev.carpool.hub.aggregate.ShardReader;
-import dev.carpool.hub.compute.WorkerPool;
 import dev.carpool.hub.link.SiteGateway;
 import dev.carpool.protocol.HubCaller;
 import dev.carpool.protocol.ListRuns;

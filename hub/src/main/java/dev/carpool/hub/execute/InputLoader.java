@@ -1,7 +1,7 @@
 package dev.carpool.hub.execute;
 
-import dev.carpool.hub.compute.WorkerPool;
-import dev.carpool.hub.memory.MemoryPool;
+import dev.carpool.engine.compute.WorkerPool;
+import dev.carpool.engine.memory.MemoryPool;
 import dev.carpool.transport.codec.ChunkCodec;
 import java.util.List;
 import java.util.function.Function;

@@ -3,7 +3,7 @@ package dev.carpool.hub.execute;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import dev.carpool.hub.memory.MemoryPool;
+import dev.carpool.engine.memory.MemoryPool;
 import dev.carpool.protocol.PartialResult;
 import java.util.ArrayList;
 import java.util.BitSet;

@@ -2,7 +2,7 @@ package dev.carpool.hub.execute;
 
 import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.catalog.SqlType;
-import dev.carpool.hub.compute.WorkerPool;
+import dev.carpool.engine.compute.WorkerPool;
 import dev.carpool.hub.residual.DistinctPartitioner;
 import dev.carpool.protocol.OpenWindow;
 import dev.carpool.protocol.PartialResult;

@@ -1,7 +1,7 @@
 package dev.carpool.hub.execute;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import dev.carpool.hub.memory.MemoryPool;
+import dev.carpool.engine.memory.MemoryPool;
 import dev.carpool.protocol.FetchPartialResults;
 import dev.carpool.protocol.PartialResult;
 import dev.carpool.protocol.PartialResultReply;

@@ -1,10 +1,10 @@
 package dev.carpool.hub.execute;
 
 import dev.carpool.core.query.PartitionedResidual;
+import dev.carpool.engine.memory.MemoryPool;
 import dev.carpool.hub.link.Freshness;
 import dev.carpool.hub.link.ReferenceStore;
 import dev.carpool.hub.link.ReferenceStore.ReferenceSnapshot;
-import dev.carpool.hub.memory.MemoryPool;
 import dev.carpool.hub.residual.ResidualCache;
 import dev.carpool.hub.residual.ResidualRunner;
 import dev.carpool.hub.result.EncodedResult;

@@ -1,6 +1,6 @@
 package dev.carpool.hub.execute;
 
-import dev.carpool.hub.memory.MemoryPool;
+import dev.carpool.engine.memory.MemoryPool;
 import dev.carpool.protocol.Failure;
 import java.util.concurrent.CompletableFuture;
 

@@ -1,7 +1,7 @@
 package dev.carpool.hub.link;
 
 import dev.carpool.core.CarpoolException;
-import dev.carpool.hub.memory.MemoryPool;
+import dev.carpool.engine.memory.MemoryPool;
 import dev.carpool.transport.protocol.SiteReply;
 import dev.carpool.transport.protocol.SiteRequest;
 import dev.carpool.transport.protocol.SiteRequest.Advance;

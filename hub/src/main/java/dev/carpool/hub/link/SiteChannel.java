@@ -2,8 +2,8 @@ package dev.carpool.hub.link;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.engine.memory.MemoryPool;
 import dev.carpool.hub.link.PendingRequest.Response;
-import dev.carpool.hub.memory.MemoryPool;
 import dev.carpool.transport.protocol.LinkProtocol;
 import dev.carpool.transport.protocol.SiteReply;
 import dev.carpool.transport.protocol.SiteRequest;

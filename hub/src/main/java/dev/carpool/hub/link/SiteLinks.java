@@ -3,7 +3,7 @@ package dev.carpool.hub.link;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.SiteLink;
-import dev.carpool.hub.memory.MemoryPool;
+import dev.carpool.engine.memory.MemoryPool;
 import dev.carpool.storage.Database;
 import dev.carpool.transport.protocol.LinkProtocol;
 import dev.carpool.transport.protocol.ListSiteMarks;

@@ -2,7 +2,7 @@ package dev.carpool.hub.link;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
-import dev.carpool.hub.memory.MemoryPool;
+import dev.carpool.engine.memory.MemoryPool;
 import dev.carpool.transport.protocol.LinkProtocol;
 import dev.carpool.transport.protocol.LinkProtocol.SegmentRequest;
 import dev.carpool.transport.protocol.RequestCodec;

@@ -2,8 +2,8 @@ package dev.carpool.hub.store;
 
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.ColumnSchema;
-import dev.carpool.hub.store.table.ColumnSegment;
-import dev.carpool.hub.store.table.TableReplica;
+import dev.carpool.engine.table.ColumnSegment;
+import dev.carpool.engine.table.TableReplica;
 import dev.carpool.storage.segment.SegmentStore;
 import java.util.HashMap;
 import java.util.List;

@@ -4,7 +4,7 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
-import dev.carpool.hub.compute.WorkerPool;
+import dev.carpool.engine.compute.WorkerPool;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -3,7 +3,7 @@ package dev.carpool.hub.store;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
-import dev.carpool.hub.compute.WorkerPool;
+import dev.carpool.engine.compute.WorkerPool;
 import dev.carpool.hub.store.StandbyProtocol.ManifestRequest;
 import dev.carpool.hub.store.StandbyProtocol.SegmentPage;
 import dev.carpool.hub.store.StandbyProtocol.SegmentRequest;

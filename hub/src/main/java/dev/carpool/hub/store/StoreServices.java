@@ -1,8 +1,8 @@
 package dev.carpool.hub.store;
 
 import dev.carpool.core.catalog.Catalog;
-import dev.carpool.hub.compute.FragmentEvaluator;
-import dev.carpool.hub.compute.WorkerPool;
+import dev.carpool.engine.compute.FragmentEvaluator;
+import dev.carpool.engine.compute.WorkerPool;
 import dev.carpool.hub.link.ReferenceStore;
 import dev.carpool.hub.link.SiteGateway;
 import dev.carpool.storage.Database;

@@ -30,7 +30,7 @@ import dev.carpool.core.query.FragmentFilter;
 import dev.carpool.core.query.FragmentFilter.Domain;
 import dev.carpool.core.query.PartitionedResidual;
 import dev.carpool.core.query.WindowPlan;
-import dev.carpool.hub.compute.WorkerPool;
+import dev.carpool.engine.compute.WorkerPool;
 import dev.carpool.protocol.AwaitRun;
 import dev.carpool.protocol.Failure;
 import dev.carpool.protocol.Heartbeat;

@@ -9,7 +9,7 @@ import dev.carpool.core.config.Settings;
 import dev.carpool.core.config.SiteLink;
 import dev.carpool.core.config.Topology;
 import dev.carpool.core.expression.Expression.Column;
-import dev.carpool.hub.memory.MemoryPool;
+import dev.carpool.engine.memory.MemoryPool;
 import dev.carpool.site.transfer.SiteTransfers;
 import dev.carpool.storage.ChunkScan;
 import dev.carpool.storage.Database;

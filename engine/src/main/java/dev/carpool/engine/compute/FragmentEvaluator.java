@@ -1,0 +1,307 @@
+package dev.carpool.engine.compute;
+
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.Json;
+import dev.carpool.core.SharingMode;
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.AggregateRows;
+import dev.carpool.core.aggregate.Rollup;
+import dev.carpool.core.aggregate.Source;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.config.HubComputeSettings;
+import dev.carpool.core.config.PlannerSettings;
+import dev.carpool.core.config.Settings;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.engine.memory.DatabaseMemory;
+import dev.carpool.engine.memory.MemoryPool;
+import dev.carpool.storage.Database;
+import dev.carpool.storage.NativeMemoryGuard;
+import dev.carpool.storage.columnar.Aggregation;
+import dev.carpool.storage.columnar.AggregationPlan;
+import dev.carpool.storage.columnar.ColumnAggregator;
+import dev.carpool.storage.columnar.LookupTables;
+import dev.carpool.storage.columnar.UnsupportedAggregationException;
+import dev.carpool.storage.segment.ColumnBatches;
+import dev.carpool.storage.segment.PatchedRows;
+import dev.carpool.storage.segment.RowIndex;
+import dev.carpool.storage.segment.Segment;
+import dev.carpool.transport.codec.ChunkCodec;
+import dev.carpool.transport.codec.ColumnBatch;
+import dev.carpool.transport.codec.ColumnVector;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Computes the aggregate rows of fragments from column segments and from retained aggregate rows. It is thread-safe. */
+public final class FragmentEvaluator implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(FragmentEvaluator.class);
+
+    private final Catalog catalog;
+    private final Database database;
+    private final WorkerPool workers;
+    private final TaskSizes sizes;
+    private final MemoryPool memory;
+    private final ComputeCaches caches;
+    private final ColumnAggregator aggregator;
+    private final long maxAggregationBytes;
+    private final long maxResultMib;
+    private final NativeMemoryGuard memoryGuard;
+
+    /** {@code tables} has every site table that the fragment reads. A looked-up table needs its primary key columns. */
+    public record RowInput(int siteId, Map<String, SiteRows> tables) {
+        SiteRows getRows(String table) {
+            return Objects.requireNonNull(tables.get(table), () -> "The input lacks table=" + table);
+        }
+    }
+
+    /** One site's rows of the request's shared aggregate. */
+    public record AggregateRowInput(int siteId, SiteRows aggregateRows) {}
+
+    /**
+     * A site may occur in both lists, with disjoint dates, only if the fragment's aggregate rows of disjoint dates add up.
+     *
+     * @param references null only if no reference table is looked up
+     */
+    public record Request(
+            AggregateDefinition fragment,
+            List<RowInput> rows,
+            AggregateDefinition sharedAggregate,
+            List<AggregateRowInput> aggregateRows,
+
+            @Nullable LookupTables references) {}
+
+    public FragmentEvaluator(
+            Catalog catalog, Database database, WorkerPool workers, MemoryPool memory, Settings settings) {
+        this(catalog, database, workers, memory, settings, TaskSizes.DEFAULT);
+    }
+
+    FragmentEvaluator(
+            Catalog catalog,
+            Database database,
+            WorkerPool workers,
+            MemoryPool memory,
+            Settings settings,
+            TaskSizes sizes) {
+        this.sizes = sizes;
+        this.catalog = catalog;
+        this.database = database;
+        this.workers = workers;
+        this.memory = memory;
+        caches = new ComputeCaches(memory, settings.get(PlannerSettings.SHARING) == SharingMode.FULL);
+        maxAggregationBytes = memory.getCapacityBytes() / 4 / workers.getWorkerCount();
+        maxResultMib = settings.get(HubComputeSettings.HUB_MAX_FRAGMENT_MIB);
+        memoryGuard = DatabaseMemory.from(settings).createGuard(database);
+        aggregator = new ColumnAggregator(database, catalog, caches, maxAggregationBytes);
+    }
+
+    /**
+     * Returns FAST chunks with the columns of {@link AggregateRows}. Keys may repeat, and row counts are positive. It blocks, so
+     * call it on a virtual thread. It throws CancellationException once isCancelled is true.
+     */
+    public List<byte[]> evaluate(Request request, BooleanSupplier isCancelled) {
+        RequestTasks tasks = new RequestTasks(workers, isCancelled, maxResultMib);
+        List<byte[]> chunks;
+        try {
+            chunks = evaluateInJava(request, tasks);
+        } catch (UnsupportedAggregationException e) {
+            LOG.debug("A fragment runs in DuckDB: {}", e.getMessage());
+            tasks.restart();
+            chunks = evaluateInSql(request, request.rows(), request.aggregateRows(), tasks);
+        }
+        if (LOG.isDebugEnabled()) {
+            LOG.debug(
+                    "Evaluated a fragment: workerMicros={}, cellCount={}, fragment={}",
+                    tasks.getWorkerNanos() / 1000,
+                    ChunkCodec.getRowCount(chunks),
+                    Json.toText(request.fragment()));
+        }
+        return chunks;
+    }
+
+    /**
+     * Returns the signed aggregate rows of an additive definition over a table, from signed rows on some dates. It runs
+     * on the calling thread.
+     */
+    public List<ColumnBatch> aggregateChanges(
+            AggregateDefinition definition,
+            int siteId,
+            Segment changes,
+            IntRanges dates,
+            @Nullable LookupTables references) {
+        ComputeContext context = new ComputeContext(catalog, aggregator, caches, references);
+        return aggregateSegments(
+                context,
+                () -> new ScanSource.StoredRows(context, (Source.Table) definition.source())
+                        .findChangesPlan(definition),
+                Rollup.fromRows(definition, Segment.WEIGHT),
+                siteId,
+                new SiteRows(List.of(changes), null, dates));
+    }
+
+    /**
+     * Returns one aggregate row for each key. For an additive definition that is the sum, unless it is all 0. Otherwise later
+     * segments replace aggregate rows, and a row count of 0 removes one. It runs on the calling thread.
+     */
+    public List<ColumnBatch> mergeAggregateRows(AggregateDefinition definition, List<Segment> segments) {
+        List<Column> columns = AggregateRows.getColumns(definition);
+        if (definition.isAdditive()) {
+            ComputeContext context = new ComputeContext(catalog, aggregator, caches, null);
+            return aggregateSegments(
+                    context,
+                    new ScanSource.SharedAggregateRows(context, definition, null)::planMerge,
+                    Rollup.fromOwnAggregateRows(definition),
+                    0,
+                    new SiteRows(segments, null, IntRanges.ALL));
+        }
+        List<String> names = columns.stream().map(Column::name).toList();
+        ColumnBatch newestFirst = ColumnBatches.concatenate(segments.reversed().stream()
+                .flatMap(segment -> PatchedRows.readRows(segment, names, IntRanges.ALL).stream())
+                .toList());
+        int keyCount = definition.keys().size();
+        int[] firstRows = new RowIndex(AggregateRows.getTypes(definition).subList(0, keyCount), newestFirst)
+                .findRows(newestFirst);
+        int[] currentRows = IntStream.range(0, firstRows.length)
+                .filter(row -> firstRows[row] == row
+                        && ((ColumnVector.Longs) newestFirst.columns().get(keyCount)).get(row) != 0)
+                .toArray();
+        return currentRows.length == 0 ? List.of() : List.of(newestFirst.selectRows(currentRows));
+    }
+
+    /**
+     * Passes on all rows of base, in its columns, after those of the changes that are on some dates. Throws DATA_CORRUPTED
+     * if a removed row is not there.
+     *
+     * @param dates includes every date of base
+     */
+    public static void applyChanges(Segment base, Segment changes, IntRanges dates, Consumer<ColumnBatch> output) {
+        PatchedRows.getBatches(List.of(base), changes, base.getColumns(), base.getDateName(), dates)
+                .forEach(batch -> output.accept(batch.supplier().get()));
+    }
+
+    @Override
+    public void close() {
+        caches.clear();
+    }
+
+    private List<byte[]> evaluateInJava(Request request, RequestTasks tasks) {
+        ComputeContext context = new ComputeContext(catalog, aggregator, caches, request.references());
+        AggregateDefinition fragment = request.fragment();
+        ColumnarEvaluation evaluation = new ColumnarEvaluation(tasks, sizes, memory, maxAggregationBytes);
+        if (!request.aggregateRows().isEmpty()) {
+            ScanSource source = new ScanSource.SharedAggregateRows(context, request.sharedAggregate());
+            evaluation.addSites(
+                    source,
+                    fragment,
+                    request.aggregateRows().stream()
+                            .map(input -> source.listBlocks(input.siteId(), input.aggregateRows())));
+        }
+        List<byte[]> chunks = new ArrayList<>();
+        if (!request.rows().isEmpty()) {
+            switch (fragment.source()) {
+                case Source.Table table ->
+                    addRows(evaluation, new ScanSource.StoredRows(context, table), fragment, request);
+                case Source.Derived derived -> chunks.addAll(evaluateDerived(request, derived, context, tasks));
+            }
+        }
+        chunks.addAll(evaluation.run(tasks::encodeChunk));
+        return chunks;
+    }
+
+    private List<byte[]> evaluateDerived(
+            Request request, Source.Derived derived, ComputeContext context, RequestTasks tasks) {
+        Source.Grouping grouping = derived.structure().grouping();
+        if (grouping == null) {
+            return evaluateInSql(request, request.rows(), List.of(), tasks);
+        }
+        GroupedRows source = new GroupedRows(context, grouping.definition());
+        GroupedRows.RewrittenFragment rewritten =
+                source.rewriteFragment(request.fragment(), derived.columns(), grouping);
+        ColumnarEvaluation evaluation = new ColumnarEvaluation(tasks, sizes, memory, maxAggregationBytes);
+        addRows(evaluation, source, rewritten.definition(), request);
+        List<byte[]> chunks = new ArrayList<>(
+                evaluation.run(aggregateRows -> tasks.encodeChunk(rewritten.restoreColumnOrder(aggregateRows))));
+        List<RowInput> skipped = request.rows().stream()
+                .filter(input -> evaluation.getSkippedSiteIds().contains(input.siteId()))
+                .toList();
+        chunks.addAll(evaluateInSql(request, skipped, List.of(), tasks));
+        return chunks;
+    }
+
+    private static void addRows(
+            ColumnarEvaluation evaluation, ScanSource source, AggregateDefinition fragment, Request request) {
+        String table = ((Source.Table) fragment.source()).name();
+        evaluation.addSites(
+                source,
+                fragment,
+                request.rows().stream().map(input -> source.listBlocks(input.siteId(), input.getRows(table))));
+    }
+
+    private List<byte[]> evaluateInSql(
+            Request request, List<RowInput> rows, List<AggregateRowInput> aggregateRows, RequestTasks tasks) {
+        SqlEvaluator sql = new SqlEvaluator(
+                database, new ComputeContext(catalog, aggregator, caches, request.references()), tasks::throwIfStopped);
+        List<Consumer<Consumer<ColumnBatch>>> statements = new ArrayList<>();
+        Preaggregation preaggregation = rows.isEmpty() ? null : Preaggregation.find(sql.context(), request.fragment());
+        rows.forEach(input ->
+                statements.add(output -> sql.aggregateRows(request.fragment(), input, preaggregation, output)));
+        if (!aggregateRows.isEmpty()) {
+            Rollup rollup = Rollup.fromAggregateRows(request.sharedAggregate(), request.fragment(), catalog)
+                    .orElseThrow();
+            aggregateRows.forEach(input -> statements.add(
+                    output -> sql.computeAggregateRows(request.sharedAggregate(), rollup, input, output)));
+        }
+        long rowCount = Stream.concat(
+                        rows.stream().flatMap(input -> input.tables().values().stream()),
+                        aggregateRows.stream().map(AggregateRowInput::aggregateRows))
+                .mapToLong(SiteRows::countRows)
+                .sum();
+        return tasks
+                .runStage(
+                        statements,
+                        rowCount,
+                        statement -> memoryGuard.call(() -> {
+                            List<byte[]> chunks = new ArrayList<>();
+                            statement.accept(batch -> chunks.add(tasks.encodeChunk(batch)));
+                            return chunks;
+                        }))
+                .stream()
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    /** Aggregates segments that are read once, so it caches nothing. */
+    private List<ColumnBatch> aggregateSegments(
+            ComputeContext context, Supplier<AggregationPlan> planner, Rollup rollup, int siteId, SiteRows input) {
+        try {
+            AggregationPlan plan = planner.get();
+            Aggregation aggregation = plan.start();
+            for (Segment segment : input.segments()) {
+                for (ColumnBatch batch :
+                        PatchedRows.readRows(segment, plan.getLayout().getNames(), input.dates())) {
+                    aggregation.add(plan.getLayout().createBlock(siteId, batch), IntRanges.ALL);
+                }
+            }
+            return aggregation.finish();
+        } catch (UnsupportedAggregationException e) {
+            List<ColumnBatch> aggregateRows = new ArrayList<>();
+            new SqlEvaluator(database, context, () -> {})
+                    .aggregateSegments(
+                            rollup,
+                            siteId,
+                            input.segments(),
+                            input.segments().getFirst().getColumns(),
+                            input.dates(),
+                            aggregateRows::add);
+            return aggregateRows;
+        }
+    }
+}

@@ -1,0 +1,106 @@
+package dev.carpool.engine.compute;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.storage.CancellationScope;
+import dev.carpool.transport.codec.ChunkCodec;
+import dev.carpool.transport.codec.ColumnBatch;
+import dev.carpool.transport.codec.Compression;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the stages of one request on the workers, and collects its chunks. It is thread-safe. */
+final class RequestTasks {
+    private final WorkerPool workers;
+    private final BooleanSupplier isCancelled;
+    private final long maxResultMib;
+    private final AtomicLong workerNanos = new AtomicLong();
+    private final AtomicLong resultBytes = new AtomicLong();
+    private final AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
+
+    RequestTasks(WorkerPool workers, BooleanSupplier isCancelled, long maxResultMib) {
+        this.workers = workers;
+        this.isCancelled = isCancelled;
+        this.maxResultMib = maxResultMib;
+    }
+
+    /**
+     * Runs a task for each input, and blocks until all have ended. The first failure stops the others.
+     *
+     * @param inputRowCount the cost by which {@link WorkerPool#submit} orders the tasks
+     */
+    <T, R> List<R> runStage(List<T> inputs, long inputRowCount, Function<T, R> work) {
+        List<CompletableFuture<R>> results = inputs.stream()
+                .map(input -> workers.submit(inputRowCount, () -> runTask(input, work)))
+                .toList();
+        WorkerPool.await(CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new)));
+        return results.stream().map(CompletableFuture::join).toList();
+    }
+
+    /** Like {@link #runStage}, but ahead of all queued work, for a stage that releases memory. */
+    <T, R> List<R> runStageFirst(List<T> inputs, Function<T, R> work) {
+        return workers.callEach(inputs, workers.getWorkerCount(), input -> runTask(input, work));
+    }
+
+    long getWorkerNanos() {
+        return workerNanos.get();
+    }
+
+    /** Forgets the failure and the chunks of an attempt whose tasks have all ended. */
+    void restart() {
+        failure.set(null);
+        resultBytes.set(0);
+    }
+
+    int getIdleWorkerCount() {
+        return workers.getIdleCount();
+    }
+
+    void throwIfStopped() {
+        RuntimeException firstFailure = failure.get();
+        if (firstFailure != null) {
+            throw firstFailure;
+        }
+        if (isCancelled.getAsBoolean()) {
+            throw new CancellationException("The fragment was cancelled");
+        }
+    }
+
+    /** Returns a chunk of the result. */
+    byte[] encodeChunk(ColumnBatch aggregateRows) {
+        return accountChunk(ChunkCodec.encode(aggregateRows, Compression.FAST));
+    }
+
+    /** Returns its argument. Throws PROGRAM_LIMIT_EXCEEDED once the chunks of the result exceed their limit. */
+    byte[] accountChunk(byte[] chunk) {
+        throwIfStopped();
+        if (resultBytes.addAndGet(chunk.length) > maxResultMib << 20) {
+            throw new CarpoolException(
+                    ErrorCode.PROGRAM_LIMIT_EXCEEDED,
+                    "A fragment exceeds hub.max_fragment_mib=%d; add a filter or an aggregate".formatted(maxResultMib));
+        }
+        return chunk;
+    }
+
+    private <T, R> R runTask(T input, Function<T, R> work) {
+        long startNanos = System.nanoTime();
+        try {
+            throwIfStopped();
+            return CancellationScope.call(
+                    () -> failure.get() != null || isCancelled.getAsBoolean(), () -> work.apply(input));
+        } catch (RuntimeException e) {
+            // DuckDB passes on only the message of the exception that stopped its statement.
+            throwIfStopped();
+            failure.compareAndSet(null, e);
+            throw e;
+        } finally {
+            workerNanos.addAndGet(System.nanoTime() - startNanos);
+        }
+    }
+}

@@ -1,0 +1,216 @@
+package dev.carpool.engine.compute;
+
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.AggregateRows;
+import dev.carpool.core.aggregate.Rollup;
+import dev.carpool.core.aggregate.Source;
+import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.core.expression.Expressions;
+import dev.carpool.storage.columnar.AggregationPlan;
+import dev.carpool.storage.columnar.BlockLayout;
+import dev.carpool.storage.columnar.LookupTables;
+import dev.carpool.storage.columnar.UnsupportedAggregationException;
+import dev.carpool.storage.segment.Segment;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A kind of blocks from which definitions can be computed. An instance serves one request, and is thread-safe. */
+sealed interface ScanSource permits ScanSource.StoredRows, ScanSource.SharedAggregateRows, GroupedRows {
+    ComputeContext context();
+
+    /** Returns the date column under the name that definitions use, or null if the blocks have no dates. */
+    @Nullable
+    Column date();
+
+    /** Returns a value that is equal for sources whose blocks have the same meaning. */
+    Object getId();
+
+    /** Throws {@link UnsupportedAggregationException} if only DuckDB can compute the definition. */
+    AggregationPlan plan(AggregateDefinition definition, @Nullable LookupTables tables);
+
+    /** Returns a site's rows after its changes, or null if only DuckDB can compute them. */
+    @Nullable
+    List<Split> findPatchedSplits(SiteBlocks site);
+
+    /** Returns the plan of an additive definition over signed changes, or null if the changes must be patched in. */
+    @Nullable
+    AggregationPlan findChangesPlan(AggregateDefinition definition);
+
+    /** Throws {@link UnsupportedAggregationException} if a definition looks up a site table. */
+    default void verifyLookups(AggregateDefinition definition) {
+        if (definition
+                .streamExpressions()
+                .flatMap(Expressions::streamLookups)
+                .anyMatch(
+                        lookup -> !context().catalog().getTable(lookup.table()).isReference())) {
+            throw new UnsupportedAggregationException("An expression looks up a site table");
+        }
+    }
+
+    /** Returns whether no two rows of a site have equal values of a definition's keys. */
+    default boolean hasUniqueKeys(AggregateDefinition definition) {
+        return false;
+    }
+
+    /** Returns a test of whether all blocks of some sites determine a definition. */
+    default Predicate<AggregateDefinition> createCoverageTest(List<SiteBlocks> sites) {
+        Set<List<Column>> columnLists = sites.stream()
+                .flatMap(SiteBlocks::streamSegments)
+                .map(Segment::getColumns)
+                .collect(Collectors.toCollection(() -> Collections.newSetFromMap(new IdentityHashMap<>())));
+        return definition -> definition
+                .streamExpressions()
+                .flatMap(Expressions::streamColumns)
+                .allMatch(column -> column.equals(AggregateRows.SITE)
+                        || columnLists.stream().allMatch(columns -> columns.contains(column)));
+    }
+
+    default SiteBlocks listBlocks(int siteId, SiteRows rows) {
+        return new SiteBlocks(context().caches(), siteId, rows, date() != null);
+    }
+
+    /** Returns the one view with a definition. */
+    default View getView(AggregateDefinition definition) {
+        return ComputeCaches.getOrCompute(
+                context().caches().summaries,
+                List.of(getId(), definition),
+                View.class,
+                () -> new View(definition, date()));
+    }
+
+    /** The rows of a table. */
+    record StoredRows(
+            ComputeContext context, String table, @Nullable Column date) implements ScanSource {
+        StoredRows(ComputeContext context, Source.Table table) {
+            this(context, table.name(), table.findDateColumn(context.catalog()).orElse(null));
+        }
+
+        @Override
+        public Object getId() {
+            return table;
+        }
+
+        @Override
+        public boolean hasUniqueKeys(AggregateDefinition definition) {
+            TableSchema schema = context.catalog().getTable(table);
+            // Where a key such as the date and the product recurs at every site, merging the sites' aggregate rows does
+            // gain.
+            return !schema.primaryKey().isEmpty()
+                    && date != null
+                    && !schema.primaryKey().contains(date.name())
+                    && schema.primaryKey().stream()
+                            .allMatch(name -> name.equals(schema.siteColumn())
+                                    || definition
+                                            .keys()
+                                            .contains(new Column(
+                                                    name, schema.getColumn(name).type())));
+        }
+
+        @Override
+        public AggregationPlan plan(AggregateDefinition definition, @Nullable LookupTables tables) {
+            verifyLookups(definition);
+            return plan(Rollup.fromRows(definition, null), tables);
+        }
+
+        private AggregationPlan plan(Rollup rollup, @Nullable LookupTables tables) {
+            List<Column> columns = Stream.concat(
+                            rollup.streamExpressions().flatMap(Expressions::streamColumns),
+                            Stream.ofNullable(rollup.weight()))
+                    .filter(column -> !column.equals(AggregateRows.SITE))
+                    .distinct()
+                    .toList();
+            return context.aggregator()
+                    .plan(
+                            rollup,
+                            context.aggregator()
+                                    .createLayout(columns, date == null ? null : date.name(), column -> column),
+                            tables);
+        }
+
+        @Override
+        public List<Split> findPatchedSplits(SiteBlocks site) {
+            return site.getPatchedSplits(context.aggregator(), null);
+        }
+
+        @Override
+        public AggregationPlan findChangesPlan(AggregateDefinition definition) {
+            return plan(Rollup.fromRows(definition, Segment.WEIGHT), context.references());
+        }
+    }
+
+    /** The rows of a shared aggregate. */
+    record SharedAggregateRows(
+            ComputeContext context,
+            AggregateDefinition sharedAggregate,
+            @Nullable Column date) implements ScanSource {
+        SharedAggregateRows(ComputeContext context, AggregateDefinition sharedAggregate) {
+            this(
+                    context,
+                    sharedAggregate,
+                    sharedAggregate
+                            .source()
+                            .findDateColumn(context.catalog())
+                            .filter(sharedAggregate.keys()::contains)
+                            .orElse(null));
+        }
+
+        @Override
+        public Object getId() {
+            return sharedAggregate;
+        }
+
+        @Override
+        public Predicate<AggregateDefinition> createCoverageTest(List<SiteBlocks> sites) {
+            return definition -> Rollup.fromAggregateRows(sharedAggregate, definition, context.catalog())
+                    .isPresent();
+        }
+
+        @Override
+        public AggregationPlan plan(AggregateDefinition definition, @Nullable LookupTables tables) {
+            return plan(
+                    Rollup.fromAggregateRows(sharedAggregate, definition, context.catalog())
+                            .orElseThrow(
+                                    () -> new UnsupportedAggregationException("The cover does not determine a view")),
+                    tables);
+        }
+
+        /** A key that is a column of the table shares that column's dictionary. */
+        private AggregationPlan plan(Rollup rollup, @Nullable LookupTables tables) {
+            List<Column> columns = AggregateRows.getColumns(sharedAggregate);
+            String dateName = date == null
+                    ? null
+                    : columns.get(sharedAggregate.keys().indexOf(date)).name();
+            BlockLayout layout = context.aggregator().createLayout(columns, dateName, column -> {
+                int index = columns.indexOf(column);
+                Expression key = (index < 0 || index >= sharedAggregate.keys().size())
+                        ? column
+                        : sharedAggregate.keys().get(index);
+                return key instanceof Column original ? original : new Column(Expressions.toSql(key), key.type());
+            });
+            return context.aggregator().plan(rollup, layout, tables);
+        }
+
+        @Override
+        public List<Split> findPatchedSplits(SiteBlocks site) {
+            return site.getPatchedSplits(context.aggregator(), this::planMerge);
+        }
+
+        /** Returns the plan that adds up aggregate rows with equal keys. */
+        AggregationPlan planMerge() {
+            return plan(Rollup.fromOwnAggregateRows(sharedAggregate), null);
+        }
+
+        @Override
+        public AggregationPlan findChangesPlan(AggregateDefinition definition) {
+            return plan(definition, context.references());
+        }
+    }
+}

@@ -1,0 +1,66 @@
+package dev.carpool.engine.compute;
+
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.AggregateRows;
+import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.storage.columnar.Block;
+import dev.carpool.storage.columnar.ValueDictionary;
+import dev.carpool.storage.columnar.ValueRanges;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of one block on some dates: the unit that is scanned and summarized.
+ *
+ * @param blockId equal for blocks with the same multiset of rows
+ * @param block is not called if a summary is cached
+ * @param dates the dates to read
+ * @param summaryDates the dates for which to cache a summary by date. They also include those that have been patched, so that a
+ *     change on one date leaves the summary of the others usable.
+ * @param span the dates from the block's first to its last
+ */
+record Split(Object blockId, Supplier<Block> block, IntRanges dates, IntRanges summaryDates, IntRanges span) {
+    static Split of(CachedBlock block, IntRanges dates, IntRanges patchedDates) {
+        IntRanges span = block.getDateRuns().getSpan();
+        IntRanges summaryDates = dates.containsAll(span) ? span : span.intersect(dates);
+        return new Split(
+                block.id,
+                () -> block,
+                patchedDates.isEmpty() ? summaryDates : summaryDates.subtract(patchedDates),
+                summaryDates,
+                span);
+    }
+
+    /**
+     * Returns whether one of the expressions is a column whose values are each known to be on one date of one split.
+     *
+     * @param includesNull whether NULL is a value, as it is for a grouping key but not for a distinct count
+     */
+    static boolean isAnyColumnLocal(
+            List<Split> splits, List<Expression> expressions, @Nullable Column date, boolean includesNull) {
+        return expressions.stream()
+                .anyMatch(expression ->
+                        expression instanceof Column column && areValuesLocal(splits, column, date, includesNull));
+    }
+
+    private static boolean areValuesLocal(
+            List<Split> splits, Column column, @Nullable Column date, boolean includesNull) {
+        if (!ValueDictionary.isOrderedInteger(column.type()) || column.equals(AggregateRows.SITE)) {
+            return false;
+        }
+        List<ValueRanges.Range> ranges = new ArrayList<>();
+        long nullDateCount = 0;
+        for (Split split : splits) {
+            Block block = split.block.get();
+            ValueRanges values = column.equals(date)
+                    ? ValueRanges.ofDates(block.getDateRuns())
+                    : block.getValueRanges(column.name());
+            values.collectRanges(split.dates, ranges);
+            nullDateCount += includesNull ? values.countDatesWithNull(split.dates) : 0;
+        }
+        return nullDateCount <= 1 && ValueRanges.areDisjoint(ranges);
+    }
+}

@@ -1,0 +1,102 @@
+package dev.carpool.engine.compute;
+
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.AggregateRows;
+import dev.carpool.core.aggregate.Source;
+import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.storage.ChunkScan.LazyBatch;
+import dev.carpool.storage.columnar.Block;
+import dev.carpool.storage.columnar.BlockLayout;
+import dev.carpool.storage.columnar.PackedColumn;
+import dev.carpool.storage.columnar.RowRanges;
+import dev.carpool.storage.columnar.SemiJoin;
+import dev.carpool.storage.columnar.UnsupportedAggregationException;
+import dev.carpool.transport.codec.ColumnBatch;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Narrows the input of a derived source to the transactions that have a required row, before DuckDB reads it. */
+final class TransactionFilter {
+    /** With more transactions the filter saves too little to keep their keys and rows on the heap. */
+    private static final int MAX_TRANSACTION_COUNT = 250_000;
+
+    private final ScanSource.StoredRows table;
+    private final Column key;
+    private final List<AggregateDefinition> keyQueries;
+
+    private TransactionFilter(ScanSource.StoredRows table, Column key, List<AggregateDefinition> keyQueries) {
+        this.table = table;
+        this.key = key;
+        this.keyQueries = keyQueries;
+    }
+
+    /** Returns the filter of one of a fragment's tables, or null. */
+    static @Nullable TransactionFilter find(ComputeContext context, AggregateDefinition fragment, TableSchema schema) {
+        if (!(fragment.source() instanceof Source.Derived derived)
+                || derived.datedInput() == null
+                || !derived.datedInput().table().equals(schema.name())
+                || derived.datedInput().transactionKey().isEmpty()) {
+            return null;
+        }
+        String keyName = derived.datedInput().transactionKey().getFirst();
+        Column key = new Column(keyName, schema.getColumn(keyName).type());
+        Source.Table source = new Source.Table(schema.name());
+        List<AggregateDefinition> keyQueries = derived.structure().requiredRows().stream()
+                .filter(row -> row.condition() == null || fragment.predicate().contains(row.condition()))
+                .map(row -> new AggregateDefinition(source, row.conjuncts(), List.of(key), List.of()))
+                .toList();
+        return (keyQueries.isEmpty() || !key.type().isInteger())
+                ? null
+                : new TransactionFilter(new ScanSource.StoredRows(context, source), key, keyQueries);
+    }
+
+    /** Returns some columns of the rows that pass the most selective requirement, or null to read all rows. */
+    @Nullable
+    List<LazyBatch> findBatches(int siteId, SiteRows rows, List<Column> columns) {
+        try {
+            List<Split> splits = table.findPatchedSplits(table.listBlocks(siteId, rows));
+            SemiJoin transactions = keyQueries.stream()
+                    .map(query -> findTransactions(query, splits))
+                    .min(Comparator.comparingInt(SemiJoin::getValueCount))
+                    .orElseThrow();
+            if (transactions.getValueCount() > MAX_TRANSACTION_COUNT) {
+                return null;
+            }
+            BlockLayout layout = table.context().aggregator().createLayout(columns, null, column -> column);
+            List<LazyBatch> batches = new ArrayList<>();
+            for (Split split : splits) {
+                Block block = split.block().get();
+                RowRanges selected = transactions.selectRows(block, key.name(), split.dates());
+                int rowCount = selected.getDateRuns().getRowCount();
+                List<PackedColumn> packed = columns.stream()
+                        .map(column -> selected.gatherColumn(List.of(block), layout.getIdentityForm(column)))
+                        .toList();
+                batches.add(new LazyBatch(
+                        List.of(),
+                        rowCount,
+                        () -> new ColumnBatch(
+                                rowCount,
+                                packed.stream()
+                                        .map(column -> column.toVector(rowCount))
+                                        .toList())));
+            }
+            return batches;
+        } catch (UnsupportedAggregationException e) {
+            return null;
+        }
+    }
+
+    private SemiJoin findTransactions(AggregateDefinition keyQuery, List<Split> splits) {
+        ViewReader reader = new ViewReader(table, table.getView(keyQuery));
+        SemiJoin transactions = new SemiJoin();
+        for (int index = 0; index < splits.size() && transactions.getValueCount() <= MAX_TRANSACTION_COUNT; index++) {
+            transactions.addValues(
+                    reader.getAggregateRows(splits.get(index)),
+                    AggregateRows.getKeyColumn(keyQuery, 0).name());
+        }
+        return transactions;
+    }
+}

@@ -1,0 +1,284 @@
+package dev.carpool.engine.compute;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.sun.management.OperatingSystemMXBean;
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.Json;
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.AggregateRows;
+import dev.carpool.core.aggregate.Fragment;
+import dev.carpool.core.aggregate.Rollup;
+import dev.carpool.core.config.Settings;
+import dev.carpool.core.query.FragmentFilter;
+import dev.carpool.core.query.QueryContext;
+import dev.carpool.engine.compute.FragmentEvaluator.Request;
+import dev.carpool.engine.compute.FragmentEvaluator.RowInput;
+import dev.carpool.engine.compute.TestingHubData.SiteTable;
+import dev.carpool.engine.memory.MemoryPool;
+import dev.carpool.sql.SqlCompiler;
+import dev.carpool.storage.ChunkScan;
+import dev.carpool.storage.FilterQuery;
+import dev.carpool.storage.columnar.ColumnAggregator;
+import dev.carpool.storage.segment.Segment;
+import dev.carpool.transport.codec.ChunkCodec;
+import dev.carpool.transport.codec.ColumnBatch;
+import io.micrometer.core.instrument.Metrics;
+import io.micrometer.core.instrument.search.Search;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.stream.Collectors;
+
+/**
+ * Replays the fragments of a trace on one hub that holds all columns, without a cluster. A burst is submitted at once, and
+ * the other fragments a few at a time, without pauses. docs/internals/columnar-engine.md has the command.
+ */
+public final class TestingEvaluatorBenchmark {
+
+    private static final int VERSION_INTERVAL_S = 10;
+    private static final OperatingSystemMXBean SYSTEM =
+            (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+
+    private final SimpleMeterRegistry meters = new SimpleMeterRegistry();
+    private final Settings settings;
+    private final TestingHubData data;
+    private final WorkerPool workers = new WorkerPool(Runtime.getRuntime().availableProcessors());
+    private final Random random = new Random(1);
+    private final Map<Long, Map<SiteTable, SiteRows>> rowsBySecond = new HashMap<>();
+    private final Map<List<Object>, IntRanges> selections = new HashMap<>();
+    private final Map<String, Double> previousCounts = new HashMap<>();
+    private FragmentEvaluator evaluator;
+
+    private record Read(String template, String sql, Request request) {}
+
+    private record Answer(Read read, double waitSeconds, long aggregateRowCount) {}
+
+    private TestingEvaluatorBenchmark(Path dataDirectory, Path workDirectory, Settings settings) throws IOException {
+        Metrics.addRegistry(meters);
+        this.settings = settings;
+        data = new TestingHubData(dataDirectory, workDirectory, getOption("copy_count", 4));
+        evaluator = createEvaluator();
+    }
+
+    /** The arguments are the data directory, a work directory, a trace, and settings as key=value. */
+    public static void main(String[] arguments) throws IOException {
+        Settings settings = new Settings(Arrays.stream(arguments)
+                .skip(3)
+                .map(pair -> pair.split("=", 2))
+                .collect(Collectors.toMap(pair -> pair[0], pair -> pair[1])));
+        new TestingEvaluatorBenchmark(Path.of(arguments[0]), Path.of(arguments[1]), settings)
+                .replayTrace(Path.of(arguments[2]));
+    }
+
+    private void replayTrace(Path trace) throws IOException {
+        List<Segment> sales = data.segments.entrySet().stream()
+                .filter(entry -> entry.getKey().table().equals("sales"))
+                .flatMap(entry -> entry.getValue().stream())
+                .toList();
+        long rowCount = sales.stream().mapToLong(Segment::getRowCount).sum();
+        System.out.printf(
+                "sales: %d rows in %d segments, %.2f bytes a row%n",
+                rowCount,
+                sales.size(),
+                (double) sales.stream()
+                                .mapToLong(segment -> segment.getBytes().byteSize())
+                                .sum()
+                        / rowCount);
+        SqlCompiler compiler = new SqlCompiler(data.catalog);
+        Map<String, List<Read>> phases = new LinkedHashMap<>();
+        for (String line : Files.readAllLines(trace).stream().skip(1).toList()) {
+            JsonNode query = Json.MAPPER.readTree(line);
+            long second = query.get("time_ms").asLong() / 1000;
+            if (second < getOption("duration_s", 3600)) {
+                String sql = query.get("sql").asText();
+                List<Read> reads = phases.computeIfAbsent(
+                        query.get("phase").asText() + " " + second / 900, _ -> new ArrayList<>());
+                for (Fragment fragment : compiler.compile(sql, new QueryContext(0, "UTC", List.of()))
+                        .fragments()) {
+                    reads.add(new Read(
+                            query.get("template").asText(),
+                            sql,
+                            createRequest(fragment, second - second % VERSION_INTERVAL_S)));
+                }
+            }
+        }
+        phases.forEach((name, reads) ->
+                runPhase(name, reads, name.startsWith("between") ? getOption("client_count", 2) : reads.size()));
+        List<Read> allReads = phases.values().stream().flatMap(List::stream).toList();
+        long checkCount = getOption("check_count", 0);
+        long wrongCount = random
+                .ints(checkCount, allReads.size() * 3 / 4, allReads.size())
+                .mapToObj(allReads::get)
+                .toList()
+                .parallelStream()
+                .filter(read -> !matchesSql(read.request()))
+                .count();
+        System.out.printf("checked=%d wrong=%d%n", checkCount, wrongCount);
+        if (getOption("takeover", 1) == 0) {
+            return;
+        }
+        evaluator.close();
+        evaluator = createEvaluator();
+        String lastBurst = phases.keySet().stream()
+                .filter(name -> !name.startsWith("between"))
+                .toList()
+                .getLast();
+        runPhase("empty caches", phases.get(lastBurst), Integer.MAX_VALUE);
+    }
+
+    private FragmentEvaluator createEvaluator() {
+        return new FragmentEvaluator(data.catalog, data.database, workers, MemoryPool.create(settings), settings);
+    }
+
+    private boolean matchesSql(Request request) {
+        ComputeCaches caches = new ComputeCaches(new MemoryPool(1), false);
+        // An aggregator without memory leaves everything to DuckDB.
+        ComputeContext context = new ComputeContext(
+                data.catalog,
+                new ColumnAggregator(data.database, data.catalog, caches, 0),
+                caches,
+                request.references());
+        List<ColumnBatch> expected = new ArrayList<>();
+        request.rows()
+                .forEach(input -> new SqlEvaluator(data.database, context, () -> {})
+                        .aggregateRows(request.fragment(), input, null, expected::add));
+        return computeDigest(request.fragment(), expected)
+                == computeDigest(request.fragment(), ChunkCodec.decodeAll(evaluator.evaluate(request, () -> false)));
+    }
+
+    private long computeDigest(AggregateDefinition fragment, List<ColumnBatch> aggregateRows) {
+        try (ChunkScan scan = ChunkScan.openDecoded(AggregateRows.getColumns(fragment), aggregateRows)) {
+            return data.database.queryLong(
+                    "SELECT CAST(bit_xor(hash(c)) >> 1 AS BIGINT) FROM (%s) c WHERE row_count > 0"
+                            .formatted(Rollup.fromOwnAggregateRows(fragment)
+                                    .toSql(scan.getRelationSql(), data.catalog, table -> table)));
+        }
+    }
+
+    private void runPhase(String name, List<Read> reads, int clientCount) {
+
+        long startCpuNanos = SYSTEM.getProcessCpuTime();
+        long startNanos = System.nanoTime();
+        Semaphore clients = new Semaphore(clientCount);
+        List<CompletableFuture<Answer>> pending = new ArrayList<>();
+        for (Read read : reads) {
+            clients.acquireUninterruptibly();
+            long submitNanos = System.nanoTime();
+            pending.add(CompletableFuture.supplyAsync(
+                            () -> evaluator.evaluate(read.request(), () -> false), Thread::startVirtualThread)
+                    .thenApply(chunks ->
+                            new Answer(read, (System.nanoTime() - submitNanos) / 1e9, ChunkCodec.getRowCount(chunks)))
+                    .whenComplete((_, _) -> clients.release()));
+        }
+        List<Answer> answers = pending.stream()
+                .map(CompletableFuture::join)
+                .sorted(Comparator.comparingDouble(Answer::waitSeconds))
+                .toList();
+        System.out.printf(
+                "%-16s fragments=%d wall=%.2fs cpu=%.1fs p50=%.3fs p99=%.3fs max=%.2fs cells=%dM load=%.0f",
+                name,
+                answers.size(),
+                (System.nanoTime() - startNanos) / 1e9,
+                (SYSTEM.getProcessCpuTime() - startCpuNanos) / 1e9,
+                answers.get(answers.size() / 2).waitSeconds(),
+                answers.get(answers.size() * 99 / 100).waitSeconds(),
+                answers.getLast().waitSeconds(),
+                answers.stream().mapToLong(Answer::aggregateRowCount).sum() / 1_000_000,
+                SYSTEM.getSystemLoadAverage());
+        Search.in(meters).counters().stream()
+                .sorted(Comparator.comparing(counter -> counter.getId().toString()))
+                .forEach(counter -> {
+                    String label = Objects.requireNonNullElse(
+                            counter.getId().getTag("source"),
+                            counter.getId().getName().split("\\.", 3)[2]);
+                    System.out.printf(
+                            " %s=%.3g",
+                            label,
+                            counter.count()
+                                    - Objects.requireNonNullElse(previousCounts.put(label, counter.count()), 0.0));
+                });
+        System.out.println();
+
+        if (clientCount < reads.size()) {
+            printSlowest(answers, getOption("slowest_count", 0));
+        }
+    }
+
+    private static void printSlowest(List<Answer> answers, long count) {
+        answers.stream()
+                .collect(Collectors.groupingBy(
+                        answer -> answer.read().template(), Collectors.summarizingDouble(Answer::waitSeconds)))
+                .entrySet()
+                .stream()
+                .sorted(Comparator.comparingDouble(entry -> -entry.getValue().getSum()))
+                .limit(count)
+                .forEach(entry -> System.out.printf(
+                        "  %.2fs %d %s%n",
+                        entry.getValue().getSum(), entry.getValue().getCount(), entry.getKey()));
+        answers.reversed().stream()
+                .limit(count)
+                .forEach(answer -> System.out.printf(
+                        "  %.2fs cells=%d %s%n",
+                        answer.waitSeconds(),
+                        answer.aggregateRowCount(),
+                        answer.read().sql()));
+    }
+
+    private Request createRequest(Fragment fragment, long second) {
+        TestingHubData.References references =
+                new TestingHubData.References(second / TestingHubData.REASSIGNMENT_INTERVAL_S);
+        Map<SiteTable, SiteRows> rows = rowsBySecond.computeIfAbsent(second, _ -> {
+            data.replaceSegment(random);
+            return data.getRows(second);
+        });
+        AggregateDefinition definition = fragment.definition();
+        IntRanges dates = evaluateFilter(
+                        new FragmentFilter(FragmentFilter.Domain.DATES, fragment.dateFilter()), references)
+                .intersect(fragment.dates());
+        List<String> tables = definition.getReadColumns().keySet().stream()
+                .filter(table -> !data.catalog.getTable(table).isReference())
+                .toList();
+        List<RowInput> inputs =
+                evaluateFilter(new FragmentFilter(FragmentFilter.Domain.SITES, fragment.siteFilter()), references)
+                        .stream()
+                        .mapToObj(siteId -> new RowInput(
+                                siteId, tables.stream().collect(Collectors.toUnmodifiableMap(table -> table, table -> {
+                                    SiteRows all = rows.getOrDefault(
+                                            new SiteTable(siteId, table), new SiteRows(List.of(), null, IntRanges.ALL));
+                                    return definition.source().findDatedTable().equals(Optional.of(table))
+                                            ? new SiteRows(all.segments(), all.changes(), dates)
+                                            : all;
+                                }))))
+                        .toList();
+        return new Request(definition, inputs, definition, List.of(), references);
+    }
+
+    private IntRanges evaluateFilter(FragmentFilter filter, TestingHubData.References references) {
+        long version = filter.streamLookups()
+                .mapToLong(lookup -> references.getLastChangeVersion(lookup.table(), lookup.column()))
+                .max()
+                .orElse(0);
+        return selections.computeIfAbsent(
+                List.of(filter, version),
+                _ -> FilterQuery.evaluate(
+                        data.database, data.catalog, filter, data.siteIds, references::getRelationSql));
+    }
+
+    private int getOption(String name, int defaultValue) {
+        return Integer.parseInt(settings.values().getOrDefault(name, Integer.toString(defaultValue)));
+    }
+}

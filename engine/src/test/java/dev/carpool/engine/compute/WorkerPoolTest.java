@@ -1,0 +1,76 @@
+package dev.carpool.engine.compute;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.carpool.storage.Database;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(60)
+class WorkerPoolTest {
+    /** With the default stack size, this ends the process. */
+    @Test
+    void workerHasTheStackForADeepStatement() {
+        String sql = "SELECT 1 AS n";
+        for (int depth = 0; depth < 200; depth++) {
+            sql = "SELECT * FROM (%s) UNION ALL SELECT 1".formatted(sql);
+        }
+        String countSql = "SELECT count(*) FROM (%s)".formatted(sql);
+        try (WorkerPool workers = new WorkerPool(1);
+                Database database = Database.openInMemory()) {
+            assertThat(workers.call(0, () -> database.queryLong(countSql))).isEqualTo(201);
+        }
+    }
+
+    private final WorkerPool workers = new WorkerPool(1);
+    private final CompletableFuture<Boolean> gate = new CompletableFuture<>();
+    private final long nowNanos = System.nanoTime();
+
+    @AfterEach
+    void closeWorkers() {
+        gate.complete(true);
+        workers.close();
+    }
+
+    @Test
+    void ordersTasksByTheArrivalOfTheirQueryAndTheirCost() {
+        var _ = workers.submit(0, gate::join);
+        List<String> order = new CopyOnWriteArrayList<>();
+        List<CompletableFuture<Boolean>> results = List.of(
+                submitTask(false, 0, 100_000_000, () -> order.add("large")),
+                submitTask(false, 0, 0, () -> order.add("new")),
+                submitTask(false, 5, 100_000, () -> order.add("old")));
+
+        gate.complete(true);
+        results.forEach(CompletableFuture::join);
+
+        assertThat(order).containsExactly("old", "new", "large");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void startsATaskWhileTheOtherQueueOccupiesEveryWorker(boolean isInteractive) {
+        var _ = submitTask(!isInteractive, 0, 0, gate::join);
+        CompletableFuture<Boolean> queued = submitTask(!isInteractive, 0, 0, () -> true);
+
+        assertThat(submitTask(isInteractive, 0, 0, () -> true).join()).isTrue();
+        assertThat(queued).isNotDone();
+        gate.complete(true);
+        assertThat(queued.join()).isTrue();
+    }
+
+    private CompletableFuture<Boolean> submitTask(
+            boolean isInteractive, long ageSeconds, long rowCount, Supplier<Boolean> work) {
+        return WorkerPool.callWithPriority(
+                new WorkerPool.Priority(isInteractive, nowNanos - TimeUnit.SECONDS.toNanos(ageSeconds), rowCount),
+                () -> workers.submit(0, work));
+    }
+}

@@ -1,0 +1,82 @@
+package dev.carpool.engine.memory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.carpool.engine.memory.MemoryPool.Purpose;
+import dev.carpool.engine.memory.MemoryPool.Reservation;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+class MemoryPoolTest {
+    @Test
+    void cacheCountsItsKeys() {
+        Cache<List<String>, Boolean> cache =
+                new MemoryPool(1 << 20).createCache(1, Caffeine.newBuilder().executor(Runnable::run), (_, _) -> 1);
+
+        for (int index = 0; index < 100; index++) {
+            cache.put(List.of(index + "x".repeat(100_000)), true);
+        }
+        cache.cleanUp();
+
+        assertThat(cache.estimatedSize()).isLessThanOrEqualTo(10);
+    }
+
+    private final MemoryPool pool = new MemoryPool(6400);
+
+    @Test
+    void grantsRequestsInOrderAsMemoryIsReleased() {
+        Reservation first = pool.reserve(Purpose.SCAN, 3000);
+        CompletableFuture<Reservation> large = pool.reserveAsync(Purpose.SCAN, 1000);
+        CompletableFuture<Reservation> small = pool.reserveAsync(Purpose.SCAN, 10);
+        assertThat(large).isNotDone();
+        assertThat(small).isNotDone();
+        assertThat(pool.tryReserve(Purpose.SCAN, 1)).isEmpty();
+
+        first.resize(100);
+        assertThat(large).isCompleted();
+        assertThat(small).isCompleted();
+        first.close();
+        first.close();
+        assertThat(pool.getReservedBytes()).isEqualTo(1010);
+    }
+
+    @Test
+    void cancelledRequestUnblocksTheNext() {
+        pool.reserve(Purpose.SCAN, 3000);
+        CompletableFuture<Reservation> large = pool.reserveAsync(Purpose.SCAN, 1000);
+        CompletableFuture<Reservation> small = pool.reserveAsync(Purpose.SCAN, 10);
+        large.cancel(false);
+        assertThat(small).isCompleted();
+        assertThat(pool.getReservedBytes()).isEqualTo(3010);
+    }
+
+    @Test
+    void everyPurposeGetsOneReservationFromAnExhaustedPool() {
+        for (Purpose purpose : Purpose.values()) {
+            assertThat(pool.tryReserve(purpose, 10_000)).isPresent();
+            assertThat(pool.tryReserve(purpose, 1)).isEmpty();
+        }
+    }
+
+    @Test
+    @Timeout(30)
+    void cacheBorrowsUnusedMemoryAndShrinksForReservations() throws InterruptedException {
+        pool.<Integer, Integer>createCache(9, Caffeine.newBuilder(), (_, _) -> 10);
+        Cache<Integer, Integer> cache = pool.createCache(1, Caffeine.newBuilder(), (_, _) -> 10);
+        for (int key = 0; cache.estimatedSize() < 600; key++) {
+            cache.put(key, key);
+            cache.cleanUp();
+            Thread.sleep(1);
+        }
+
+        pool.reserve(Purpose.SCAN, 3200);
+        while (cache.estimatedSize() > 320) {
+            Thread.sleep(1);
+        }
+        assertThat(cache.estimatedSize()).isBetween(300L, 320L);
+    }
+}
