@@ -102,6 +102,19 @@ public record Topology(
                         .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
     }
 
+    /** Returns the shards in order of id: the sites with the same primary and standby. */
+    public List<Shard> shards() {
+        Map<Object, Shard> shards = new LinkedHashMap<>();
+        for (SiteLink site : sites) {
+            boolean isReference = site.siteId() == SiteLink.REFERENCE_SITE_ID;
+            shards.merge(
+                    isReference ? Shard.REFERENCE_ID : site.findRetainingHubs(),
+                    new Shard(site.siteId(), 1, IntRanges.of(site.siteId()), site.findRetainingHubs()),
+                    (first, next) -> new Shard(first.id(), 1, first.sites().union(next.sites()), first.replicas()));
+        }
+        return List.copyOf(shards.values());
+    }
+
     /** Returns a site's hubs in its order of preference; none if the site is unknown. */
     public List<NodeAddress> getHubsOfSite(int siteId) {
         return sites.stream()
