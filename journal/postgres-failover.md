@@ -15,8 +15,7 @@ rows, a [leftover slot](bugs/switch_back_stalls_site.md) an endless stall, and a
 The site reads the timeline twice. The first read precedes the preflight check, which would compare another history's catalog
 with the position. The second follows it, since a standby can be promoted in between.
 
-Two standbys of one primary can get the same timeline number. A site that moves between them finds no slot, a commit that
-differs, or [WAL that cannot be decoded](bugs/second_standby_stalls_site.md). It would miss only a slot that is copied between them, is exactly at its position, and starts at a valid record in both.
+Two standbys of one primary can get the same timeline number, so a copy on a promoted server also [writes a marker](bugs/second_standby_hides_failover.md) there.
 
 ## A former primary that stays up
 

@@ -84,7 +84,7 @@ final class ReplicationSession {
                 slot.dropIfExists(control);
             }
             Connection replication = register(address.connectForReplication());
-            readVerifiedTimeline(replication, isFenced);
+            readVerifiedTimeline(replication, control, isFenced);
             if (!isFenced && SourcePosition.parse(position.orElseThrow()).hasUncheckedZones()) {
                 revokeLocalTimes(control);
             }
@@ -98,12 +98,13 @@ final class ReplicationSession {
             state.setCatalog(catalog, schemas);
             absences.updateNames(catalog);
             // The server may have been promoted just before the preflight check. A primary keeps its timeline.
-            SourceTimeline timeline = readVerifiedTimeline(replication, isFenced);
+            SourceTimeline timeline = readVerifiedTimeline(replication, control, isFenced);
             Connection heartbeat = register(address.connect());
 
             new BackendMonitor(address, heartbeat, List.of(control, replication)).start(aborted, this::fail);
             isCopying = true;
             if (isFenced) {
+                timeline = timeline.writeMarker(control);
                 new InitialCopy(control, catalog, store, options, this::reportProgress)
                         .run(replication, heartbeat, slot, timeline);
             }
@@ -132,14 +133,14 @@ final class ReplicationSession {
     }
 
     /** Returns the server's timeline, and throws if the rows of a store that is not fenced belong to another. */
-    private SourceTimeline readVerifiedTimeline(Connection replication, boolean isFenced) throws SQLException {
+    private SourceTimeline readVerifiedTimeline(Connection replication, Connection control, boolean isFenced)
+            throws SQLException {
         SourceTimeline timeline = SourceTimeline.read(replication);
-        if (!isFenced) {
-            timeline.requireContinuation(
-                    SourcePosition.parse(store.getApplier().getSourcePosition().orElseThrow())
-                            .timeline());
+        if (isFenced) {
+            return timeline;
         }
-        return timeline;
+        String position = store.getApplier().getSourcePosition().orElseThrow();
+        return timeline.requireContinuation(SourcePosition.parse(position).timeline(), control);
     }
 
     /** Makes the tables unreadable whose stored times may be shifted. A stall alone would still serve their old versions. */

@@ -10,30 +10,50 @@ import org.jspecify.annotations.Nullable;
  *
  * @param systemId changed by initdb, and so by pg_upgrade
  * @param timelineId changed by a promotion or a point-in-time recovery
+ * @param marker written before the site's copy, on any timeline but the first
  */
-record SourceTimeline(String systemId, long timelineId) {
+record SourceTimeline(
+        String systemId, long timelineId, @Nullable TimelineMarker marker) {
     private static final long FIRST_TIMELINE_ID = 1;
 
     static SourceTimeline read(Connection replicationConnection) throws SQLException {
         return Database.query(
                         replicationConnection,
                         "IDENTIFY_SYSTEM",
-                        row -> new SourceTimeline(row.getString(1), row.getLong(2)))
+                        row -> new SourceTimeline(row.getString(1), row.getLong(2), null))
                 .getFirst();
     }
 
+    /** Returns the timeline of a new copy. It writes a marker if another server can have the same ids. */
+    SourceTimeline writeMarker(Connection connection) throws SQLException {
+        return isFirst() ? this : new SourceTimeline(systemId, timelineId, TimelineMarker.write(connection));
+    }
+
     /**
-     * Throws unless this timeline continues the site's rows. A slot proves nothing: it may have been copied from another
-     * server, or be left from this server's earlier time as the primary.
+     * Returns this timeline with its stored marker, and throws unless it continues the site's rows. A slot proves nothing: it
+     * may have been copied from another server, or be left from this server's earlier time as the primary.
      *
      * @param stored null if an earlier release wrote the position, which may then have missed any failover
      */
-    void requireContinuation(@Nullable SourceTimeline stored) {
-        if (stored == null ? timelineId != FIRST_TIMELINE_ID : !equals(stored)) {
+    SourceTimeline requireContinuation(@Nullable SourceTimeline stored, Connection connection) throws SQLException {
+        if (stored == null ? !isFirst() : !systemId.equals(stored.systemId) || timelineId != stored.timelineId) {
             throw new CopyRequiredException(
                     "PostgreSQL has failed over, or was restored or upgraded: it has %s, and the site's rows have %s."
                             .formatted(this, stored == null ? "no recorded timeline" : stored));
         }
+        if (stored == null || isFirst()) {
+            return this;
+        }
+        if (stored.marker == null || stored.marker.isContradictedBy(connection)) {
+            throw new CopyRequiredException(
+                    "PostgreSQL has %s, but the site's rows may be from another standby that was promoted to it."
+                            .formatted(this));
+        }
+        return stored;
+    }
+
+    private boolean isFirst() {
+        return timelineId == FIRST_TIMELINE_ID;
     }
 
     @Override

@@ -165,6 +165,48 @@ class SourceFailoverTest {
         }
     }
 
+    /** Gives the second standby a valid slot exactly at the site's position, as a copy of the first one's can be. */
+    @Test
+    void copiesAgainFromASecondStandbyWithASlotAtItsPosition() throws Exception {
+        try (TestingPostgres firstStandby = primary.createStandby();
+                TestingPostgres secondStandby = primary.createStandby()) {
+            promoteAndInsert(firstStandby, 2);
+            promoteAndInsert(secondStandby, 3);
+            site.port = firstStandby.getPort();
+            site.startAndAwait();
+            site.close();
+            long slotLsn;
+            try (Connection connection = secondStandby.connect(site.name)) {
+                Database.execute(connection, "CREATE PUBLICATION store FOR TABLE t");
+                slotLsn = Database.query(
+                                connection,
+                                "SELECT lsn - '0/0' FROM pg_create_logical_replication_slot('store', 'pgoutput')",
+                                row -> row.getLong(1))
+                        .getFirst();
+            }
+            site.replacePosition(
+                    position -> ((ObjectNode) position).put("lsn", slotLsn).toString());
+            site.port = secondStandby.getPort();
+            site.start();
+
+            assertThat(readIds()).containsExactly("1", "3");
+        }
+    }
+
+    @Test
+    void continuesOnAPromotedServerAfterItsCrash() throws Exception {
+        try (TestingPostgres standby = primary.createStandby()) {
+            promoteAndInsert(standby, 2);
+            site.port = standby.getPort();
+            long incarnation = site.startAndAwait();
+            site.close();
+            standby.stopImmediately();
+            standby.restart();
+
+            assertThat(site.startAndAwait()).isEqualTo(incarnation);
+        }
+    }
+
     @Test
     void continuesAPositionWithoutTimelineOnlyOnTheFirstTimeline() throws Exception {
         long incarnation = site.startAndAwait();
