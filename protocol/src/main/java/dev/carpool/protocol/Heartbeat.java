@@ -1,5 +1,6 @@
 package dev.carpool.protocol;
 
+import dev.carpool.core.AdmittedCopy;
 import dev.carpool.core.IntRanges;
 import java.time.Duration;
 import java.util.List;
@@ -13,7 +14,7 @@ import java.util.stream.Collectors;
  * @param announcedVersion the version that queries will use next, or 0. The hub advances {@code sites} to it.
  * @param sitesOfOtherHubs the sites that new windows read at other hubs
  * @param outageNanosBySite how long each unavailable site has been so. The hub keeps it for the next leader.
- * @param admittedCopyIds by site id, those of the hub's {@link Reply#newCopyIds} whose barrier is in the query log
+ * @param admittedCopies by site id, those of the hub's {@link Reply#newCopyIds} whose barrier is in the query log
  */
 public record Heartbeat(
         long term,
@@ -23,7 +24,7 @@ public record Heartbeat(
         IntRanges sites,
         IntRanges sitesOfOtherHubs,
         Map<Integer, Long> outageNanosBySite,
-        Map<Integer, Long> admittedCopyIds) {
+        Map<Integer, AdmittedCopy> admittedCopies) {
     /** After a longer time without a heartbeat, a site may have returned and failed again. */
     private static final Duration MAX_OUTAGE_REPORT_AGE = Duration.ofSeconds(10);
 

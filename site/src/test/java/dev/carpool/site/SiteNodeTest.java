@@ -35,6 +35,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -218,10 +219,26 @@ class SiteNodeTest {
         assertThat(health.body().at("/error/message").asText()).contains("data directory is empty", "/v1/recovery");
         assertThat(post("/v1/transactions", "till", body).status()).isEqualTo(503);
         assertThat(post("/v1/recovery", "operator", IMPORT_REQUEST).status()).isEqualTo(200);
-        assertThat(post("/v1/transactions", "till", body).status()).isEqualTo(200);
+        Reply refusal = post("/v1/transactions", "till", body);
+        assertThat(refusal.status()).isEqualTo(503);
+        assertThat(refusal.body().at("/error/message").asText()).contains("returns no commit_version");
+        long minVersion = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis() + 600_000);
+        assertThat(declareMinVersion("till", minVersion)).isEqualTo(403);
+        assertThat(declareMinVersion("operator", Long.MAX_VALUE)).isEqualTo(400);
+        assertThat(declareMinVersion("operator", minVersion)).isEqualTo(200);
+        assertThat(post("/v1/transactions", "till", body)
+                        .body()
+                        .get("commit_version")
+                        .asLong())
+                .isGreaterThan(minVersion);
         JsonNode events = getAsOperator("/v1/audit");
         assertThat(events.findValuesAsText("action"))
-                .containsExactly("recovery_finished", "recovery_requested", "recovery_failed", "recovery_requested");
+                .containsExactly(
+                        "import_min_version_declared",
+                        "recovery_finished",
+                        "recovery_requested",
+                        "recovery_failed",
+                        "recovery_requested");
         assertThat(events.findValuesAsText("user")).containsOnly("operator");
         assertThat(readStock()).containsExactly("1=5.00", "2=1.01");
     }
@@ -325,6 +342,7 @@ class SiteNodeTest {
         PathUtils.deleteDirectory(config.dataDirectory());
         node = SiteNode.start(config);
         assertThat(post("/v1/recovery", "operator", IMPORT_REQUEST).status()).isEqualTo(200);
+        assertThat(declareMinVersion("operator", 0)).isEqualTo(200);
 
         Reply retry = post("/v1/transactions", "till", body.formatted("second", version));
 
@@ -378,6 +396,11 @@ class SiteNodeTest {
     private JsonNode getAsOperator(String path) throws Exception {
         return send(HttpRequest.newBuilder(getUri(path)).header("Authorization", "Bearer operator"))
                 .body();
+    }
+
+    private int declareMinVersion(String user, long minVersion) throws Exception {
+        return post("/v1/import_min_version", user, "{'min_version': %d}".formatted(minVersion))
+                .status();
     }
 
     private Reply post(String path, String token, String singleQuotedJson) throws Exception {

@@ -3,6 +3,7 @@ package dev.carpool.coordinator.schedule;
 import dev.carpool.coordinator.cluster.ClusterState;
 import dev.carpool.coordinator.loop.EventLoop;
 import dev.carpool.coordinator.loop.HubCalls;
+import dev.carpool.core.AdmittedCopy;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.protocol.Failure;
@@ -37,6 +38,9 @@ final class CopyBarriers {
     private long nextBarrierNanos;
     private boolean isAppending;
 
+    /** The lowest version of a barrier that may yet commit. It already applies to results. */
+    private long unloggedBarrierVersion = Long.MAX_VALUE;
+
     CopyBarriers(EventLoop loop, HubCalls calls, ClusterState cluster, VersionSequence versions, CopyOrderLog log) {
         this.loop = loop;
         this.calls = calls;
@@ -51,11 +55,15 @@ final class CopyBarriers {
     }
 
     /** Returns by site id the copies that a hub has reported, and that have a barrier. */
-    Map<Integer, Long> getAdmittedCopies(String hub) {
+    Map<Integer, AdmittedCopy> getAdmittedCopies(String hub) {
         CopyOrder order = log.getOrder();
-        Map<Integer, Long> copyIds = new HashMap<>(reportedCopyIdsByHub.getOrDefault(hub, Map.of()));
-        copyIds.entrySet().removeIf(copy -> !order.hasBarrier(copy.getKey(), copy.getValue()));
-        return copyIds;
+        Map<Integer, AdmittedCopy> copies = new HashMap<>();
+        reportedCopyIdsByHub.getOrDefault(hub, Map.of()).forEach((siteId, copyId) -> {
+            if (order.hasBarrier(siteId, copyId)) {
+                copies.put(siteId, new AdmittedCopy(copyId, order.getBarrierVersion(siteId)));
+            }
+        });
+        return copies;
     }
 
     /** The owner calls it periodically, with the sites of the topology. */
@@ -72,7 +80,9 @@ final class CopyBarriers {
     /** Returns why a result that has read {@code siteIds} at {@code version} must be discarded. */
     Optional<Failure> findFailure(IntRanges siteIds, long version) {
         CopyOrder order = log.getOrder();
-        IntRanges pendingSites = order.getPendingSites(version).intersect(siteIds);
+        IntRanges pendingSites = version >= unloggedBarrierVersion
+                ? siteIds
+                : order.getPendingSites(version).intersect(siteIds);
         IntRanges unreadableSites = pendingSites.isEmpty()
                 ? order.selectSitesInGap(siteIds, version)
                 : pendingSites.intersect(cluster.getClock().getSitesAhead());
@@ -101,10 +111,15 @@ final class CopyBarriers {
                 .flatMap(copyIds -> copyIds.entrySet().stream())
                 .filter(copy -> siteIds.contains(copy.getKey()) && !order.hasBarrier(copy.getKey(), copy.getValue()))
                 .forEach(copy -> newCopyIds.put(copy.getKey(), copy.getValue()));
-        if (!newCopyIds.isEmpty()) {
+        // After a failed append, the next one settles whether that has committed, even if it adds no copy.
+        if (!newCopyIds.isEmpty() || unloggedBarrierVersion != Long.MAX_VALUE) {
             nextBarrierNanos = loop.getNanos() + BARRIER_INTERVAL.toNanos();
-            awaitAppend(
-                    log.addBarrier(newCopyIds, versions.getUnusedVersion(), siteIds), () -> probePendingSites(siteIds));
+            long version = versions.getUnusedVersion();
+            unloggedBarrierVersion = Math.min(unloggedBarrierVersion, version);
+            awaitAppend(log.addBarrier(newCopyIds, version, siteIds), () -> {
+                unloggedBarrierVersion = Long.MAX_VALUE;
+                probePendingSites(siteIds);
+            });
         }
     }
 

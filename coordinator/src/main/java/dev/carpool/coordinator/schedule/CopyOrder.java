@@ -114,6 +114,11 @@ public record CopyOrder(long barrierCount, List<Barrier> barriers, Map<Integer, 
         return getSite(siteId).copyIds().contains(copyId);
     }
 
+    /** Returns a version at or above the barriers of all copies of a site that has one. */
+    long getBarrierVersion(int siteId) {
+        return getSite(siteId).gaps().getFirst().end();
+    }
+
     /** Returns the sites that must report their latest commit before they are read at {@code version}. */
     IntRanges getPendingSites(long version) {
         return barriers.stream()

@@ -173,6 +173,8 @@ final class QueryTracker {
     void completeAttempt(Attempt attempt, RunQuery.Completed completed, String resultId, long sentAtNanos) {
         if (completed.confirmation() != null) {
             versions.observeCommit(completed.confirmation().latestCommitVersion());
+            // A later copy barrier must be above this answer, also before a heartbeat reports the version as closed.
+            versions.observeCommit(attempt.key.version());
             attempt.applyConfirmation(completed.confirmation(), sentAtNanos);
         }
         Failure orderFailure = copyBarriers

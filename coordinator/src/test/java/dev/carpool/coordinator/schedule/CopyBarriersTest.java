@@ -37,6 +37,39 @@ class CopyBarriersTest {
         assertThat(getVersion(runQuery(sites, 0))).isGreaterThanOrEqualTo(namedVersion);
     }
 
+    /** A write at a third site that names the copied site's commit_version is above the admitted version. */
+    @Test
+    void versionAboveTheAdmissionHasEarlierCommitsAlsoWithoutTheCopy() {
+        runQuery(Sites.ALL, 0);
+        hubs.siteClockOffsets.put(OTHER_SITE_ID, FAST_CLOCK);
+        long namedVersion = hubs.getSiteClockMicros(OTHER_SITE_ID);
+        copySource(0);
+        long barrierVersion = hubs.barrierVersions.get(0);
+
+        assertThat(barrierVersion).isLessThan(namedVersion);
+        assertThat(runQuery(Sites.ALL, barrierVersion + 1).getError().getCode()).isEqualTo(ErrorCode.SNAPSHOT_TOO_OLD);
+        assertThat(getVersion(runQuery(Sites.ALL, 0))).isGreaterThanOrEqualTo(namedVersion);
+    }
+
+    /** A transaction could read the copy, or a write that names it, at the version of such an answer. */
+    @Test
+    void answerAboveABarrierThatIsNotLoggedYetHasEarlierCommits() {
+        runQuery(Sites.ALL, 0);
+        hubs.siteClockOffsets.put(OTHER_SITE_ID, FAST_CLOCK);
+        long namedVersion = hubs.getSiteClockMicros(OTHER_SITE_ID);
+        simulation.copyLog.appendDelay = Duration.ofSeconds(5);
+        hubs.newCopyIds.put(0, nextCopyId);
+        simulation.runFor(Duration.ofSeconds(2));
+
+        Submission submission = simulation.submit(
+                TestingSimulation.createQuery("SELECT 1", Sites.ALL, "a"),
+                ExplainMode.NONE,
+                simulation.loop.getTrueEpochMicros());
+        simulation.runFor(Duration.ofSeconds(20));
+
+        assertThat(getVersion(submission)).isGreaterThanOrEqualTo(namedVersion);
+    }
+
     @Test
     void retainedDataOfAnUnreachableSiteIsNotCombinedWithALaterCopy() {
         runQuery(Sites.ALL, 0);

@@ -114,6 +114,9 @@ final class TestingHubs implements HubCaller {
     /** By site id, the copies that the leader has not admitted. Their sites are not connected. */
     final Map<Integer, Long> newCopyIds = new HashMap<>();
 
+    /** By site id, the version that the site got with the admission of its copy. */
+    final Map<Integer, Long> barrierVersions = new HashMap<>();
+
     Map<Integer, Long> futureCommitVersions = Map.of();
 
     /** What the evaluation of a site filter reports in place of its sites. */
@@ -321,7 +324,10 @@ final class TestingHubs implements HubCaller {
                                         : loop.getNanos() - hub.termStartNanos
                                                 > Duration.ofSeconds(5).toNanos()));
                 announceVersion(hub, heartbeat);
-                heartbeat.admittedCopyIds().forEach(newCopyIds::remove);
+                heartbeat.admittedCopies().forEach((siteId, copy) -> {
+                    newCopyIds.remove(siteId, copy.copyId());
+                    barrierVersions.put(siteId, copy.barrierVersion());
+                });
                 hub.leaderTimeout.cancel();
                 hub.leaderTimeout = loop.schedule(Duration.ofSeconds(20), hub.windows::clear);
                 reply.accept(new Heartbeat.Reply(

@@ -63,7 +63,7 @@ final class TestingSimulation {
     final Random random;
     final TestingHubs hubs;
     final List<Submission> submissions = new ArrayList<>();
-    final CopyOrderLog copyLog = new CopyOrderLog.InMemory();
+    TestingCopyOrderLog copyLog = new TestingCopyOrderLog(loop);
     WindowScheduler scheduler;
 
     private final Topology topology;

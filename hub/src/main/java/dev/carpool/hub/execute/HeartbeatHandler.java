@@ -95,7 +95,7 @@ final class HeartbeatHandler {
                 previous != null && previous.isBusyUntil(current),
                 isDiskStalled.getAsBoolean(),
                 previous == null ? Map.of() : previous.heartbeat().extendOutages(nowNanos - previous.receivedAtNanos()),
-                gateway.admitCopies(request.term(), request.admittedCopyIds()));
+                gateway.admitCopies(request.term(), request.admittedCopies()));
     }
 
     private record ReceivedHeartbeat(Heartbeat heartbeat, long receivedAtNanos, long processCpuNanos) {

@@ -1,5 +1,6 @@
 package dev.carpool.hub.execute;
 
+import dev.carpool.core.AdmittedCopy;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.SourceHealth;
 import dev.carpool.core.aggregate.AggregateDefinition;
@@ -117,8 +118,8 @@ public final class ObservedSiteGateway implements SiteGateway {
     }
 
     @Override
-    public Map<Integer, Long> admitCopies(long leaderTerm, Map<Integer, Long> copyIdsBySite) {
-        return delegate.admitCopies(leaderTerm, copyIdsBySite);
+    public Map<Integer, Long> admitCopies(long leaderTerm, Map<Integer, AdmittedCopy> admittedCopies) {
+        return delegate.admitCopies(leaderTerm, admittedCopies);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.carpool.hub.link;
 
+import dev.carpool.core.AdmittedCopy;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -13,33 +14,33 @@ final class CopyAdmission {
     private final Map<Integer, Long> reportedCopyIds = new HashMap<>();
     private long term;
 
-    private record Copy(long id, CompletableFuture<Boolean> isAdmitted) {}
+    private record Copy(long id, CompletableFuture<AdmittedCopy> admission) {}
 
-    /** Returns a future that is true once the hub may read the copy, or false if the site reports another copy first. */
-    synchronized CompletableFuture<Boolean> requestAdmission(int siteId, long copyId) {
+    /** Returns a future that succeeds once the hub may read the copy. It is cancelled if the site reports another copy first. */
+    synchronized CompletableFuture<AdmittedCopy> requestAdmission(int siteId, long copyId) {
         Copy previous = copiesBySite.get(siteId);
         if (previous != null && previous.id() == copyId) {
-            return previous.isAdmitted();
+            return previous.admission();
         }
         if (previous != null) {
-            previous.isAdmitted().complete(false);
+            previous.admission().cancel(false);
         }
         Copy copy = new Copy(copyId, new CompletableFuture<>());
         copiesBySite.put(siteId, copy);
         reportedCopyIds.put(siteId, copyId);
-        return copy.isAdmitted();
+        return copy.admission();
     }
 
     /** See {@link SiteGateway#admitCopies}. Each term learns of all copies again, since its log may have been restored. */
-    synchronized Map<Integer, Long> admitCopies(long leaderTerm, Map<Integer, Long> copyIdsBySite) {
+    synchronized Map<Integer, Long> admitCopies(long leaderTerm, Map<Integer, AdmittedCopy> admittedCopies) {
         if (leaderTerm != term) {
             term = leaderTerm;
             copiesBySite.forEach((siteId, copy) -> reportedCopyIds.put(siteId, copy.id()));
         }
-        copyIdsBySite.forEach((siteId, copyId) -> {
+        admittedCopies.forEach((siteId, admitted) -> {
             Copy copy = copiesBySite.get(siteId);
-            if (copy != null && reportedCopyIds.remove(siteId, copyId)) {
-                copy.isAdmitted().complete(true);
+            if (copy != null && reportedCopyIds.remove(siteId, admitted.copyId())) {
+                copy.admission().complete(admitted);
             }
         });
         return Map.copyOf(reportedCopyIds);

@@ -1,5 +1,6 @@
 package dev.carpool.hub.link;
 
+import dev.carpool.core.AdmittedCopy;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.SourceHealth;
 import dev.carpool.core.aggregate.AggregateDefinition;
@@ -102,8 +103,8 @@ final class RemoteSiteGateway implements SiteGateway {
     }
 
     @Override
-    public Map<Integer, Long> admitCopies(long leaderTerm, Map<Integer, Long> copyIdsBySite) {
-        return sites.getCopyAdmission().admitCopies(leaderTerm, copyIdsBySite);
+    public Map<Integer, Long> admitCopies(long leaderTerm, Map<Integer, AdmittedCopy> admittedCopies) {
+        return sites.getCopyAdmission().admitCopies(leaderTerm, admittedCopies);
     }
 
     @Override

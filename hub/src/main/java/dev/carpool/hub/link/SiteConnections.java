@@ -316,9 +316,12 @@ final class SiteConnections implements ConnectionListener {
         } else {
             var _ = copyAdmission
                     .requestAdmission(siteId, reply.copyId())
-                    .thenAcceptAsync(
-                            isAdmitted -> {
-                                if (isAdmitted && connection.isOpen()) {
+                    .thenComposeAsync(
+                            copy -> connection.call(LinkProtocol.ADMIT_COPY, copy, HANDSHAKE_TIMEOUT),
+                            Thread::startVirtualThread)
+                    .whenCompleteAsync(
+                            (_, error) -> {
+                                if (error == null && connection.isOpen()) {
                                     attachSite(siteId, connection, mark.incarnation());
                                 } else {
                                     connection.close();

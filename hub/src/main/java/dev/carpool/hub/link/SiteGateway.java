@@ -1,5 +1,6 @@
 package dev.carpool.hub.link;
 
+import dev.carpool.core.AdmittedCopy;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.MergeIntervals;
 import dev.carpool.core.SourceHealth;
@@ -34,7 +35,7 @@ public interface SiteGateway {
      * Connects the sites whose copies of their sources the leader has admitted, and returns by site id the copies that it
      * has yet to admit.
      */
-    default Map<Integer, Long> admitCopies(long leaderTerm, Map<Integer, Long> copyIdsBySite) {
+    default Map<Integer, Long> admitCopies(long leaderTerm, Map<Integer, AdmittedCopy> admittedCopies) {
         return Map.of();
     }
 

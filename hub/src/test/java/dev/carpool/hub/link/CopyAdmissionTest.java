@@ -1,5 +1,6 @@
 package dev.carpool.hub.link;
 
+import static dev.carpool.hub.link.TestingLinkCluster.createAdmissions;
 import static dev.carpool.hub.link.TestingLinkCluster.upsert;
 import static dev.carpool.hub.link.TestingLinkCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -21,6 +23,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A hub reads a site's copy of its source only after the leader has admitted it. */
 class CopyAdmissionTest {
+    private final long barrierVersion =
+            ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now().plusSeconds(600));
     private TestingLinkCluster cluster;
 
     @BeforeEach
@@ -65,15 +69,32 @@ class CopyAdmissionTest {
         reloadSite();
         waitUntil(() -> !getNewCopyIds(1).isEmpty());
 
-        assertThat(cluster.getGateway(0).admitCopies(1, firstCopyIds)).containsOnlyKeys(1);
+        assertThat(cluster.getGateway(0).admitCopies(1, createAdmissions(firstCopyIds, barrierVersion)))
+                .containsOnlyKeys(1);
         assertThat(admitCopy()).isNotEqualTo(firstCopyIds);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void commitAfterTheAdmissionIsAboveTheBarrier(boolean restartsSite) {
+        reloadSite();
+        assertThat(cluster.getSite(1).store().getCopyBarrier().isPending()).isTrue();
+        admitCopy();
+        if (restartsSite) {
+            cluster.stopHub(0);
+            cluster.stopSite(1);
+            cluster.startSite(1, options -> options);
+        }
+
+        assertThat(cluster.getSite(1).store().getCopyBarrier().getVersion()).isEqualTo(barrierVersion);
+        assertThat(cluster.commit(1, List.of(upsert("stock", 1, 1, 5)))).isGreaterThan(barrierVersion);
     }
 
     private Map<Integer, Long> admitCopy() {
         waitUntil(() -> !getNewCopyIds(1).isEmpty());
         Map<Integer, Long> copyIds = getNewCopyIds(1);
         assertThat(isSiteConnected()).isFalse();
-        cluster.getGateway(0).admitCopies(1, copyIds);
+        cluster.getGateway(0).admitCopies(1, createAdmissions(copyIds, barrierVersion));
         waitUntil(this::isSiteConnected);
         return copyIds;
     }

@@ -1,5 +1,6 @@
 package dev.carpool.hub.link;
 
+import dev.carpool.core.AdmittedCopy;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeAddress;
@@ -45,6 +46,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Three hubs and the sites 0 and 1 in one process, with real stores and TLS, and a proxy on every site link. */
@@ -147,10 +149,16 @@ final class TestingLinkCluster implements AutoCloseable {
         admitCopiesPeriodically(links.getGateway(), hubs.get(hubIndex).isStopped());
     }
 
+    static Map<Integer, AdmittedCopy> createAdmissions(Map<Integer, Long> copyIdsBySite, long barrierVersion) {
+        return copyIdsBySite.entrySet().stream()
+                .collect(
+                        Collectors.toMap(Map.Entry::getKey, copy -> new AdmittedCopy(copy.getValue(), barrierVersion)));
+    }
+
     /** Stands in for the leader's heartbeats. */
     private void admitCopiesPeriodically(SiteGateway gateway, AtomicBoolean isStopped) {
         if (admitsCopies) {
-            gateway.admitCopies(1, gateway.admitCopies(1, Map.of()));
+            gateway.admitCopies(1, createAdmissions(gateway.admitCopies(1, Map.of()), 1));
         }
         if (!isStopped.get()) {
             CompletableFuture.delayedExecutor(10, TimeUnit.MILLISECONDS)

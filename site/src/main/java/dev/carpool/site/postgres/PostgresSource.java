@@ -232,7 +232,7 @@ public final class PostgresSource implements SiteSource {
                 "GET",
                 "/v1/commit_version",
                 Access.WRITE,
-                _ -> HttpResponse.json(200, new CommitVersionResponse(awaitCommitVersion())));
+                _ -> HttpResponse.json(200, new CommitVersionResponse(awaitOrderedVersion())));
         routes.add(
                 "PUT",
                 "/v1/absent_tables",
@@ -243,6 +243,13 @@ public final class PostgresSource implements SiteSource {
                     ErrorCode.READ_ONLY_SQL_TRANSACTION,
                     "Site %d follows a PostgreSQL database; write there instead".formatted(options.siteId()));
         });
+    }
+
+    /** Like {@link #awaitCommitVersion}, but the snapshot also has the commits that a copied row named as min_version. */
+    long awaitOrderedVersion() {
+        store.getCopyBarrier().awaitAdmission();
+        // The barrier is read last, so that it is never that of an earlier copy.
+        return Math.max(awaitCommitVersion(), store.getCopyBarrier().getVersion());
     }
 
     /** Returns a version whose snapshot has everything that the source committed before this call. */

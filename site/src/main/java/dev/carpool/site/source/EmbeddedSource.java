@@ -36,6 +36,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The default source: an import of Parquet or CSV files, then transactions over HTTP. */
 public final class EmbeddedSource implements SiteSource {
@@ -80,6 +81,9 @@ public final class EmbeddedSource implements SiteSource {
     record CommitResponse(long commitVersion) {}
 
     record RecoveryResponse(long incarnation) {}
+
+    /** An operator's upper bound on the min_version of the rows that a recovery has imported. */
+    record ImportMinVersion(@Nullable Long minVersion) {}
 
     private EmbeddedSource(VersionedStore store, StoreOptions options, NodeConfig config) {
         this.audit = new SiteAudit(config);
@@ -128,6 +132,9 @@ public final class EmbeddedSource implements SiteSource {
             warnings.add("Some acknowledged rows did not fit a table or column that was added again. They are in the"
                     + " directory unconverted of the site's data directory");
         }
+        if (store.getCopyBarrier().isPending()) {
+            warnings.add("The site accepts no transaction until the cluster has admitted its import");
+        }
         store.getVerifier().findLateCommitWarning().ifPresent(warnings::add);
         if (!refusedUsers.isEmpty()) {
             warnings.add("A writer has named a commit that the site may have lost; see the site's GET /v1/audit");
@@ -153,9 +160,15 @@ public final class EmbeddedSource implements SiteSource {
             store.getHealth().getWriteTracker().findStall().ifPresent(reason -> {
                 throw new CarpoolException(ErrorCode.CANNOT_CONNECT_NOW, reason);
             });
+            store.getCopyBarrier().awaitAdmission();
             return callOnPool(() -> commitTransaction(request));
         });
         routes.add("POST", "/v1/recovery", Access.OPERATOR, request -> callOnPool(() -> recoverStore(request)));
+        routes.add(
+                "POST",
+                "/v1/import_min_version",
+                Access.OPERATOR,
+                request -> callOnPool(() -> declareMinVersion(request)));
         routes.add("GET", "/v1/audit", Access.OPERATOR, _ -> HttpResponse.json(200, audit.readEvents()));
     }
 
@@ -234,7 +247,25 @@ public final class EmbeddedSource implements SiteSource {
                                     () -> createParser().withoutTimePrecision().parse(request, body)))
                     .orElseThrow(() -> e);
         }
-        return store.getCommitter().commit(transaction);
+        // As a reader, the commit cannot follow a further import, which has no barrier yet.
+        try (var _ = store.openReader(Long.MAX_VALUE)) {
+            store.getCopyBarrier().checkAdmitted();
+            return store.getCommitter().commit(transaction);
+        }
+    }
+
+    /** Lets a site that has recovered by import accept transactions before it reaches the cluster. */
+    private ImportMinVersion declareMinVersion(HttpRequest request) {
+        ImportMinVersion body = request.readJson(ImportMinVersion.class);
+        if (body.minVersion() == null || body.minVersion() < 0) {
+            throw new CarpoolException(
+                    ErrorCode.INVALID_PARAMETER_VALUE, "min_version must be at least 0, got " + body.minVersion());
+        }
+        try (var _ = store.openReader(Long.MAX_VALUE)) {
+            store.getCopyBarrier().declareMinVersion(body.minVersion());
+        }
+        audit.recordEvent(request, "import_min_version_declared", "min_version=" + body.minVersion());
+        return body;
     }
 
     private TransactionParser createParser() {

@@ -139,6 +139,10 @@ public final class HubLinks implements AutoCloseable {
                     return Empty.INSTANCE;
                 })
                 .register(LinkProtocol.HANDSHAKE, (handshake, call) -> handleHandshake(handshake, call.getConnection()))
+                .register(LinkProtocol.ADMIT_COPY, (copy, _) -> {
+                    store.getCopyBarrier().admitCopy(copy.copyId(), copy.barrierVersion());
+                    return Empty.INSTANCE;
+                })
                 .register(LinkProtocol.REQUESTS, this::handlePacket)
                 .register(
                         LinkProtocol.READ_SEGMENT,

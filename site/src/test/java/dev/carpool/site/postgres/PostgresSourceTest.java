@@ -7,6 +7,7 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.testing.TestingPostgres;
 import dev.carpool.storage.Database;
+import dev.carpool.storage.version.VersionedStore;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -14,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -26,7 +28,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PostgresSourceTest extends TestingSourceBase {
     private static final String SCHEMA = """
@@ -200,16 +201,22 @@ class PostgresSourceTest extends TestingSourceBase {
 
     /** A writer passes the result as min_version at a third site, whose queries need not read this copy. */
     @Test
-    @ExpectedToFail(value = "unread_copy_breaks_transitive_order", withExceptions = AssertionError.class)
     void commitVersionOfACopiedWriteIsAboveItsMinVersion() throws SQLException {
         long minVersion = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()) + TimeUnit.MINUTES.toMicros(10);
         site.execute(
                 "DELETE FROM accounts WHERE id = 0; SELECT pg_logical_emit_message(true, 'carpool.min_version', '%d')"
                         .formatted(minVersion));
 
-        site.start();
+        site.startAndAwait();
+        VersionedStore store = site.source.getStore();
+        long copyId = store.getVerifier().getCopyId();
+        store.getCopyBarrier().admitCopy(copyId + 1, minVersion + 1);
+        assertThatThrownBy(store.getCopyBarrier()::getVersion).hasMessageContaining("returns no commit_version");
 
-        assertThat(site.awaitVersion()).isGreaterThan(minVersion);
+        CompletableFuture<Long> version = CompletableFuture.supplyAsync(site.source::awaitOrderedVersion);
+        store.getCopyBarrier().admitCopy(copyId, minVersion + 1);
+
+        assertThat(version.join()).isGreaterThan(minVersion);
     }
 
     @Test

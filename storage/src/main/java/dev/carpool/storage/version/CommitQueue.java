@@ -53,6 +53,14 @@ final class CommitQueue {
         keys.removePendingKeys(Long.MAX_VALUE);
         keys.rebuildFilter();
         clock.advanceTo(Math.max(recoveredVersion, closedBound));
+        applyBarrier(state);
+    }
+
+    /** Keeps later commits above the {@link CopyBarrier}. A replica's versions follow its source's commit times instead. */
+    synchronized void applyBarrier(StoreState state) {
+        if (!state.identity().isReplica()) {
+            clock.advanceTo(state.incarnation().barrierVersion());
+        }
     }
 
     /** Logs and enqueues a transaction, unless its key is known. Returns the key's transaction in both cases. */
@@ -61,7 +69,7 @@ final class CommitQueue {
         if (known.isPresent()) {
             return known.get();
         }
-        clock.checkPlausible("min_version", transaction.minVersion());
+        checkMinVersion(transaction.minVersion());
         markTime();
         long version = clock.issueVersion(Math.max(clock.getWallVersion(), transaction.minVersion() + 1));
         IdempotencyKey key = new IdempotencyKey(version, transaction.changesDigest(), transaction.requestDigest());
@@ -77,6 +85,11 @@ final class CommitQueue {
             keys.addPendingKey(keyDigest, key);
         }
         return key;
+    }
+
+    /** Throws if {@code minVersion} is implausibly far ahead of the site's clock. */
+    synchronized void checkMinVersion(long minVersion) {
+        clock.checkPlausible("min_version", minVersion);
     }
 
     /** Enqueues a transaction of the external source. One without changes only advances the position, unless it

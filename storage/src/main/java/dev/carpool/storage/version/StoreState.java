@@ -28,9 +28,10 @@ record StoreState(
     /**
      * Format 2 added the stored catalog, the column states and the digests of transactions. Format 3 added the digests of
      * requests, the columns of {@link ZeroSigns}, and the components of {@link Incarnation} after its second. Format 4
-     * records that {@link EmptyRowGroupRepair} is not needed. Format 5 added the merges.
+     * records that {@link EmptyRowGroupRepair} is not needed. Format 5 added the merges, and format 6 the
+     * barrier's version.
      */
-    static final int FORMAT_VERSION = 5;
+    static final int FORMAT_VERSION = 6;
 
     StoreState {
         merges = Objects.requireNonNullElse(merges, MergeIntervals.EMPTY);
@@ -48,6 +49,7 @@ record StoreState(
      * @param firstNumber its number before any {@link #withNumber}
      * @param reloadVersion the version at which a recovery last replaced the rows; or 0
      * @param copyId a random id of that replacement; 0 without one, or if an earlier release made and served it
+     * @param barrierVersion see {@link CopyBarrier}; 0 while it is unknown
      */
     @JsonIgnoreProperties("imported_tables") // Formats 3 and 4 have it.
     record Incarnation(
@@ -56,13 +58,20 @@ record StoreState(
             boolean isProvisional,
             long firstNumber,
             long reloadVersion,
-            long copyId) {
+            long copyId,
+            long barrierVersion) {
         Incarnation {
             firstNumber = firstNumber == 0 ? number : firstNumber;
         }
 
-        Incarnation(long number, boolean isAuthoritative, boolean isProvisional, long reloadVersion, long copyId) {
-            this(number, isAuthoritative, isProvisional, number, reloadVersion, copyId);
+        Incarnation(
+                long number,
+                boolean isAuthoritative,
+                boolean isProvisional,
+                long reloadVersion,
+                long copyId,
+                long barrierVersion) {
+            this(number, isAuthoritative, isProvisional, number, reloadVersion, copyId, barrierVersion);
         }
 
         /** Returns whether another node may know this history under {@code seenNumber}. */
@@ -72,7 +81,8 @@ record StoreState(
 
         /** Keeps the history, but makes the hubs discard what they hold of it. */
         Incarnation withNumber(long newNumber) {
-            return new Incarnation(newNumber, isAuthoritative, isProvisional, firstNumber, reloadVersion, copyId);
+            return new Incarnation(
+                    newNumber, isAuthoritative, isProvisional, firstNumber, reloadVersion, copyId, barrierVersion);
         }
 
         static long createCopyId() {
@@ -80,11 +90,16 @@ record StoreState(
         }
 
         Incarnation withNewCopyId() {
-            return new Incarnation(number, isAuthoritative, isProvisional, firstNumber, reloadVersion, createCopyId());
+            return new Incarnation(
+                    number, isAuthoritative, isProvisional, firstNumber, reloadVersion, createCopyId(), 0);
+        }
+
+        Incarnation withBarrierVersion(long version) {
+            return new Incarnation(number, isAuthoritative, isProvisional, firstNumber, reloadVersion, copyId, version);
         }
 
         Incarnation withConfirmation() {
-            return new Incarnation(number, isAuthoritative, false, firstNumber, reloadVersion, copyId);
+            return new Incarnation(number, isAuthoritative, false, firstNumber, reloadVersion, copyId, barrierVersion);
         }
     }
 
@@ -103,7 +118,7 @@ record StoreState(
         return new StoreState(
                 FORMAT_VERSION,
                 identity,
-                new Incarnation(0, false, false, 0, 0),
+                new Incarnation(0, false, false, 0, 0, 0),
                 progress,
                 0,
                 VersionedStore.IMPORT_VERSION,
@@ -142,7 +157,12 @@ record StoreState(
     /** Keeps the history, but makes the hubs discard what they hold of it. */
     StoreState withNextIncarnation() {
         return withChangedIncarnation(new Incarnation(
-                incarnation.number() + 1, true, false, incarnation.reloadVersion(), incarnation.copyId()));
+                incarnation.number() + 1,
+                true,
+                false,
+                incarnation.reloadVersion(),
+                incarnation.copyId(),
+                incarnation.barrierVersion()));
     }
 
     /** Unlike {@link #withIncarnation}, keeps the history. */

@@ -226,7 +226,7 @@ final class StoreWriter implements AutoCloseable {
     /** Replaces the rows with an import that nobody has asked for, and that stays provisional until it is confirmed. */
     void startProvisionalImport(TableLoader loader, CatalogSnapshot catalog) {
         runLocked(() -> {
-            Incarnation incarnation = new Incarnation(createIncarnationNumber(), false, true, 0, 0);
+            Incarnation incarnation = new Incarnation(createIncarnationNumber(), false, true, 0, 0, 0);
             tables.replace(
                     loader, catalog, tables.getState().withIncarnation(incarnation, IMPORT_VERSION, null), List.of());
             activateIncarnation();
@@ -256,7 +256,8 @@ final class StoreWriter implements AutoCloseable {
                     true,
                     false,
                     loader == null ? previous.reloadVersion() : version,
-                    loader == null ? previous.copyId() : Incarnation.createCopyId());
+                    loader == null ? previous.copyId() : Incarnation.createCopyId(),
+                    loader == null ? previous.barrierVersion() : 0);
             StoreState state = tables.getState().withIncarnation(incarnation, version, sourcePosition);
             if (loader == null) {
                 tables.saveState(state);

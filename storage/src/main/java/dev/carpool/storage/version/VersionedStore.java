@@ -40,6 +40,7 @@ public final class VersionedStore implements AutoCloseable {
     private final LargeRowLimit largeRowLimit;
     private final RestoreGuard restoreGuard;
     private final HistoryVerifier verifier;
+    private final CopyBarrier copyBarrier;
     private final DiskFaults diskFaults;
     private final StoreHealth health;
     private final EmbeddedCommitter committer;
@@ -64,6 +65,7 @@ public final class VersionedStore implements AutoCloseable {
         this.largeRowLimit = new LargeRowLimit(database, writer::flush);
         AddedTables addedTables = new AddedTables(tables);
         this.verifier = new HistoryVerifier(tables, queue, writer, this::notifyIncarnationListeners);
+        this.copyBarrier = new CopyBarrier(tables, queue, writer);
         this.diskFaults = new DiskFaults(database, options);
         this.health = new StoreHealth(options, source == null, writer, log, restoreGuard, diskFaults);
         this.committer = new EmbeddedCommitter(
@@ -234,6 +236,10 @@ public final class VersionedStore implements AutoCloseable {
     /** Returns the tables that have neither imported rows nor commits, or none while unavailable. */
     public List<TableSchema> findEmptyTables() {
         return health.findUnavailableReason().isPresent() ? List.of() : tables.findEmptyTables();
+    }
+
+    public CopyBarrier getCopyBarrier() {
+        return copyBarrier;
     }
 
     public HistoryVerifier getVerifier() {

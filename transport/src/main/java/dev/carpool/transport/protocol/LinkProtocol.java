@@ -1,6 +1,7 @@
 package dev.carpool.transport.protocol;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import dev.carpool.core.AdmittedCopy;
 import dev.carpool.core.SourceHealth;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.transport.rpc.Empty;
@@ -11,7 +12,7 @@ import java.util.List;
 
 /** The calls on the connection that a site dials to a hub. docs/internals/transfers.md describes the protocol. */
 public final class LinkProtocol {
-    public static final int VERSION = 8;
+    public static final int VERSION = 9;
 
     /** A hub refuses further requests to a site that has this many unanswered ones. */
     public static final int MAX_PENDING_REQUESTS = 20_000;
@@ -25,6 +26,10 @@ public final class LinkProtocol {
     /** Hub to site, after the catalog and before any request. It fails while the site is fenced or unavailable. */
     public static final RpcMethod<Handshake, HandshakeReply> HANDSHAKE =
             new RpcMethod<>(MethodId.LINK_HANDSHAKE, Handshake.class, HandshakeReply.class, Priority.CONTROL);
+
+    /** Hub to site, after a handshake that names a copy, once the leader has logged that copy's barrier. */
+    public static final RpcMethod<AdmittedCopy, Empty> ADMIT_COPY =
+            new RpcMethod<>(MethodId.LINK_ADMIT_COPY, AdmittedCopy.class, Empty.class, Priority.CONTROL);
 
     /** Site to hub, after the handshake and without a reply: after a commit, and after a step of the site's clock. */
     public static final RpcMethod<CommitReport, Empty> REPORT_COMMIT =

@@ -1,0 +1,38 @@
+package dev.carpool.coordinator.schedule;
+
+import dev.carpool.coordinator.loop.EventLoop;
+import dev.carpool.core.IntRanges;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** A log whose appends commit after {@link #appendDelay} of virtual time. */
+final class TestingCopyOrderLog implements CopyOrderLog {
+    private final EventLoop loop;
+    private final CopyOrderLog delegate = new CopyOrderLog.InMemory();
+    Duration appendDelay = Duration.ZERO;
+
+    TestingCopyOrderLog(EventLoop loop) {
+        this.loop = loop;
+    }
+
+    @Override
+    public CopyOrder getOrder() {
+        return delegate.getOrder();
+    }
+
+    @Override
+    public CompletableFuture<?> addBarrier(Map<Integer, Long> copyIdsBySite, long version, IntRanges siteIds) {
+        return scheduleAppend(() -> delegate.addBarrier(copyIdsBySite, version, siteIds));
+    }
+
+    @Override
+    public CompletableFuture<?> addLatestCommits(List<CopyOrder.LatestCommit> commits) {
+        return scheduleAppend(() -> delegate.addLatestCommits(commits));
+    }
+
+    private CompletableFuture<?> scheduleAppend(Runnable append) {
+        return CompletableFuture.runAsync(append, task -> loop.schedule(appendDelay, task));
+    }
+}
