@@ -92,6 +92,7 @@ final class FragmentViews {
                         .streamExpressions()
                         .flatMap(Expressions::streamLookups)
                         .allMatch(lookup -> context.references() != null
+                                && context.references().hasColumn(lookup.table(), lookup.column())
                                 && context.catalog().isCurrent(lookup.table(), lookup.column()));
     }
 }
