@@ -14,6 +14,7 @@ import dev.carpool.core.config.Settings;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.engine.memory.DatabaseMemory;
 import dev.carpool.engine.memory.MemoryPool;
+import dev.carpool.engine.table.SiteSnapshot;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.NativeMemoryGuard;
 import dev.carpool.storage.columnar.Aggregation;
@@ -56,8 +57,21 @@ public final class FragmentEvaluator implements AutoCloseable {
     private final long maxResultMib;
     private final NativeMemoryGuard memoryGuard;
 
-    /** {@code tables} has every site table that the fragment reads. A looked-up table needs its primary key columns. */
-    public record RowInput(int siteId, Map<String, SiteRows> tables) {
+    /**
+     * One site's rows.
+     *
+     * @param tables every site table that the fragment reads. A looked-up table needs its primary key columns.
+     * @param snapshot the source of the tables, at the same version for all inputs of a request; null to use no
+     *     materialized aggregate
+     */
+    public record RowInput(
+            int siteId,
+            Map<String, SiteRows> tables,
+            @Nullable SiteSnapshot snapshot) {
+        public RowInput(int siteId, Map<String, SiteRows> tables) {
+            this(siteId, tables, null);
+        }
+
         SiteRows getRows(String table) {
             return Objects.requireNonNull(tables.get(table), () -> "The input lacks table=" + table);
         }
@@ -70,6 +84,7 @@ public final class FragmentEvaluator implements AutoCloseable {
      * A site may occur in both lists, with disjoint dates, only if the fragment's aggregate rows of disjoint dates add up.
      *
      * @param references null only if no reference table is looked up
+     * @param replicas null to use no materialized aggregate
      */
     public record Request(
             AggregateDefinition fragment,
@@ -77,11 +92,42 @@ public final class FragmentEvaluator implements AutoCloseable {
             AggregateDefinition sharedAggregate,
             List<AggregateRowInput> aggregateRows,
 
-            @Nullable LookupTables references) {}
+            @Nullable LookupTables references,
+            @Nullable ReplicaSource replicas) {
+        public Request(
+                AggregateDefinition fragment,
+                List<RowInput> rows,
+                AggregateDefinition sharedAggregate,
+                List<AggregateRowInput> aggregateRows,
+                @Nullable LookupTables references) {
+            this(fragment, rows, sharedAggregate, aggregateRows, references, null);
+        }
+    }
+
+    /**
+     * The limits of an evaluator.
+     *
+     * @param isRetaining whether results outlive their request
+     * @param maxResultMib the greatest size of a request's chunks
+     */
+    public record Options(boolean isRetaining, long maxResultMib, NativeMemoryGuard memoryGuard) {
+        /** Returns a hub's options, and sets the memory limit of its database. */
+        static Options from(Settings settings, Database database) {
+            return new Options(
+                    settings.get(PlannerSettings.SHARING) == SharingMode.FULL,
+                    settings.get(HubComputeSettings.HUB_MAX_FRAGMENT_MIB),
+                    DatabaseMemory.from(settings).createGuard(database));
+        }
+    }
 
     public FragmentEvaluator(
             Catalog catalog, Database database, WorkerPool workers, MemoryPool memory, Settings settings) {
-        this(catalog, database, workers, memory, settings, TaskSizes.DEFAULT);
+        this(catalog, database, workers, memory, Options.from(settings, database));
+    }
+
+    public FragmentEvaluator(
+            Catalog catalog, Database database, WorkerPool workers, MemoryPool memory, Options options) {
+        this(catalog, database, workers, memory, options, TaskSizes.DEFAULT);
     }
 
     FragmentEvaluator(
@@ -89,17 +135,17 @@ public final class FragmentEvaluator implements AutoCloseable {
             Database database,
             WorkerPool workers,
             MemoryPool memory,
-            Settings settings,
+            Options options,
             TaskSizes sizes) {
         this.sizes = sizes;
         this.catalog = catalog;
         this.database = database;
         this.workers = workers;
         this.memory = memory;
-        caches = new ComputeCaches(memory, settings.get(PlannerSettings.SHARING) == SharingMode.FULL);
+        caches = new ComputeCaches(memory, options.isRetaining());
         maxAggregationBytes = memory.getCapacityBytes() / 4 / workers.getWorkerCount();
-        maxResultMib = settings.get(HubComputeSettings.HUB_MAX_FRAGMENT_MIB);
-        memoryGuard = DatabaseMemory.from(settings).createGuard(database);
+        maxResultMib = options.maxResultMib();
+        memoryGuard = options.memoryGuard();
         aggregator = new ColumnAggregator(database, catalog, caches, maxAggregationBytes);
     }
 
@@ -185,6 +231,10 @@ public final class FragmentEvaluator implements AutoCloseable {
     public static void applyChanges(Segment base, Segment changes, IntRanges dates, Consumer<ColumnBatch> output) {
         PatchedRows.getBatches(List.of(base), changes, base.getColumns(), base.getDateName(), dates)
                 .forEach(batch -> output.accept(batch.supplier().get()));
+    }
+
+    public ColumnAggregator getAggregator() {
+        return aggregator;
     }
 
     @Override

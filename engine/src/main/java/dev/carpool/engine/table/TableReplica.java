@@ -150,15 +150,23 @@ public final class TableReplica {
     /** Returns the signed rows between two versions, in either direction, with the columns that the log has for both. */
     public Segment getDifference(TableSchema table, long fromVersion, long toVersion) {
         clearIfFull(differencesByVersions);
-        return differencesByVersions.computeIfAbsent(List.of(fromVersion, toVersion), _ -> {
-            List<String> names = log.startVersions().keySet().stream().sorted().toList();
-            return createChanges(
-                    table,
-                    names,
-                    selectNetRows(table, names, (version, _) -> ChangeLog.getSign(version, fromVersion, toVersion))
-                            .stream()
-                            .toList());
-        });
+        return differencesByVersions.computeIfAbsent(
+                List.of(fromVersion, toVersion),
+                _ -> createDifference(
+                        table, log.startVersions().keySet().stream().sorted().toList(), fromVersion, toVersion));
+    }
+
+    /**
+     * Returns the net signed rows between two versions, in either direction, in the columns for which the log is complete
+     * between them. Each positive row exists at toVersion, and each negative one at fromVersion.
+     */
+    public Segment computeNetRows(TableSchema table, long fromVersion, long toVersion) {
+        List<String> names = log.startVersions().entrySet().stream()
+                .filter(entry -> entry.getValue() <= Math.min(fromVersion, toVersion))
+                .map(Map.Entry::getKey)
+                .sorted()
+                .toList();
+        return createDifference(table, names, fromVersion, toVersion);
     }
 
     /** Replaces the log by one that ends at endVersion. */
@@ -230,6 +238,14 @@ public final class TableReplica {
         Map<String, Long> startVersions = new HashMap<>(log.startVersions());
         startVersions.keySet().retainAll(currentNames);
         return new TableReplica(projected, new ChangeLog(Map.copyOf(startVersions), log.chunks()), lastVersion);
+    }
+
+    private Segment createDifference(TableSchema table, List<String> names, long fromVersion, long toVersion) {
+        return createChanges(
+                table,
+                names,
+                selectNetRows(table, names, (version, _) -> ChangeLog.getSign(version, fromVersion, toVersion)).stream()
+                        .toList());
     }
 
     private Optional<Segment> computeChanges(TableSchema table, long version) {

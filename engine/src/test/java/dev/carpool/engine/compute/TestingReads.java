@@ -62,7 +62,13 @@ final class TestingReads implements AutoCloseable {
 
     void replaceEvaluator(MemoryPool memory, Settings settings, TaskSizes sizes) {
         evaluator.close();
-        evaluator = new FragmentEvaluator(sites.catalog, sites.database, workers, memory, settings, sizes);
+        evaluator = new FragmentEvaluator(
+                sites.catalog,
+                sites.database,
+                workers,
+                memory,
+                FragmentEvaluator.Options.from(settings, sites.database),
+                sizes);
     }
 
     /** {@code source} is segment, summary or correction. */
