@@ -78,7 +78,8 @@ final class TestingScheduler implements ResultReader, AutoCloseable {
             public CompletableFuture<Completion> execute(ScheduledQuery query) {
                 if (!isHolding) {
                     return CompletableFuture.supplyAsync(
-                            () -> new Completion(executeQuery(query), System.currentTimeMillis(), membershipVersion),
+                            () -> new Completion(
+                                    executeQuery(query), System.currentTimeMillis(), membershipVersion, null),
                             executor);
                 }
                 CompletableFuture<Completion> execution = new CompletableFuture<>();

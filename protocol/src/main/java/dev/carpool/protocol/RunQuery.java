@@ -76,6 +76,7 @@ public record RunQuery(
      * The result is durable on {@code hubs}.
      *
      * @param confirmation null if the query read no table
+     * @param firstPage null if that page is large
      */
     public record Completed(
             List<String> hubs,
@@ -83,7 +84,8 @@ public record RunQuery(
             int pageCount,
             long digest,
             @Nullable Confirmation confirmation,
-            Profile profile)
+            Profile profile,
+            @Nullable ResultPage firstPage)
             implements Reply {}
 
     /** The snapshot was past the age limit, so the residual did not run. */

@@ -48,6 +48,9 @@ final class Attempt {
     ResultHandle result;
 
     boolean isFinished;
+
+    /** Whether it is in a warm window whose planner has not accepted it yet. */
+    boolean isTentative;
     /** The planner's estimate of the bytes that one member would transfer alone. */
     long unsharedBytes;
 

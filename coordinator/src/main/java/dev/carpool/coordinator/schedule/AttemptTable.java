@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** The running attempts, and the finished ones whose results an identical query may still take. */
 final class AttemptTable {
@@ -30,6 +30,7 @@ final class AttemptTable {
     /** The attempts that an identical query may join: those running, and those completed at the current version. */
     private final Map<Attempt.Key, Attempt> shared = new HashMap<>();
 
+    private int tentativeCount;
     private long sharedVersion;
     private long sharedAtNanos;
 
@@ -44,6 +45,15 @@ final class AttemptTable {
         return running.size();
     }
 
+    boolean hasTentativeAttempts() {
+        return tentativeCount > 0;
+    }
+
+    void setTentative(Attempt attempt, boolean isTentative) {
+        tentativeCount += Boolean.compare(isTentative, attempt.isTentative);
+        attempt.isTentative = isTentative;
+    }
+
     /** Forgets the attempts that the queries of the next window may not join. */
     void startWindow() {
         if (sharing != SharingMode.FULL) {
@@ -56,16 +66,24 @@ final class AttemptTable {
         }
     }
 
-    /** Returns the attempt that a query can join, or adds one and passes it to {@code onAdded}. */
-    Attempt joinOrAdd(Attempt.Key key, long queryId, Membership membership, Consumer<Attempt> onAdded) {
-        Function<Attempt.Key, Attempt> adder = _ -> {
+    /**
+     * Returns the attempt that a query can join, or adds one and passes it to {@code onAdded}. The query of a cold window joins
+     * no tentative attempt, which would send it back to the batcher.
+     */
+    Attempt joinOrAdd(
+            Attempt.Key key, Window.Kind kind, long queryId, Membership membership, Consumer<Attempt> onAdded) {
+        Supplier<Attempt> adder = () -> {
             Attempt attempt = add(key, queryId, membership);
+            setTentative(attempt, kind == Window.Kind.WARM);
             onAdded.accept(attempt);
             return attempt;
         };
         return sharing != SharingMode.NONE && key.explainMode() == ExplainMode.NONE && isDeterministic(key)
-                ? shared.computeIfAbsent(key, adder)
-                : adder.apply(key);
+                ? shared.compute(
+                        key,
+                        (_, known) ->
+                                known == null || (known.isTentative && kind == Window.Kind.COLD) ? adder.get() : known)
+                : adder.get();
     }
 
     /** Adds an attempt that no other query joins. */
@@ -81,6 +99,7 @@ final class AttemptTable {
             return List.of();
         }
         attempt.isFinished = true;
+        setTentative(attempt, false);
         if (attempt.result == null) {
             shared.remove(attempt.key, attempt);
         }

@@ -93,7 +93,7 @@ final class DispatchedWindow implements Attempt.Execution {
             RandomGenerator random,
             HubCalls calls,
             ClusterState cluster,
-            PlannerQueue planner,
+            Planners planners,
             Listener listener) {}
 
     /** Receives the end of each attempt that was not cancelled, and then of the window. */
@@ -432,9 +432,11 @@ final class DispatchedWindow implements Attempt.Execution {
             if (!incompleteSharedAggregates.get(sharedAggregateIndex)
                     && openedHubs.containsAll(
                             placed.assignSites(sharedAggregate.slice()).keySet())) {
-                context.planner.observeTransfer(sharedAggregate, placed.getActualBytes(sharedAggregateIndex));
+                context.planners
+                        .getPlanner(placed.kind)
+                        .observeTransfer(sharedAggregate, placed.getActualBytes(sharedAggregateIndex));
             } else {
-                context.planner.forgetSharedAggregate(sharedAggregate);
+                context.planners.getPlanner(placed.kind).forgetSharedAggregate(sharedAggregate);
             }
         }
         if (request.isLast()) {

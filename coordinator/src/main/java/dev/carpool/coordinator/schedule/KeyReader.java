@@ -12,9 +12,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the result of a key query from its hub, and restricts the query with it. */
-record KeyReader(HubCalls calls, PlannerQueue planner) {
+record KeyReader(HubCalls calls, Planners planners) {
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(20);
 
     /** Runs {@code onReady} once the next stage can start. If the result is unreadable, the query runs without reductions. */
@@ -23,11 +24,12 @@ record KeyReader(HubCalls calls, PlannerQueue planner) {
             ReductionAdvisor.Choice choice,
             Attempt attempt,
             ResultHandle result,
+            @Nullable ResultPage firstPage,
             Runnable onReady) {
         Consumer<Optional<KeySet>> onKeys = keys -> {
             if (keys.isPresent()) {
                 boolean isRestricted = stages.applyKeys(choice, attempt, keys.get());
-                planner.recordOutcome(choice, isRestricted);
+                planners.recordOutcome(choice, isRestricted);
                 Metrics.counter(
                                 "carpool.scheduler.key_queries",
                                 "outcome",
@@ -43,6 +45,10 @@ record KeyReader(HubCalls calls, PlannerQueue planner) {
             return;
         }
         ResultPage.Key key = new ResultPage.Key(result.resultId(), 0);
+        if (firstPage != null) {
+            onKeys.accept(parseKeys(firstPage, key, result, choice.reduction()));
+            return;
+        }
         calls.send(
                 result.hubs().getFirst(),
                 HubMethods.READ_PAGE,

@@ -25,11 +25,12 @@ import java.util.stream.IntStream;
 final class PlacedWindow {
     final long windowId;
     final long version;
+    final Window.Kind kind;
     final WindowPlan plan;
     final Catalog catalog;
     final List<Long> reusedQueryIds;
 
-    private final boolean isBurst;
+    final boolean isBurst;
     private final long closedAtMs;
     private final double planningMs;
     private final int queryCount;
@@ -64,6 +65,7 @@ final class PlacedWindow {
         this.plan = plan;
         this.catalog = catalog;
         version = window.version();
+        kind = window.kind();
         isBurst = window.isBurst();
         planningMs = TimeUnit.NANOSECONDS.toMicros(loop.getNanos() - window.closedAtNanos()) / 1000.0;
         closedAtMs = loop.getEpochMicros() / 1000 - (long) planningMs;

@@ -8,6 +8,9 @@ import dev.carpool.protocol.Failure;
 sealed interface PlanDecision {
     record Refuse(Failure failure) implements PlanDecision {}
 
+    /** Gathers the query for a cold window, since the hubs lack some of its data. */
+    record NeedsTransfer() implements PlanDecision {}
+
     /** Runs a key query, and then the query with smaller fragments. */
     record KeysFirst(ReductionAdvisor.Choice choice) implements PlanDecision {}
 

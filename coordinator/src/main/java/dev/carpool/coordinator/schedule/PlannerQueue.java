@@ -19,19 +19,21 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Runs the planner on its own serial executor, so that planning a burst delays no heartbeat and no outcome. */
+/** Runs one planner on its own serial executor, so that planning a burst delays no heartbeat and no outcome. */
 final class PlannerQueue {
-    private static final long MAX_DEFINITION_BYTES = Runtime.getRuntime().maxMemory() / 12;
+    private static final long MAX_DEFINITION_BYTES = Runtime.getRuntime().maxMemory() / 24;
 
     private final EventLoop loop;
     private final Executor executor;
     private final Planner planner;
+    private final Window.Kind kind;
     private ReductionAdvisor advisor;
     private final SchedulerOptions options;
     private @Nullable List<Slice> knownRetained;
     private int outstandingPlanCount;
 
-    PlannerQueue(EventLoop loop, Executor executor, Planner planner, SchedulerOptions options) {
+    PlannerQueue(EventLoop loop, Executor executor, Planner planner, Window.Kind kind, SchedulerOptions options) {
+        this.kind = kind;
         this.loop = loop;
         this.executor = executor;
         this.planner = planner;
@@ -98,12 +100,7 @@ final class PlannerQueue {
         }
         Map<Attempt, PlanDecision> decisions = new LinkedHashMap<>();
         List<QueryDemand> queries = new ArrayList<>();
-        demands.forEach((attempt, demand) -> advisor.findChoice(attempt.key.compiled(), attempt.slices, view)
-                .<PlanDecision>map(PlanDecision.KeysFirst::new)
-                .or(() -> isPlanOnly || attempt.key.isSizeChecked()
-                        ? Optional.empty()
-                        : options.transferLimit()
-                                .findDecision(attempt.key.compiled(), demand.fragments(), planner, view))
+        demands.forEach((attempt, demand) -> findDecision(attempt, demand, view, isPlanOnly)
                 .ifPresentOrElse(decision -> decisions.put(attempt, decision), () -> queries.add(demand)));
         if (queries.isEmpty()) {
             return new Result(decisions, Optional.empty());
@@ -114,5 +111,19 @@ final class PlannerQueue {
                         isPlanOnly
                                 ? planner.explain(queries, view, options.planningBudget())
                                 : planner.plan(queries, view, options.planningBudget())));
+    }
+
+    private Optional<PlanDecision> findDecision(
+            Attempt attempt, QueryDemand demand, ClusterView view, boolean isPlanOnly) {
+        if (kind == Window.Kind.WARM
+                && demand.fragments().stream().anyMatch(fragment -> planner.getMissingBytes(fragment, view) > 0)) {
+            return Optional.of(new PlanDecision.NeedsTransfer());
+        }
+        return advisor.findChoice(attempt.key.compiled(), attempt.slices, view)
+                .<PlanDecision>map(PlanDecision.KeysFirst::new)
+                .or(() -> isPlanOnly || attempt.key.isSizeChecked()
+                        ? Optional.empty()
+                        : options.transferLimit()
+                                .findDecision(attempt.key.compiled(), demand.fragments(), planner, view));
     }
 }

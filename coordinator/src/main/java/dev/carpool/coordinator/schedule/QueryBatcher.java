@@ -2,7 +2,6 @@ package dev.carpool.coordinator.schedule;
 
 import dev.carpool.coordinator.loop.EventLoop;
 import dev.carpool.core.SharingMode;
-import dev.carpool.core.query.WindowPlan;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -10,15 +9,19 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.function.BooleanSupplier;
 
 /**
  * The queries that wait for a window. The bursts of single users have their own queue, so that nobody else waits for them.
  *
- * <p>A window closes at a pause in arrivals, and the required pause grows with its users' runnable queries, so a lone
+ * <p>A warm window closes at once, unless another has just closed under load.
+ *
+ * <p>A cold window closes at a pause in arrivals, and the required pause grows with its users' runnable queries, so a lone
  * query leaves within milliseconds and a burst stays together. Waiting saves bytes only where transfers are shared, so the
- * waits shrink while the plans need few transfers.
+ * waits shrink while few queries need transfers.
  */
 final class QueryBatcher {
     /** The pause in arrivals that closes a window of any size, unless the minimum is longer. */
@@ -34,25 +37,50 @@ final class QueryBatcher {
 
     private static final double MIN_WAIT_FACTOR = 0.1;
 
+    /** Warm windows of one queue are this far apart for each runnable query, so that a burst reaches the hubs in batches. */
+    private static final Duration WARM_INTERVAL_PER_QUERY = Duration.ofNanos(20_000);
+
+    private static final Duration MAX_WARM_INTERVAL = Duration.ofMillis(20);
+
+    /** Bounds the time for which one warm window occupies its planner. */
+    private static final int MAX_WARM_WINDOW_SIZE = 256;
+
     private final EventLoop loop;
     private final SchedulerOptions options;
     private final UserLoads loads;
     private final Runnable onDue;
-    private final FairQueue ordinary = new FairQueue();
-    private final FairQueue bursts = new FairQueue();
+    private final BooleanSupplier hasTentativeAttempts;
+    private final Queues warm =
+            new Queues(new FairQueue(Window.Kind.WARM, false), new FairQueue(Window.Kind.WARM, true));
+    private final Queues cold =
+            new Queues(new FairQueue(Window.Kind.COLD, false), new FairQueue(Window.Kind.COLD, true));
     private final SequencedSet<PendingQuery> queriesWithoutFragments = new LinkedHashSet<>();
     private double transferShare = 1;
     private boolean isShortened;
 
+    private record Queues(FairQueue ordinary, FairQueue bursts) {
+        int getQueryCount() {
+            return ordinary.queryCount + bursts.queryCount;
+        }
+    }
+
     /** {@code onDue} runs once when a window becomes due. If it takes nothing, the caller polls. */
-    QueryBatcher(EventLoop loop, SchedulerOptions options, UserLoads loads, Runnable onDue) {
+    QueryBatcher(
+            EventLoop loop,
+            SchedulerOptions options,
+            UserLoads loads,
+            BooleanSupplier hasTentativeAttempts,
+            Runnable onDue) {
+        this.hasTentativeAttempts = hasTentativeAttempts;
         this.loop = loop;
         this.options = options;
         this.loads = loads;
         this.onDue = onDue;
     }
 
-    void add(PendingQuery query) {
+    void add(PendingQuery query, Window.Kind kind) {
+        FairQueue ordinary = getQueues(kind).ordinary();
+        FairQueue bursts = getQueues(kind).bursts();
         String userName = query.request.userName();
         if (loads.isBurst(loads.getRunnableCount(userName))) {
             for (PendingQuery earlier :
@@ -73,40 +101,40 @@ final class QueryBatcher {
 
     void remove(PendingQuery query) {
         queriesWithoutFragments.remove(query);
-        ordinary.remove(query);
-        bursts.remove(query);
+        for (Queues queues : List.of(warm, cold)) {
+            queues.ordinary().remove(query);
+            queues.bursts().remove(query);
+        }
     }
 
-    /** Makes the next window due after the longest gap, even if queries keep arriving. */
+    /** Makes the next cold window due after the longest gap, even if queries keep arriving. */
     void shortenNextWindow() {
         isShortened = true;
     }
 
-    void observePlan(WindowPlan plan) {
-        long transferCount = plan.queries().stream()
-                .filter(query -> query.getFragmentIndexes().stream()
-                        .anyMatch(index -> plan.sharedAggregates()
-                                        .get(plan.fragments().get(index).sharedAggregateIndex())
-                                        .estimatedBytes()
-                                > 0))
-                .count();
-        double weight = 1 - Math.exp(-plan.queries().size() / AVERAGED_QUERY_COUNT);
-        transferShare += weight * ((double) transferCount / plan.queries().size() - transferShare);
+    /** Records that {@code transferCount} of a warm window's {@code queryCount} queries needed a transfer. */
+    void observeWarmWindow(int queryCount, long transferCount) {
+        double weight = 1 - Math.exp(-queryCount / AVERAGED_QUERY_COUNT);
+        transferShare += weight * ((double) transferCount / queryCount - transferShare);
     }
 
     /** If a queue's window is due, removes the oldest query of each of its users in turn. */
-    List<PendingQuery> takeDueQueries(boolean isBurst, int runningCount) {
-        FairQueue queue = isBurst ? bursts : ordinary;
+    List<PendingQuery> takeDueQueries(Window.Kind kind, boolean isBurst, int runningCount) {
+        FairQueue queue = isBurst ? getQueues(kind).bursts() : getQueues(kind).ordinary();
         List<PendingQuery> taken = new ArrayList<>();
         if (queue.isDue()) {
-            int capacity = getCapacity(isBurst, runningCount);
+            int capacity = Math.min(
+                    getCapacity(isBurst, runningCount),
+                    kind == Window.Kind.WARM ? MAX_WARM_WINDOW_SIZE : Integer.MAX_VALUE);
             while (taken.size() < capacity && queue.queryCount > 0) {
                 Map.Entry<String, SequencedSet<PendingQuery>> user = queue.queriesByUser.firstEntry();
                 queue.queriesByUser.putLast(user.getKey(), user.getValue());
                 taken.add(user.getValue().getFirst());
                 remove(taken.getLast());
             }
-            isShortened &= !isBurst && bursts.queryCount > 0;
+            queue.takenAtNanos = OptionalLong.of(loop.getNanos());
+            queue.setTimerIfNotDue();
+            isShortened &= kind == Window.Kind.WARM || (!isBurst && cold.bursts().queryCount > 0);
         }
         return taken;
     }
@@ -118,15 +146,20 @@ final class QueryBatcher {
 
     /** The same for other gathered queries. */
     List<PendingQuery> takeEarly(Collection<PendingQuery> queries, int runningCount) {
-        List<PendingQuery> taken = runningCount + ordinary.queryCount + bursts.queryCount <= loads.getRunningLimit(true)
-                ? List.copyOf(queries)
-                : List.of();
+        List<PendingQuery> taken =
+                runningCount + warm.getQueryCount() + cold.getQueryCount() <= loads.getRunningLimit(true)
+                        ? List.copyOf(queries)
+                        : List.of();
         taken.forEach(this::remove);
         return taken;
     }
 
     boolean isEmpty() {
-        return ordinary.queryCount + bursts.queryCount == 0;
+        return warm.getQueryCount() + cold.getQueryCount() == 0;
+    }
+
+    private Queues getQueues(Window.Kind kind) {
+        return kind == Window.Kind.WARM ? warm : cold;
     }
 
     /** After the limit has dropped, running bursts can exceed it. The share of the other queries stays usable meanwhile. */
@@ -135,15 +168,30 @@ final class QueryBatcher {
         int ordinaryShare = loads.getRunningLimit(false) - loads.getRunningLimit(true);
         return isBurst
                 ? capacity
-                : Math.max(capacity, ordinaryShare - Math.max(0, loads.getOrdinaryCount() - ordinary.queryCount));
+                : Math.max(
+                        capacity,
+                        ordinaryShare
+                                - Math.max(
+                                        0,
+                                        loads.getOrdinaryCount()
+                                                - warm.ordinary().queryCount
+                                                - cold.ordinary().queryCount));
     }
 
     private final class FairQueue {
+        final Window.Kind kind;
+        final boolean isBurst;
         final SequencedMap<String, SequencedSet<PendingQuery>> queriesByUser = new LinkedHashMap<>();
         int queryCount;
         long firstArrivalNanos;
         long lastArrivalNanos;
+        OptionalLong takenAtNanos = OptionalLong.empty();
         boolean isTimerSet;
+
+        FairQueue(Window.Kind kind, boolean isBurst) {
+            this.kind = kind;
+            this.isBurst = isBurst;
+        }
 
         void add(PendingQuery query, long arrivalNanos) {
             lastArrivalNanos = loop.getNanos();
@@ -172,7 +220,29 @@ final class QueryBatcher {
             return queryCount > 0 && getRemainingNanos() <= 0;
         }
 
+        void setTimerIfNotDue() {
+            if (!isTimerSet && queryCount > 0 && !isDue()) {
+                setTimer();
+            }
+        }
+
         private long getRemainingNanos() {
+            return kind == Window.Kind.WARM ? getRemainingWarmNanos() : getRemainingColdNanos();
+        }
+
+        /** A backlog beyond one window does not wait, since batching cannot make its windows larger. */
+        private long getRemainingWarmNanos() {
+            if (takenAtNanos.isEmpty() || queryCount >= MAX_WARM_WINDOW_SIZE) {
+                return 0;
+            }
+            long intervalNanos = Math.min(
+                    MAX_WARM_INTERVAL.toNanos(),
+                    WARM_INTERVAL_PER_QUERY.toNanos()
+                            * (isBurst ? loads.getRunnableCount() : loads.getOrdinaryCount()));
+            return takenAtNanos.getAsLong() + intervalNanos - loop.getNanos();
+        }
+
+        private long getRemainingColdNanos() {
             double factor = options.sharing() == SharingMode.FULL
                     ? Math.clamp(transferShare / FULL_WAIT_TRANSFER_SHARE, MIN_WAIT_FACTOR, 1)
                     : 1;
@@ -188,7 +258,9 @@ final class QueryBatcher {
             long gapNanos = Math.max(options.minWindowGap().toNanos(), (long)
                     (factor * (double) Math.min(GAP_PER_QUERY.toNanos() * runnableCount, maxGapNanos)));
             long now = loop.getNanos();
-            return Math.min(lastArrivalNanos + gapNanos - now, firstArrivalNanos + maxNanos - now);
+            // The rest of a burst may still be in warm windows, which is no pause in its arrivals.
+            boolean isArriving = loads.isBurst(runnableCount) && hasTentativeAttempts.getAsBoolean();
+            return Math.min((isArriving ? now : lastArrivalNanos) + gapNanos - now, firstArrivalNanos + maxNanos - now);
         }
 
         private void setTimer() {

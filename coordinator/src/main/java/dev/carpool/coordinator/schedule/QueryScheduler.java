@@ -3,11 +3,13 @@ package dev.carpool.coordinator.schedule;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.config.Membership;
 import dev.carpool.core.query.CompiledQuery;
+import dev.carpool.protocol.ResultPage;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Runs acknowledged queries for one leader term. Closing it abandons them; the next leader takes them over. */
 public interface QueryScheduler extends AutoCloseable {
@@ -86,6 +88,14 @@ public interface QueryScheduler extends AutoCloseable {
     record QueryOutcome(
             long snapshotVersion, long stalenessMs, IntRanges laggingSites, ResultHandle result, long siteLinkBytes) {}
 
-    /** An answer, the Unix time at which its stalenessMs holds, and the membership under which it is right. */
-    record Completion(QueryOutcome answer, long completedAtMs, long membershipVersion) {}
+    /**
+     * An answer, the Unix time at which its stalenessMs holds, and the membership under which it is right.
+     *
+     * @param firstPage null if that page is large, or if the query reused an earlier result
+     */
+    record Completion(
+            QueryOutcome answer,
+            long completedAtMs,
+            long membershipVersion,
+            @Nullable ResultPage firstPage) {}
 }

@@ -8,10 +8,12 @@ import dev.carpool.coordinator.schedule.QueryScheduler.QueryOutcome;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.SharingMode;
 import dev.carpool.core.config.Membership;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.planner.ReductionAdvisor;
 import dev.carpool.protocol.Failure;
+import dev.carpool.protocol.ResultPage;
 import dev.carpool.protocol.RunQuery;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
@@ -24,6 +26,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -96,6 +99,10 @@ final class QueryTracker {
         return attempts.getRunningCount();
     }
 
+    boolean hasTentativeAttempts() {
+        return attempts.hasTentativeAttempts();
+    }
+
     /** Any thread may call it. */
     long getAnswerCount() {
         return answerCount.get();
@@ -133,7 +140,7 @@ final class QueryTracker {
     }
 
     /** Gives each query an attempt, and returns those to plan: one window for each version, and EXPLAIN apart. */
-    List<Window> createWindows(List<PendingQuery> queries, boolean isBurst) {
+    List<Window> createWindows(List<PendingQuery> queries, Window.Kind kind, boolean isBurst) {
         record Group(long version, boolean isPlanOnly) {}
         List<PendingQuery> planned = new ArrayList<>();
         for (PendingQuery query : queries) {
@@ -162,11 +169,12 @@ final class QueryTracker {
                         Collectors.toList()))
                 .entrySet()
                 .stream()
-                .map(group -> createWindow(group.getKey().version, group.getValue(), isBurst))
+                .map(group -> createWindow(group.getKey().version, group.getValue(), kind, isBurst))
                 .toList();
     }
 
     void markPlanned(Attempt attempt) {
+        attempts.setTentative(attempt, false);
         attempt.members.forEach(rawRowQuota::markPlanned);
     }
 
@@ -193,7 +201,7 @@ final class QueryTracker {
         attempt.members.forEach(query -> query.siteLinkBytes += attempt.lateMembers.contains(query) ? 0 : chargedBytes);
         attempt.lateMembers.clear();
         if (attempt.key.explainMode() == ExplainMode.NONE) {
-            attempts.finish(attempt).forEach(query -> completeStage(query, attempt, result));
+            attempts.finish(attempt).forEach(query -> completeStage(query, attempt, result, completed.firstPage()));
         }
     }
 
@@ -211,6 +219,10 @@ final class QueryTracker {
             switch (decision) {
                 case PlanDecision.Refuse(Failure failure) -> {
                     handleFailure(query, attempt.key.version(), failure);
+                    continue;
+                }
+                case PlanDecision.NeedsTransfer _ -> {
+                    gatherQuery(query, Window.Kind.COLD);
                     continue;
                 }
                 case PlanDecision.KeysFirst(ReductionAdvisor.Choice choice) ->
@@ -295,16 +307,16 @@ final class QueryTracker {
                 this::restartAttempt);
     }
 
-    private Window createWindow(long version, List<PendingQuery> queries, boolean isBurst) {
+    private Window createWindow(long version, List<PendingQuery> queries, Window.Kind kind, boolean isBurst) {
         List<Attempt> added = new ArrayList<>();
         List<Long> reusedQueryIds = new ArrayList<>();
         for (PendingQuery query : queries) {
-            Attempt attempt =
-                    attempts.joinOrAdd(createKey(query, version), query.request.queryId(), membership, added::add);
+            Attempt attempt = attempts.joinOrAdd(
+                    createKey(query, version), kind, query.request.queryId(), membership, added::add);
             query.transitionTo(new QueryState.Running(attempt));
             if (attempt.result != null) {
                 reusedQueryIds.add(query.request.queryId());
-                completeStage(query, attempt, attempt.result);
+                completeStage(query, attempt, attempt.result, null);
                 continue;
             }
             attempt.members.add(query);
@@ -314,7 +326,7 @@ final class QueryTracker {
                 rawRowQuota.markPlanned(query);
             }
         }
-        return new Window(version, loop.getNanos(), List.copyOf(added), List.copyOf(reusedQueryIds), isBurst);
+        return new Window(version, loop.getNanos(), List.copyOf(added), List.copyOf(reusedQueryIds), kind, isBurst);
     }
 
     private static Attempt.Key createKey(PendingQuery query, long version) {
@@ -343,28 +355,33 @@ final class QueryTracker {
     }
 
     private void gatherQuery(PendingQuery query) {
-        query.transitionTo(new QueryState.Gathering());
-        batcher.add(query);
+        gatherQuery(query, retryContext.sharing() == SharingMode.FULL ? Window.Kind.WARM : Window.Kind.COLD);
     }
 
-    private void completeStage(PendingQuery query, Attempt attempt, ResultHandle result) {
+    private void gatherQuery(PendingQuery query, Window.Kind kind) {
+        query.transitionTo(new QueryState.Gathering());
+        batcher.add(query, kind);
+    }
+
+    private void completeStage(
+            PendingQuery query, Attempt attempt, ResultHandle result, @Nullable ResultPage firstPage) {
         switch (query.stages.getCurrent().purpose()) {
             case Stage.FindKeys(ReductionAdvisor.Choice choice) -> {
                 unsharedBytes.addAndGet(attempt.unsharedBytes);
                 query.transitionTo(new QueryState.ReadingKeys());
-                keyReader.applyKeys(query.stages, choice, attempt, result, () -> startStage(query));
+                keyReader.applyKeys(query.stages, choice, attempt, result, firstPage, () -> startStage(query));
             }
             case Stage.CountRows _ -> {
                 query.stages.finishCurrent();
                 startStage(query);
             }
-            case Stage.Answer _ -> answerQuery(query, attempt, result);
+            case Stage.Answer _ -> answerQuery(query, attempt, result, firstPage);
             case Stage.AcquireSlot _, Stage.Explain _ ->
                 throw new IllegalStateException("The stage has no result: query_id=" + query.request.queryId());
         }
     }
 
-    private void answerQuery(PendingQuery query, Attempt attempt, ResultHandle result) {
+    private void answerQuery(PendingQuery query, Attempt attempt, ResultHandle result, @Nullable ResultPage firstPage) {
         answerCount.incrementAndGet();
         unsharedBytes.addAndGet(attempt.unsharedBytes);
         metrics.counter("carpool.links.estimated_unshared.bytes").increment((double) attempt.unsharedBytes);
@@ -381,7 +398,8 @@ final class QueryTracker {
                         result,
                         query.siteLinkBytes),
                 completedAtMs,
-                membership.version()));
+                membership.version(),
+                firstPage));
     }
 
     private void handleFailure(PendingQuery query, long version, Failure failure) {

@@ -108,9 +108,10 @@ final class SchedulerWarmUp implements HubCaller {
                 new ResolveFilters.Reply(
                         Collections.nCopies(
                                 resolve.filters().size(), new ResolveFilters.Selection(IntRanges.ALL, null)),
+                        List.of(),
                         null);
             case RunQuery _ ->
-                new RunQuery.Completed(List.of(hub), 0, 1, 0, null, new RunQuery.Profile(List.of(), 0, 0));
+                new RunQuery.Completed(List.of(hub), 0, 1, 0, null, new RunQuery.Profile(List.of(), 0, 0), null);
             case ReleaseWindow _ -> new ReleaseWindow.Reply(Map.of());
             case OpenWindow _ -> Empty.INSTANCE;
             default -> throw new IllegalArgumentException("Unexpected request: " + request);

@@ -3,15 +3,16 @@ package dev.carpool.coordinator.schedule;
 import dev.carpool.coordinator.cluster.ClusterState;
 import dev.carpool.coordinator.loop.EventLoop;
 import dev.carpool.coordinator.loop.HubCalls;
+import dev.carpool.coordinator.schedule.FilterCache.Resolution;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
-import dev.carpool.core.aggregate.HeapSize;
+import dev.carpool.core.aggregate.Fragment;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.config.Membership;
 import dev.carpool.core.config.SiteLink;
+import dev.carpool.core.expression.Expression;
 import dev.carpool.core.query.FragmentFilter;
 import dev.carpool.core.query.FragmentFilter.Domain;
-import dev.carpool.protocol.Confirmation;
 import dev.carpool.protocol.Failure;
 import dev.carpool.protocol.HubMethods;
 import dev.carpool.protocol.ResolveFilters;
@@ -20,33 +21,22 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns fragments into slices, by evaluating their site and date filters at a hub at the window's version. */
 final class SliceResolver {
-    private static final int MAX_CACHE_BYTES = 32 << 20;
-    private static final int ENTRY_OVERHEAD_BYTES = 1024;
-    private static final int MAX_VERSIONS_PER_FILTER = 4;
-
-    /** The filters that are resolved at each announced version: the most recently used, from at most this long ago. */
-    private static final int MAX_RECENT_FILTER_COUNT = 2048;
-
-    private static final Duration MAX_RECENT_FILTER_AGE = Duration.ofMinutes(65);
-    /** After this long, the attempts that need nothing from site 0 stop waiting for those that do. */
+    /** After this long, the resolved attempts of a cold window stop waiting for the others. Those of a warm window never wait. */
     private static final Duration SPLIT_DELAY = Duration.ofSeconds(2);
 
     private final EventLoop loop;
@@ -58,48 +48,10 @@ final class SliceResolver {
     /** Receives a hub that was lost, and the attempts whose filters it was evaluating. */
     private final BiConsumer<String, List<Attempt>> onHubLost;
 
-    /** In the order of their last use by a query. */
-    private final SequencedMap<CacheKey, CacheEntry> cache = new LinkedHashMap<>(16, 0.75f, true);
+    private final FilterCache cache = new FilterCache();
 
-    private long cacheBytes;
-
-    private record CacheKey(FragmentFilter filter, IntRanges sites) {}
-
-    private record Resolution(Selection selection, @Nullable Confirmation confirmation, long sentAtNanos) {}
-
-    /** A filter's resolutions at a few versions. One that reads no reference table has a single one. */
-    private static final class CacheEntry {
-        final boolean isVersioned;
-        final int byteCount;
-        final SequencedMap<Long, Resolution> resolutions = new LinkedHashMap<>(4, 0.75f, true);
-        long usedAtNanos;
-
-        /** Whether its last evaluation succeeded. */
-        boolean isResolvedAhead;
-
-        CacheEntry(CacheKey key) {
-            isVersioned = key.filter().readsReferenceTables();
-            byteCount = HeapSize.weighEntry(key, ENTRY_OVERHEAD_BYTES);
-        }
-
-        @Nullable
-        Resolution findResolution(long version) {
-            return resolutions.get(isVersioned ? version : 0);
-        }
-
-        void addResolution(long version, Resolution resolution) {
-            Failure failure = resolution.selection.failure();
-            if (failure == null) {
-                resolutions.put(isVersioned ? version : 0, resolution);
-            }
-            // An unreachable site 0 says nothing about the filter.
-            isResolvedAhead = failure == null
-                    || (isResolvedAhead && !failure.unavailableSites().isEmpty());
-            if (resolutions.size() > MAX_VERSIONS_PER_FILTER) {
-                resolutions.pollFirstEntry();
-            }
-        }
-    }
+    /** A fragment's filters. One without conjuncts is null. */
+    private record Filters(FilterCache.@Nullable Entry sites, FilterCache.@Nullable Entry dates) {}
 
     SliceResolver(
             EventLoop loop,
@@ -130,64 +82,55 @@ final class SliceResolver {
     }
 
     /**
-     * Resolves the recently used filters at a version that queries will use next. The hub evaluates only those whose columns
-     * have changed. A filter that has failed or is slow is left to the queries that still need it.
+     * Prepares a version that queries will use next: requests the last changes of the reference columns, and then resolves the
+     * recently used filters whose columns have changed. A filter that has failed or is slow is left to the queries that still need it.
      */
     void resolveAhead(long version, Runnable onDone) {
         IntRanges sites = membership.get().getSites().subtract(IntRanges.of(SiteLink.REFERENCE_SITE_ID));
-        Map<FragmentFilter, CacheEntry> entries = new LinkedHashMap<>();
-        cache.reversed().entrySet().stream()
-                .limit(MAX_RECENT_FILTER_COUNT)
-                .takeWhile(entry -> loop.getNanos() - entry.getValue().usedAtNanos < MAX_RECENT_FILTER_AGE.toNanos())
-                .filter(entry -> entry.getValue().isVersioned
-                        && entry.getValue().isResolvedAhead
-                        && entry.getKey().sites().equals(sites))
-                .forEach(entry -> entries.put(entry.getKey().filter(), entry.getValue()));
-        if (entries.isEmpty()) {
+        List<FilterCache.Entry> recent = cache.getRecentEntries(sites, loop.getNanos());
+        if (recent.isEmpty()) {
             onDone.run();
-        } else {
-            requestFilters(version, sites, entries, _ -> {}, _ -> onDone.run());
+            return;
         }
-    }
-
-    private CacheEntry getCacheEntry(CacheKey key) {
-        CacheEntry entry = cache.get(key);
-        if (entry == null) {
-            entry = new CacheEntry(key);
-            cache.put(key, entry);
-            cacheBytes += entry.byteCount;
-            while (cacheBytes > MAX_CACHE_BYTES) {
-                cacheBytes -= cache.pollFirstEntry().getValue().byteCount;
+        requestFilters(version, sites, List.of(), _ -> {}, _ -> {
+            List<FilterCache.Entry> changed = recent.stream()
+                    .filter(entry -> cache.findResolution(entry, version) == null)
+                    .toList();
+            if (changed.isEmpty()
+                    || !cache.hasReferenceState(version)
+                    || cluster.getLiveHubs().isEmpty()) {
+                onDone.run();
+            } else {
+                requestFilters(version, sites, changed, _ -> {}, _ -> onDone.run());
             }
-        }
-        return entry;
+        });
     }
 
+    /** Either all of {@code entries} read reference tables, or none does. Without entries, it requests only the last changes. */
     private void requestFilters(
             long version,
             IntRanges sites,
-            Map<FragmentFilter, CacheEntry> entries,
+            List<FilterCache.Entry> entries,
             Consumer<String> onConnectionFailure,
-            Consumer<Map<FragmentFilter, Resolution>> onResolved) {
+            Consumer<Map<FilterCache.Entry, Resolution>> onResolved) {
         long sentAtNanos = loop.getNanos();
         Consumer<ResolveFilters.Reply> onReply = reply -> {
             if (reply.confirmation() != null) {
                 versions.observeCommit(reply.confirmation().latestCommitVersion());
             }
-            Iterator<Selection> selections = reply.selections().iterator();
-            Map<FragmentFilter, Resolution> resolutions = new HashMap<>();
-            entries.forEach((filter, entry) -> {
-                Resolution resolution = new Resolution(selections.next(), reply.confirmation(), sentAtNanos);
-                entry.addResolution(version, resolution);
-                resolutions.put(filter, resolution);
-            });
-            onResolved.accept(resolutions);
+            onResolved.accept(cache.addReply(version, entries, reply, sentAtNanos));
         };
         String hub = cluster.findHub(SiteLink.REFERENCE_SITE_ID).orElseThrow();
         calls.send(
                 hub,
                 HubMethods.RESOLVE_FILTERS,
-                new ResolveFilters(version, sites, List.copyOf(entries.keySet())),
+                new ResolveFilters(
+                        version,
+                        sites,
+                        entries.stream().map(entry -> entry.filter).toList(),
+                        entries.stream().allMatch(FilterCache.Entry::readsReferenceTables)
+                                ? cache.getColumns()
+                                : List.of()),
                 HubCalls.LONG_TIMEOUT,
                 onReply,
                 failure -> {
@@ -195,22 +138,17 @@ final class SliceResolver {
                         onConnectionFailure.accept(hub);
                     }
                     onReply.accept(new ResolveFilters.Reply(
-                            Collections.nCopies(entries.size(), new Selection(IntRanges.EMPTY, failure)), null));
+                            Collections.nCopies(entries.size(), new Selection(IntRanges.EMPTY, failure)),
+                            List.of(),
+                            null));
                 });
-    }
-
-    private static Stream<FragmentFilter> streamFilters(Attempt attempt) {
-        return attempt.key.compiled().fragments().stream()
-                .flatMap(fragment -> Stream.of(
-                        new FragmentFilter(Domain.SITES, fragment.siteFilter()),
-                        new FragmentFilter(Domain.DATES, fragment.dateFilter())))
-                .filter(filter -> !filter.conjuncts().isEmpty());
     }
 
     private final class Task {
         private final Consumer<Window> onResolved;
         private final BiConsumer<Attempt, Failure> onFailure;
-        private final Map<FragmentFilter, Resolution> resolutions = new HashMap<>();
+        private final Map<Attempt, List<Filters>> filtersByAttempt = new HashMap<>();
+        private final Map<FilterCache.Entry, Resolution> resolutions = new HashMap<>();
         private final IntRanges snapshotSites;
         private final IntRanges removedSites;
         private Window remaining;
@@ -225,21 +163,25 @@ final class SliceResolver {
         }
 
         void start() {
-            Map<Boolean, Map<FragmentFilter, CacheEntry>> missing = new TreeMap<>();
-            remaining.attempts().stream()
-                    .flatMap(SliceResolver::streamFilters)
-                    .distinct()
-                    .forEach(filter -> {
-                        CacheEntry entry = getCacheEntry(new CacheKey(filter, snapshotSites));
-                        entry.usedAtNanos = loop.getNanos();
-                        Resolution cached = entry.findResolution(remaining.version());
-                        if (cached == null) {
-                            missing.computeIfAbsent(entry.isVersioned, _ -> new LinkedHashMap<>())
-                                    .put(filter, entry);
-                        } else {
-                            resolutions.put(filter, cached);
-                        }
-                    });
+            Map<Boolean, Set<FilterCache.Entry>> missing = new TreeMap<>();
+            for (Attempt attempt : remaining.attempts()) {
+                filtersByAttempt.put(
+                        attempt,
+                        attempt.key.compiled().fragments().stream()
+                                .map(fragment -> new Filters(
+                                        findEntry(Domain.SITES, fragment.siteFilter()),
+                                        findEntry(Domain.DATES, fragment.dateFilter())))
+                                .toList());
+                for (FilterCache.Entry entry : getEntries(attempt)) {
+                    Resolution cached = cache.findResolution(entry, remaining.version());
+                    if (cached == null) {
+                        missing.computeIfAbsent(entry.readsReferenceTables(), _ -> new LinkedHashSet<>())
+                                .add(entry);
+                    } else {
+                        resolutions.put(entry, cached);
+                    }
+                }
+            }
             if (missing.isEmpty()) {
                 finish();
                 return;
@@ -249,23 +191,42 @@ final class SliceResolver {
                     .forEach(entries -> requestFilters(
                             remaining.version(),
                             snapshotSites,
-                            entries,
-                            hub -> reportHubLoss(hub, entries.keySet()),
+                            List.copyOf(entries),
+                            hub -> reportHubLoss(hub, entries),
                             resolved -> {
                                 resolutions.putAll(resolved);
                                 if (--outstandingCallCount == 0) {
                                     finish();
                                 }
                             }));
-            boolean isReferenceSiteConnected = cluster.getConnectedSites().contains(SiteLink.REFERENCE_SITE_ID);
-            loop.schedule(isReferenceSiteConnected ? SPLIT_DELAY : SPLIT_DELAY.dividedBy(20), this::splitResolved);
+            if (remaining.kind() == Window.Kind.WARM) {
+                splitResolved();
+            } else {
+                boolean isReferenceSiteConnected = cluster.getConnectedSites().contains(SiteLink.REFERENCE_SITE_ID);
+                loop.schedule(isReferenceSiteConnected ? SPLIT_DELAY : SPLIT_DELAY.dividedBy(20), this::splitResolved);
+            }
         }
 
-        private void reportHubLoss(String hub, Set<FragmentFilter> filters) {
+        private FilterCache.@Nullable Entry findEntry(Domain domain, List<Expression> conjuncts) {
+            return conjuncts.isEmpty()
+                    ? null
+                    : cache.getEntry(new FragmentFilter(domain, conjuncts), snapshotSites, loop.getNanos());
+        }
+
+        private List<FilterCache.Entry> getEntries(Attempt attempt) {
+            List<FilterCache.Entry> entries = new ArrayList<>();
+            for (Filters filters : Objects.requireNonNull(filtersByAttempt.get(attempt))) {
+                Optional.ofNullable(filters.sites()).ifPresent(entries::add);
+                Optional.ofNullable(filters.dates()).ifPresent(entries::add);
+            }
+            return entries;
+        }
+
+        private void reportHubLoss(String hub, Set<FilterCache.Entry> entries) {
             onHubLost.accept(
                     hub,
                     remaining.attempts().stream()
-                            .filter(attempt -> streamFilters(attempt).anyMatch(filters::contains))
+                            .filter(attempt -> !Collections.disjoint(entries, getEntries(attempt)))
                             .toList());
         }
 
@@ -273,7 +234,7 @@ final class SliceResolver {
             if (outstandingCallCount > 0) {
                 Map<Boolean, List<Attempt>> byResolved = remaining.attempts().stream()
                         .collect(Collectors.partitioningBy(
-                                attempt -> streamFilters(attempt).allMatch(resolutions::containsKey)));
+                                attempt -> resolutions.keySet().containsAll(getEntries(attempt))));
                 List<Attempt> resolved = byResolved.getOrDefault(true, List.of());
                 remaining = remaining.withAttempts(byResolved.getOrDefault(false, List.of()));
                 if (!resolved.isEmpty()) {
@@ -290,28 +251,29 @@ final class SliceResolver {
         private List<Attempt> applyResolutions(List<Attempt> attempts) {
             List<Attempt> succeeded = new ArrayList<>();
             for (Attempt attempt : attempts) {
-                Optional<Failure> failure = streamFilters(attempt)
-                        .flatMap(filter -> Stream.ofNullable(
-                                getResolution(filter).selection.failure()))
+                Optional<Failure> failure = getEntries(attempt).stream()
+                        .map(entry -> getResolution(entry).selection().failure())
+                        .filter(Objects::nonNull)
                         .findFirst();
                 if (failure.isEmpty()) {
-                    attempt.slices = attempt.key.compiled().fragments().stream()
-                            .map(fragment -> new Slice(
-                                    fragment.definition(),
-                                    applyFilter(
-                                            attempt,
-                                            snapshotSites,
-                                            new FragmentFilter(Domain.SITES, fragment.siteFilter())),
-                                    applyFilter(
-                                            attempt,
-                                            fragment.dates(),
-                                            new FragmentFilter(Domain.DATES, fragment.dateFilter()))))
-                            .toList();
+                    attempt.slices = createSlices(attempt);
                     failure = findRemovedSiteFailure(attempt);
                 }
                 failure.ifPresentOrElse(cause -> onFailure.accept(attempt, cause), () -> succeeded.add(attempt));
             }
             return succeeded;
+        }
+
+        private List<Slice> createSlices(Attempt attempt) {
+            List<Slice> slices = new ArrayList<>();
+            for (Filters filters : Objects.requireNonNull(filtersByAttempt.get(attempt))) {
+                Fragment fragment = attempt.key.compiled().fragments().get(slices.size());
+                slices.add(new Slice(
+                        fragment.definition(),
+                        applyFilter(attempt, snapshotSites, filters.sites()),
+                        applyFilter(attempt, fragment.dates(), filters.dates())));
+            }
+            return slices;
         }
 
         private Optional<Failure> findRemovedSiteFailure(Attempt attempt) {
@@ -328,20 +290,21 @@ final class SliceResolver {
                                             sites.stream().boxed().toList())));
         }
 
-        private IntRanges applyFilter(Attempt attempt, IntRanges candidates, FragmentFilter filter) {
-            if (filter.conjuncts().isEmpty()) {
+        private IntRanges applyFilter(Attempt attempt, IntRanges candidates, FilterCache.@Nullable Entry entry) {
+            if (entry == null) {
                 return candidates;
             }
-            Resolution resolution = getResolution(filter);
-            if (resolution.confirmation != null) {
+            Resolution resolution = getResolution(entry);
+            FilterCache.ReferenceState references = resolution.references();
+            if (references != null) {
                 attempt.hasReferenceLookup = true;
-                attempt.applyConfirmation(resolution.confirmation, resolution.sentAtNanos);
+                attempt.applyConfirmation(references.confirmation(), references.sentAtNanos());
             }
-            return candidates.intersect(resolution.selection.values());
+            return candidates.intersect(resolution.selection().values());
         }
 
-        private Resolution getResolution(FragmentFilter filter) {
-            return Objects.requireNonNull(resolutions.get(filter));
+        private Resolution getResolution(FilterCache.Entry entry) {
+            return Objects.requireNonNull(resolutions.get(entry));
         }
     }
 }

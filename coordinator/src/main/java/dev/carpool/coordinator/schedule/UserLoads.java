@@ -27,6 +27,10 @@ final class UserLoads {
         }
     }
 
+    int getRunnableCount() {
+        return runnableCount;
+    }
+
     int getRunnableCount(String userName) {
         return countsByUser.getOrDefault(userName, 0);
     }

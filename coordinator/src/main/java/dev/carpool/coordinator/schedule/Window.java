@@ -8,13 +8,35 @@ import java.util.List;
  * @param closedAtNanos when the gathering ended
  * @param reusedQueryIds the queries that joined an earlier window's attempt or took its result
  */
-record Window(long version, long closedAtNanos, List<Attempt> attempts, List<Long> reusedQueryIds, boolean isBurst) {
+record Window(
+        long version,
+        long closedAtNanos,
+        List<Attempt> attempts,
+        List<Long> reusedQueryIds,
+        Kind kind,
+        boolean isBurst) {
+    /** How a window is gathered and planned. With {@code sharing=full}, each stage of a query first enters a warm window. */
+    enum Kind {
+        /** It closes at once, and plans only the queries whose data the hubs hold. The others move on to a cold window. */
+        WARM,
+        /** It gathers queries, and searches for the transfers that they can share. */
+        COLD;
+
+        Kind getOther() {
+            return this == WARM ? COLD : WARM;
+        }
+    }
+
+    Window(long version, long closedAtNanos, List<Attempt> attempts, List<Long> reusedQueryIds, boolean isBurst) {
+        this(version, closedAtNanos, attempts, reusedQueryIds, Kind.COLD, isBurst);
+    }
+
     /** Returns a window that was split off this one. */
     Window split(List<Attempt> subset) {
-        return new Window(version, closedAtNanos, subset, List.of(), isBurst);
+        return new Window(version, closedAtNanos, subset, List.of(), kind, isBurst);
     }
 
     Window withAttempts(List<Attempt> remaining) {
-        return new Window(version, closedAtNanos, remaining, reusedQueryIds, isBurst);
+        return new Window(version, closedAtNanos, remaining, reusedQueryIds, kind, isBurst);
     }
 }

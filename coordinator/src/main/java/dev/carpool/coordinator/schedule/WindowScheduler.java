@@ -32,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -61,7 +62,7 @@ final class WindowScheduler implements QueryScheduler {
     private final VersionAnnouncer announcer;
     private final SliceResolver resolver;
     private final Catalog catalog;
-    private final PlannerQueue planner;
+    private final Planners planners;
 
     private final DispatchedWindow.Context dispatchContext;
     private final SchedulerReporter reporter;
@@ -69,17 +70,22 @@ final class WindowScheduler implements QueryScheduler {
     private final Map<Long, PendingQuery> pendingQueries = new ConcurrentHashMap<>();
     private long nextWindowId;
 
+    /** The kind of window that takes free capacity first. The kinds alternate, so that neither starves the other. */
+    private Window.Kind firstKind = Window.Kind.WARM;
+
     private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
 
     /**
      * What the scheduler needs from outside.
      *
-     * @param plannerExecutor runs tasks one at a time, in order
-     * @param onClose stops the loop and the executor
+     * @param warmExecutor plans the warm windows, and runs tasks one at a time, in order
+     * @param coldExecutor the same for the cold windows
+     * @param onClose stops the loop and the executors
      */
     record Environment(
             EventLoop loop,
-            Executor plannerExecutor,
+            Executor warmExecutor,
+            Executor coldExecutor,
             HubCaller hubs,
             CopyOrderLog copyLog,
             RandomGenerator random,
@@ -87,9 +93,11 @@ final class WindowScheduler implements QueryScheduler {
             Runnable onClose) {
         static Environment startThreads(HubCaller hubs, CopyOrderLog copyLog, MeterRegistry metrics) {
             ThreadEventLoop loop = new ThreadEventLoop("scheduler");
-            ThreadEventLoop plannerLoop = new ThreadEventLoop("planner");
-            return new Environment(loop, plannerLoop, hubs, copyLog, new SecureRandom(), metrics, () -> {
-                plannerLoop.close();
+            ThreadEventLoop warmLoop = new ThreadEventLoop("warm-planner");
+            ThreadEventLoop coldLoop = new ThreadEventLoop("cold-planner");
+            return new Environment(loop, warmLoop, coldLoop, hubs, copyLog, new SecureRandom(), metrics, () -> {
+                warmLoop.close();
+                coldLoop.close();
                 loop.close();
             });
         }
@@ -109,24 +117,31 @@ final class WindowScheduler implements QueryScheduler {
         versions.observeCommit(membership.getSitesVersion());
         copyBarriers = new CopyBarriers(loop, calls, cluster, versions, environment.copyLog);
         loads = new UserLoads(options.maxRunningQueries());
-        batcher = new QueryBatcher(loop, options, loads, this::closeWindowIfDue);
+        batcher = new QueryBatcher(loop, options, loads, this::hasTentativeAttempts, this::closeWindowIfDue);
         catalog = planner.getCatalog();
-        this.planner = new PlannerQueue(loop, environment.plannerExecutor, planner, options);
+        planners = new Planners(
+                new PlannerQueue(
+                        loop,
+                        environment.warmExecutor,
+                        new Planner(catalog, options.sharing()),
+                        Window.Kind.WARM,
+                        options),
+                new PlannerQueue(loop, environment.coldExecutor, planner, Window.Kind.COLD, options));
         executionRecovery = new ExecutionRecovery(term, loop, calls);
         tracker = new QueryTracker(
                 new RetryPolicy.Context(loop, cluster.getOutages(), versions, options.sharing()),
                 membership,
                 cluster,
                 batcher,
-                new KeyReader(calls, this.planner),
+                new KeyReader(calls, planners),
                 executionRecovery,
                 copyBarriers,
                 environment.metrics);
         resolver = new SliceResolver(loop, calls, cluster, versions, tracker::getMembership, this::recordHubLoss);
         announcer = new VersionAnnouncer(loop, options, versions, cluster, resolver);
 
-        dispatchContext = new DispatchedWindow.Context(
-                term, options, loop, environment.random, calls, cluster, this.planner, events);
+        dispatchContext =
+                new DispatchedWindow.Context(term, options, loop, environment.random, calls, cluster, planners, events);
         reporter = new SchedulerReporter(loop, options, versions, cluster, tracker, environment.metrics);
         // Ids that start from the clock do not repeat those of an earlier scheduler.
         nextWindowId = loop.getEpochMicros();
@@ -235,21 +250,33 @@ final class WindowScheduler implements QueryScheduler {
         closeWindowIfDue();
     }
 
-    /** A due window keeps gathering while the planner is busy, no hub is live or too many attempts are running. */
+    private boolean hasTentativeAttempts() {
+        return tracker.hasTentativeAttempts();
+    }
+
+    /** A due window keeps gathering while its planner is busy, no hub is live or too many attempts are running. */
     private void closeWindowIfDue() {
         if (batcher.isEmpty() || !cluster.isReady() || !executionRecovery.isReady()) {
             return;
         }
-        startWindows(batcher.takeQueriesWithoutFragments(tracker.getRunningAttemptCount()));
-        if (!planner.isBusy() && !cluster.awaitStatistics()) {
-            startWindows(batcher.takeDueQueries(false, tracker.getRunningAttemptCount()));
-            startWindows(batcher.takeDueQueries(true, tracker.getRunningAttemptCount()));
+        startWindows(batcher.takeQueriesWithoutFragments(tracker.getRunningAttemptCount()), Window.Kind.COLD);
+        if (cluster.awaitStatistics()) {
+            return;
+        }
+        for (Window.Kind kind : List.of(firstKind, firstKind.getOther())) {
+            if (!planners.getPlanner(kind).isBusy()) {
+                startWindows(batcher.takeDueQueries(kind, false, tracker.getRunningAttemptCount()), kind);
+                startWindows(batcher.takeDueQueries(kind, true, tracker.getRunningAttemptCount()), kind);
+            }
+        }
+        if (!planners.cold().isBusy()) {
             startWindows(
-                    batcher.takeEarly(tracker.getRawRowQuota().getAwaitedQueries(), tracker.getRunningAttemptCount()));
+                    batcher.takeEarly(tracker.getRawRowQuota().getAwaitedQueries(), tracker.getRunningAttemptCount()),
+                    Window.Kind.COLD);
         }
     }
 
-    private void startWindows(List<PendingQuery> queries) {
+    private void startWindows(List<PendingQuery> queries, Window.Kind kind) {
         if (queries.isEmpty()) {
             return;
         }
@@ -259,26 +286,35 @@ final class WindowScheduler implements QueryScheduler {
                         || !query.referenceColumns().isEmpty())) {
             announcer.recordDemand();
         }
+        firstKind = kind.getOther();
         announcer.runStep();
-        tracker.createWindows(queries, isBurst(queries))
+        tracker.createWindows(queries, kind, isBurst(queries, kind))
                 .forEach(window -> resolver.resolve(window, this::planWindow, tracker::failAttempt));
     }
 
-    /** A few queries that read no site also overtake their own user's burst. */
-    private boolean isBurst(List<PendingQuery> queries) {
+    /**
+     * A few queries that read no site also overtake their own user's burst. A burst of many users arrives as many small warm
+     * windows, so those count together.
+     */
+    private boolean isBurst(List<PendingQuery> queries, Window.Kind kind) {
         boolean overtakesBurst = queries.stream()
                         .allMatch(query ->
                                 query.stages.getCurrent().query().fragments().isEmpty())
                 && !loads.isBurst(queries.size()
-                        + openWindows.values().stream()
-                                .map(window -> window.placed.plan)
-                                .filter(plan -> plan.fragments().isEmpty())
-                                .mapToInt(plan -> plan.queries().size())
-                                .sum());
+                        + countOpenQueries(placed -> placed.plan.fragments().isEmpty()));
+        int queryCount = queries.size()
+                + (kind == Window.Kind.WARM ? countOpenQueries(placed -> placed.kind == kind && !placed.isBurst) : 0);
         return !overtakesBurst
-                && (loads.isBurst(queries.size())
+                && (loads.isBurst(queryCount)
                         || queries.stream()
                                 .allMatch(query -> loads.isBurst(loads.getRunnableCount(query.request.userName()))));
+    }
+
+    private int countOpenQueries(Predicate<PlacedWindow> filter) {
+        return openWindows.values().stream()
+                .filter(window -> filter.test(window.placed))
+                .mapToInt(window -> window.placed.plan.queries().size())
+                .sum();
     }
 
     private void planWindow(Window resolved) {
@@ -286,10 +322,7 @@ final class WindowScheduler implements QueryScheduler {
                 .filter(attempt -> !attempt.isFinished)
                 .toList());
         if (window.attempts().isEmpty()) {
-            if (!window.reusedQueryIds().isEmpty()) {
-                WindowPlan plan = new WindowPlan(List.of(), List.of(), List.of(), Map.of());
-                reporter.recordWindow(new PlacedWindow(nextWindowId++, window, plan, catalog, loop));
-            }
+            recordReuse(window);
             return;
         }
         if (cluster.getLiveHubs().isEmpty()) {
@@ -304,30 +337,46 @@ final class WindowScheduler implements QueryScheduler {
         Map<Attempt, QueryDemand> demands = new LinkedHashMap<>();
         for (Attempt attempt : window.attempts()) {
             demands.put(attempt, attempt.toDemand());
-            attempt.hasReferenceLookup |= attempt.slices.stream()
-                    .filter(Attempt::readsData)
-                    .flatMap(slice -> slice.definition().getReadColumns().keySet().stream())
-                    .anyMatch(table -> catalog.getTable(table).isReference());
+            attempt.hasReferenceLookup = attempt.hasReferenceLookup
+                    || attempt.slices.stream()
+                            .filter(Attempt::readsData)
+                            .flatMap(slice -> slice.definition().getReadColumns().keySet().stream())
+                            .anyMatch(table -> catalog.getTable(table).isReference());
+
             IntRanges sites = attempt.getSites();
             attempt.members.forEach(query -> query.requiredSites = sites);
         }
-        planner.plan(
-                demands,
-                cluster.getView(),
-                cluster.getRetained(),
-                result -> {
-                    result.decisions().forEach(tracker::applyDecision);
-                    result.plan().ifPresent(plan -> {
-                        batcher.observePlan(plan);
-                        dispatchWindow(
-                                window.withAttempts(window.attempts().stream()
-                                        .filter(attempt -> !result.decisions().containsKey(attempt))
-                                        .toList()),
-                                plan);
-                    });
-                    closeWindowIfDue();
-                },
-                error -> bisectWindow(window, error));
+        planners.getPlanner(window.kind())
+                .plan(
+                        demands,
+                        cluster.getView(),
+                        cluster.getRetained(),
+                        result -> applyPlan(window, result),
+                        error -> bisectWindow(window, error));
+    }
+
+    private void applyPlan(Window window, PlannerQueue.Result result) {
+        if (window.kind() == Window.Kind.WARM) {
+            batcher.observeWarmWindow(
+                    window.attempts().size(),
+                    result.decisions().values().stream()
+                            .filter(PlanDecision.NeedsTransfer.class::isInstance)
+                            .count());
+        }
+        result.decisions().forEach(tracker::applyDecision);
+        Window planned = window.withAttempts(window.attempts().stream()
+                .filter(attempt -> !result.decisions().containsKey(attempt))
+                .toList());
+        result.plan().ifPresentOrElse(plan -> dispatchWindow(planned, plan), () -> recordReuse(planned));
+        closeWindowIfDue();
+    }
+
+    /** Reports a window without attempts, if it has queries that reused those of earlier windows. */
+    private void recordReuse(Window window) {
+        if (!window.reusedQueryIds().isEmpty()) {
+            WindowPlan plan = new WindowPlan(List.of(), List.of(), List.of(), Map.of());
+            reporter.recordWindow(new PlacedWindow(nextWindowId++, window, plan, catalog, loop));
+        }
     }
 
     /** Spreads the residuals over the hubs, without waiting for the planner, which a burst may occupy. */
@@ -386,7 +435,7 @@ final class WindowScheduler implements QueryScheduler {
 
     private void failRun(PlacedWindow placed, Attempt attempt, Failure failure) {
         if (failure.code() == ErrorCode.CHECK_VIOLATION && failure.fragmentIndex() != Failure.NO_FRAGMENT) {
-            planner.rejectDeterminedKeys(placed.plan
+            planners.rejectDeterminedKeys(placed.plan
                     .sharedAggregates()
                     .get(placed.getSharedAggregateIndex(failure.fragmentIndex()))
                     .slice()

@@ -107,7 +107,7 @@ class KeyQueryTest {
     void includesTheSitesOfTheKeyQueryInTheStaleness() {
         TestingSimulation simulation = createSimulation("full");
         int keyOnlySiteId = IntRanges.range(1, TestingHubs.SITE_COUNT + 1)
-                .subtract(TestingHubs.selectSites(simulation.loop.getEpochMicros()))
+                .subtract(simulation.hubs.selectSites(simulation.loop.getEpochMicros()))
                 .getStart(0);
         simulation.hubs.siteClockOffsets.put(keyOnlySiteId, Duration.ofSeconds(5));
 

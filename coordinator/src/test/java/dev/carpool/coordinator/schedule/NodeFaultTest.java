@@ -211,7 +211,7 @@ class NodeFaultTest {
         Submission first = simulation.submit("SELECT 1", Sites.FILTERED);
         simulation.runFor(SECOND);
         long version = first.outcome.resultNow().snapshotVersion();
-        int unreadSiteId = TestingHubs.selectSites(version).contains(1) ? 2 : 1;
+        int unreadSiteId = simulation.hubs.selectSites(version).contains(1) ? 2 : 1;
         simulation.hubs.siteClockOffsets.put(unreadSiteId, Duration.ofMinutes(3));
         simulation.hubs.setSiteOffline(unreadSiteId, true);
 

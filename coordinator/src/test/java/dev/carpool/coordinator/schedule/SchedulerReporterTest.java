@@ -35,6 +35,7 @@ class SchedulerReporterTest {
 
     @Test
     void windowListsTheQueriesThatReusedAnAnswer() {
+        simulation.holdColumns("a");
         simulation.submit("SELECT 1", Sites.ALL);
         simulation.runFor(SECOND);
         simulation.submit("SELECT 1", Sites.ALL);

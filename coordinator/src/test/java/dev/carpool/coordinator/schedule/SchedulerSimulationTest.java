@@ -75,6 +75,9 @@ class SchedulerSimulationTest {
                 seed,
                 2 + (int) (seed / 3 % 3),
                 Map.of("sharing", sharing, "scheduler.max_running_queries", seed % 2 == 0 ? "4096" : "20"));
+        if (seed % 6 == 3) {
+            simulation.holdColumns("a", "b");
+        }
         Random random = simulation.random;
         simulation.hubs.lossProbability = random.nextInt(3) * 0.01;
         simulation.hubs.siteClockOffsets.put(2, Duration.ofSeconds(random.nextInt(-2, 3) * 90L));

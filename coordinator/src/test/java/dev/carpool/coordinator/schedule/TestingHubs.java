@@ -7,6 +7,7 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.MergeIntervals;
 import dev.carpool.core.MergedVersionException;
 import dev.carpool.core.SourceHealth;
+import dev.carpool.core.aggregate.HeldColumns;
 import dev.carpool.core.config.Topology;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.query.WindowPlan;
@@ -96,6 +97,11 @@ final class TestingHubs implements HubCaller {
 
     /** A site's merges once it has closed a version. */
     BiFunction<Integer, Long, MergeIntervals> merges = (_, _) -> MergeIntervals.EMPTY;
+
+    long filterPeriodMicros = 10_000_000;
+
+    /** The columns that every hub reports. */
+    List<HeldColumns> heldColumns = List.of();
 
     double lossProbability;
     Duration transferTime = Duration.ofMillis(40);
@@ -210,10 +216,10 @@ final class TestingHubs implements HubCaller {
         topology.hubs().forEach(address -> hubs.put(address.name(), new Hub()));
     }
 
-    /** Returns the sites that the test's site filter selects. They change every 10 s of versions. */
-    static IntRanges selectSites(long version) {
+    /** Returns the sites that the test's site filter selects. They change every {@link #filterPeriodMicros} of versions. */
+    IntRanges selectSites(long version) {
         return IntRanges.from(
-                IntStream.rangeClosed(1, SITE_COUNT).filter(site -> (site + version / 10_000_000) % 2 == 0));
+                IntStream.rangeClosed(1, SITE_COUNT).filter(site -> (site + version / filterPeriodMicros) % 2 == 0));
     }
 
     /** Returns when a site made the first commit that a version omits. */
@@ -374,7 +380,7 @@ final class TestingHubs implements HubCaller {
                         STATISTICS,
                         1,
                         null,
-                        List.of(),
+                        heldColumns,
                         Map.of(),
                         sourceHealth,
                         new LinkTraffic(hub.processId, 0, Map.of()),
@@ -470,7 +476,8 @@ final class TestingHubs implements HubCaller {
                                 completeAtNanos - receivedAtNanos,
                                 first.latestCommitVersion(),
                                 first.unreachableSites()),
-                        completed.profile()));
+                        completed.profile(),
+                        null));
             } else {
                 reply.accept(outcome);
             }
@@ -478,13 +485,18 @@ final class TestingHubs implements HubCaller {
     }
 
     private ResolveFilters.Reply resolveFilters(ResolveFilters request) {
-        resolutionCount++;
-        ResolveFilters.Selection selection = new ResolveFilters.Selection(
-                selectSites(request.version()),
-                closeVersion(List.of(0), request.version()).orElse(filterFailure));
+        resolutionCount += request.filters().size();
+        Optional<Failure> failure = closeVersion(List.of(0), request.version());
+        boolean isReadable = failure.isEmpty();
+        ResolveFilters.Selection selection =
+                new ResolveFilters.Selection(selectSites(request.version()), failure.orElse(filterFailure));
         return new ResolveFilters.Reply(
                 Collections.nCopies(request.filters().size(), selection),
-                confirmVersion(List.of(0), request.version(), loop.getNanos()));
+                request.columns().stream()
+                        .map(column -> new ResolveFilters.LastChange(
+                                column, request.version() - request.version() % filterPeriodMicros))
+                        .toList(),
+                isReadable ? confirmVersion(List.of(0), request.version(), loop.getNanos()) : null);
     }
 
     /** A paused source hub, or replica hubs that are all paused, delay the reply. A lost source has a second to be replaced. */
@@ -604,7 +616,7 @@ final class TestingHubs implements HubCaller {
         answers.put(run.resultId(), new Answer(run.residualSql(), version, sitesByInput, holders));
         List<RunQuery.InputProfile> profiles =
                 Collections.nCopies(run.inputs().size(), new RunQuery.InputProfile(1, 2, 3, 1));
-        return new RunQuery.Completed(holders, 1, 1, 0, confirmation, new RunQuery.Profile(profiles, 0, 0));
+        return new RunQuery.Completed(holders, 1, 1, 0, confirmation, new RunQuery.Profile(profiles, 0, 0), null);
     }
 
     private Optional<Failure> closeVersion(List<Integer> sites, long version) {

@@ -10,6 +10,7 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Fragment;
+import dev.carpool.core.aggregate.HeldColumns;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.ColumnSchema;
@@ -75,6 +76,8 @@ final class TestingSimulation {
 
     /** The user of the next submissions. */
     String userName = "analyst";
+
+    Duration coldPlanningTime = Duration.ofMillis(1);
 
     /** An acknowledged query. It outlives a leader, as it does in the query log. */
     static final class Submission {
@@ -167,6 +170,12 @@ final class TestingSimulation {
         return submission;
     }
 
+    /** Makes the hubs report some columns of all sites, and waits until the leader knows. */
+    void holdColumns(String... names) {
+        hubs.heldColumns = List.of(new HeldColumns("facts", Set.of(names), IntRanges.ALL, IntRanges.ALL));
+        runFor(Duration.ofSeconds(1));
+    }
+
     /** Starts the next term. The old leader keeps running for a while, as one does that is cut off from its peers. */
     void replaceLeader() {
         WindowScheduler old = scheduler;
@@ -206,6 +215,7 @@ final class TestingSimulation {
         WindowScheduler.Environment environment = new WindowScheduler.Environment(
                 loop,
                 task -> loop.schedule(Duration.ofMillis(1), task),
+                task -> loop.schedule(coldPlanningTime, task),
                 hubs,
                 copyLog,
                 random,
@@ -250,7 +260,7 @@ final class TestingSimulation {
         Fragment fragment = submission.query.compiled().fragments().getFirst();
         IntRanges sites = fragment.siteFilter().isEmpty()
                 ? IntRanges.range(1, TestingHubs.SITE_COUNT + 1)
-                : TestingHubs.selectSites(answer.version());
+                : hubs.selectSites(answer.version());
         List<Integer> expectedSites = fragment.dates().isEmpty()
                 ? List.of()
                 : sites.intersect(membership.findSites(answer.version()).orElseThrow()).stream()

@@ -445,7 +445,10 @@ class WindowSchedulerTest {
         assertThat(outcome.snapshotVersion()).isEqualTo(version);
         assertThat(outcome.stalenessMs()).isGreaterThan(90_000);
         assertThat(outcome.laggingSites()).isEqualTo(IntRanges.of(4));
-        assertThat(unaffected.outcome.resultNow().stalenessMs()).isLessThan(1000);
+        assertThat(unaffected.outcome.resultNow().snapshotVersion())
+                .isEqualTo(simulation.scheduler.getStatus().get("snapshot_version"))
+                .isGreaterThanOrEqualTo(version + 90_000_000);
+        assertThat(unaffected.outcome.resultNow().laggingSites()).isEqualTo(IntRanges.EMPTY);
     }
 
     @Test

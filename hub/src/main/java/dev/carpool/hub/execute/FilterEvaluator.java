@@ -17,6 +17,7 @@ import dev.carpool.protocol.ResolveFilters.Selection;
 import dev.carpool.storage.CancellationScope;
 import dev.carpool.storage.FilterQuery;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -71,16 +72,33 @@ final class FilterEvaluator {
 
     CompletableFuture<ResolveFilters.Reply> resolveFilters(ResolveFilters request) {
         long receivedAtNanos = resources.nanoClock().getAsLong();
-        if (request.filters().stream().noneMatch(FragmentFilter::readsReferenceTables)) {
-            return evaluateAll(request, null).thenApply(selections -> new ResolveFilters.Reply(selections, null));
+        if (request.columns().isEmpty()) {
+            return evaluateAll(request, null)
+                    .thenApply(selections -> new ResolveFilters.Reply(selections, List.of(), null));
         }
         return references
                 .open(request.version())
                 .thenCompose(snapshot -> evaluateAll(request, snapshot)
                         .thenApply(selections -> new ResolveFilters.Reply(
-                                selections, Replies.toConfirmation(snapshot.getFreshness(), receivedAtNanos))))
+                                selections,
+                                findLastChanges(request, snapshot),
+                                Replies.toConfirmation(snapshot.getFreshness(), receivedAtNanos))))
                 .exceptionally(error -> new ResolveFilters.Reply(
-                        Collections.nCopies(request.filters().size(), toFailedSelection(error)), null));
+                        Collections.nCopies(request.filters().size(), toFailedSelection(error)), List.of(), null));
+    }
+
+    private static List<ResolveFilters.LastChange> findLastChanges(ResolveFilters request, ReferenceSnapshot snapshot) {
+        List<ResolveFilters.LastChange> changes = new ArrayList<>();
+        for (ResolveFilters.ReferenceColumn column : request.columns()) {
+            try {
+                snapshot.checkReadable(Map.of(column.table(), List.of(column.column())));
+                changes.add(new ResolveFilters.LastChange(
+                        column, snapshot.getLastChangeVersion(column.table(), column.column())));
+            } catch (CarpoolException unreadable) {
+                // Only the filters that read this column fail, each with its own error.
+            }
+        }
+        return changes;
     }
 
     private CompletableFuture<List<Selection>> evaluateAll(

@@ -11,6 +11,7 @@ import dev.carpool.hub.result.EncodedResult;
 import dev.carpool.hub.result.ResultReplicator;
 import dev.carpool.protocol.ListRuns;
 import dev.carpool.protocol.PartialResult;
+import dev.carpool.protocol.ResultPage;
 import dev.carpool.protocol.RunQuery;
 import dev.carpool.transport.codec.ChunkCodec;
 import io.micrometer.core.instrument.Metrics;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 /** One run of a query at its merge hub: wait for the partial results, run the residual, store the result. */
 final class QueryExecution {
     private static final int DISTINCT_AGGREGATE_ROW_WEIGHT = 8;
+
+    /** A first page up to this size travels with the outcome, which saves its read. */
+    private static final int MAX_FIRST_PAGE_BYTES = 16 << 10;
 
     private final Services services;
     private final HubWindow window;
@@ -98,7 +102,8 @@ final class QueryExecution {
                     completed.pageCount(),
                     completed.digest(),
                     Replies.toConfirmation(freshness, nowNanos),
-                    completed.profile());
+                    completed.profile(),
+                    completed.firstPage());
         });
     }
 
@@ -144,8 +149,16 @@ final class QueryExecution {
                     freshness
                             .map(known -> Replies.toConfirmation(known, receivedAtNanos))
                             .orElse(null),
-                    profile);
+                    profile,
+                    findFirstPage(result));
         }
+    }
+
+    private @Nullable ResultPage findFirstPage(EncodedResult result) {
+        byte[] payload = result.payloads().getFirst();
+        return payload.length > MAX_FIRST_PAGE_BYTES
+                ? null
+                : ResultPage.create(new ResultPage.Key(request.resultId(), 0), result.digest(), payload);
     }
 
     private ReferenceSnapshot openReferences() {

@@ -1,0 +1,98 @@
+package dev.carpool.coordinator.schedule;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.carpool.coordinator.schedule.QueryScheduler.ExplainMode;
+import dev.carpool.coordinator.schedule.TestingSimulation.Sites;
+import dev.carpool.coordinator.schedule.TestingSimulation.Submission;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The hubs hold column a, and lack column b. */
+class WarmWindowTest {
+    private static final Duration SECOND = Duration.ofSeconds(1);
+
+    private final TestingSimulation simulation = new TestingSimulation(1, 3, Map.of("window.min_gap_ms", "100"));
+
+    @BeforeEach
+    void holdColumn() {
+        simulation.holdColumns("a");
+    }
+
+    @Test
+    void plansAHeldQueryWithoutGatheringWhileTheColdPlannerIsBusy() {
+        simulation.coldPlanningTime = Duration.ofSeconds(5);
+        Submission cold = submit("SELECT 1", "b");
+        simulation.runFor(SECOND);
+        Submission warm = submit("SELECT 2", "a");
+        simulation.runFor(Duration.ofMillis(2));
+
+        assertThat(simulation.scheduler.getWindows(warm.query.queryId())).hasSize(1);
+        simulation.runFor(SECOND);
+        assertThat(warm.outcome).isCompleted();
+        assertThat(cold.outcome).isNotDone();
+        simulation.runFor(Duration.ofSeconds(5));
+        assertThat(cold.outcome).isCompleted();
+    }
+
+    @Test
+    void dispatchesABurstsHeldQueriesInBatchesAndTheOthersInOneWindow() {
+        for (int index = 0; index < 2000; index++) {
+            submit("SELECT " + index, index % 2 == 0 ? "a" : "b");
+            simulation.runFor(Duration.ofNanos(200_000));
+        }
+        simulation.runFor(Duration.ofMillis(25));
+        List<PlacedWindow.Summary> warmWindows = simulation.scheduler.getWindows(0);
+
+        assertThat(warmWindows).hasSizeLessThan(150).allMatch(window -> window.transferCount() == 0);
+        assertThat(warmWindows.stream()
+                        .mapToInt(PlacedWindow.Summary::queryCount)
+                        .sum())
+                .isEqualTo(1000);
+        simulation.runFor(SECOND);
+        assertThat(simulation.scheduler.getWindows(0))
+                .hasSize(warmWindows.size() + 1)
+                .last()
+                .returns(1000, PlacedWindow.Summary::queryCount);
+    }
+
+    @Test
+    void plansAQueryThatNeedsATransferWhileIdenticalOnesKeepArriving() {
+        simulation.hubs.transferTime = Duration.ZERO;
+        Submission first = submit("SELECT 1", "b");
+        for (int index = 0; index < 6000; index++) {
+            submit("SELECT 1", "b");
+            simulation.runFor(Duration.ofNanos(250_000));
+        }
+
+        assertThat(first.outcome).isCompleted();
+    }
+
+    @Test
+    void evaluatesAFilterAgainOnlyAfterItsColumnHasChanged() {
+        simulation.hubs.filterPeriodMicros = Long.MAX_VALUE;
+        runFilteredQueries();
+        assertThat(simulation.submissions)
+                .extracting(query -> query.outcome.resultNow().snapshotVersion())
+                .doesNotHaveDuplicates();
+        assertThat(simulation.hubs.resolutionCount).isEqualTo(1);
+
+        simulation.hubs.filterPeriodMicros = 1;
+        runFilteredQueries();
+        assertThat(simulation.hubs.resolutionCount).isGreaterThan(5);
+    }
+
+    private void runFilteredQueries() {
+        for (int index = 0; index < 5; index++) {
+            simulation.submit("SELECT 1", Sites.FILTERED);
+            simulation.runFor(Duration.ofSeconds(19));
+        }
+    }
+
+    private Submission submit(String residualSql, String key) {
+        return simulation.submit(TestingSimulation.createQuery(residualSql, Sites.ALL, key), ExplainMode.NONE, 0);
+    }
+}
