@@ -20,3 +20,33 @@ data alone. By calculation, with only the receipt, the product and an amount, so
 bits as sorting it by receipt. So the writer takes the start of the primary key, and searches only without it.
 
 In the final format, the generated `sales` takes 5.3 bytes a row without `line_number`.
+
+## Version 2: pages that can be read in part
+
+**Problem.** A site with a billion rows and a 1 GiB heap cannot cache decoded columns, so it pays for decoding in every scan.
+Moving one product decoded every page of the table. An index of row numbers would not have helped: the mean product has 4
+rows in a block of 150,000, and a page of version 1 can only be decoded whole.
+
+| Option | Verdict |
+| --- | --- |
+| zstd on groups of 2,048 values | Not built: about 5 µs for each value that is read, by estimate. |
+| A second copy, sorted by product | Not built: about 8 more bytes a row, since the receipt's columns lose their runs. |
+| Pages in the layout of the heap | Not built: 15 bytes a row. |
+| An index of rows | Not built: 16 bits a row, by calculation. |
+| **Bit-packed groups of 256, bitmaps with ranks, a checksum for each KiB, and an index of zones of 1,024 rows** | Chosen |
+
+87 million sales rows in blocks of 150,000, on one thread, in single runs:
+
+| | Version 1 | Version 2 |
+| --- | --- | --- |
+| Bits a row, with the index | 42.5 | 62.5 |
+| Decoding the product, and coding it, ns a row | 9.9 | 2.7 |
+| Decoding the quantity | 5.3 | 1.5 |
+| Decoding an amount that the product predicts | 12.0 | 4.6 |
+| Five columns of a random product's rows | 3.2 s, as the sum of their decoding | 21 to 32 ms |
+| The same for all lines of their receipts | The same | 67 to 109 ms |
+| Decoding and writing a row, ns | 379 | 415 |
+
+The cost is 47% more disk and standby traffic for columns. Site links have their own codec, and are unaffected. A supplier's
+rows are too many for the index to gain, so a scan decodes the product, and then only the accepted rows of the other columns.
+ee364944 is the last commit that writes version 1.

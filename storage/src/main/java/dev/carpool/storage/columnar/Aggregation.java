@@ -37,7 +37,7 @@ public final class Aggregation extends BlockScan {
     /** Adds a block's rows with one of the dates. DuckDB evaluates expressions on the values that are new to them. */
     public void add(Block block, IntRanges dates) {
         scanBlock(block, dates);
-        verifySize(getByteCount());
+        plan.verifySize(getByteCount());
     }
 
     /** Frees the values that distinct counts have seen. The caller knows that no later row repeats one of them. */

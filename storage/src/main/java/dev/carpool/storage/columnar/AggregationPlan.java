@@ -34,7 +34,8 @@ public final class AggregationPlan {
             List<KeyPart> parts,
             List<RowFunction> numberKeys,
             List<KeySource> keys,
-            List<Term> terms) {}
+            List<Term> terms,
+            List<Restriction> restrictions) {}
 
     /**
      * The conjuncts and grouping keys over one coded operand.
@@ -121,6 +122,21 @@ public final class AggregationPlan {
     /** Returns the layout of {@link Aggregation#finishUndatedBlocks}. */
     public BlockLayout getUndatedOutputLayout() {
         return getOutputLayout(-1);
+    }
+
+    /** Returns an input of a scan, unless its dictionary has outgrown the memory limit. */
+    PackedColumn readColumn(Block block, ColumnForm form) {
+        ValueDictionary dictionary = form.dictionary();
+        verifySize(dictionary == null ? 0 : dictionary.getByteCount());
+        return block.getColumn(form);
+    }
+
+    void verifySize(long byteCount) {
+        if (byteCount > maxBytes) {
+            throw new UnsupportedAggregationException(
+                    "Groups or a dictionary exceed the memory limit: byteCount=%d, maxBytes=%d"
+                            .formatted(byteCount, maxBytes));
+        }
     }
 
     /** Returns the index of the key that is the layout's date column, or -1. */

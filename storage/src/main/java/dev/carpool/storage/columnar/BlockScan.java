@@ -82,6 +82,14 @@ abstract class BlockScan {
     }
 
     final void scanBlock(Block block, IntRanges dates) {
+        Block narrowed =
+                block.getDateRuns().countRows(dates) == 0 ? null : new RowSelector(plan).narrowBlock(block, dates);
+        if (narrowed != null) {
+            scanDates(narrowed, dates);
+        }
+    }
+
+    private void scanDates(Block block, IntRanges dates) {
         DateRuns runs = block.getDateRuns();
         int rowCount = runs.countRows(dates);
         if (rowCount == 0) {
@@ -117,8 +125,7 @@ abstract class BlockScan {
             ColumnForm form = plan.steps.inputs().get(index);
             ValueDictionary dictionary = form.dictionary();
             if (dictionary == null || !plan.layout.isConstant(form.name())) {
-                verifySize(dictionary == null ? 0 : dictionary.getByteCount());
-                cursor.columns[index] = block.getColumn(form);
+                cursor.columns[index] = plan.readColumn(block, form);
             } else if (form.name().equals(plan.layout.dateName)) {
                 dateInput = index;
                 cursor.columns[index] = block.getDateRuns().getCodes(dictionary);
@@ -195,14 +202,6 @@ abstract class BlockScan {
                 cursor.retainRows(scan.part.codes(), scan.part.map().getFlags(), codes);
                 scan.recordPassRate(cursor.count, rowCount);
             }
-        }
-    }
-
-    final void verifySize(long byteCount) {
-        if (byteCount > plan.maxBytes) {
-            throw new UnsupportedAggregationException(
-                    "Groups or a dictionary exceed the memory limit: byteCount=%d, maxBytes=%d"
-                            .formatted(byteCount, plan.maxBytes));
         }
     }
 }

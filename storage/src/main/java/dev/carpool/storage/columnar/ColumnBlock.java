@@ -4,7 +4,6 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.DateRanges;
 import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.ColumnVector;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -100,6 +99,11 @@ public final class ColumnBlock implements Block, Sized {
     }
 
     @Override
+    public int[] findRows(String name, ValueSet values) {
+        return columns.get(names.indexOf(name)).findRows(values, getRowCount());
+    }
+
+    @Override
     public boolean hasEvictedDictionary() {
         return Stream.concat(columns.stream(), conversions.values().stream())
                 .anyMatch(PackedColumn::hasEvictedDictionary);
@@ -156,13 +160,11 @@ public final class ColumnBlock implements Block, Sized {
     }
 
     ColumnBlock selectRows(int[] rows) {
-        long[] values = new long[rows.length];
-        List<PackedColumn> selected = new ArrayList<>();
-        for (PackedColumn column : columns) {
-            column.readRows(rows, rows.length, values);
-            selected.add(PackedColumn.pack(values, column.dictionary, null));
-        }
-        return new ColumnBlock(siteId, DateRuns.createUndated(rows.length), names, selected);
+        return new ColumnBlock(
+                siteId,
+                DateRuns.createUndated(rows.length),
+                names,
+                columns.stream().map(column -> column.selectRows(rows)).toList());
     }
 
     /** Returns the rows, without the site column. */

@@ -3,6 +3,8 @@ package dev.carpool.storage.columnar;
 import dev.carpool.transport.codec.multiset.LongIndex;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,15 +15,26 @@ import org.jspecify.annotations.Nullable;
  */
 public record ColumnForm(
         String name, @Nullable TimeBucket bucket, @Nullable ValueDictionary dictionary) {
+    /** Fewer values do not repay copying the codes of a dictionary that has grown. */
+    private static final int MIN_DENSE_VALUES = 4096;
+
     /** Converts a column from another representation. */
     public PackedColumn convert(PackedColumn stored) {
         ValueDictionary source = stored.dictionary;
         if (bucket == null && Objects.equals(source, dictionary)) {
             return stored;
         }
+        if (dictionary != null && bucket == null) {
+            PackedColumn codes =
+                    source == null ? findDenseCodes(stored, dictionary) : findRecoded(stored, source, dictionary);
+            if (codes != null) {
+                return codes;
+            }
+        }
         long[] values = stored.getStoredValues();
         if (source != null && dictionary != null && bucket == null) {
-            replaceByEntries(values, dictionary.encode(source.decode(LongIndex.replaceWithIndexes(values))));
+            replaceByEntries(
+                    values, values.length, dictionary.encode(source.decode(LongIndex.replaceWithIndexes(values))));
         } else if (dictionary != null
                 && bucket == null
                 && dictionary.size() > 0
@@ -30,7 +43,7 @@ public record ColumnForm(
             encodeDenseNumbers(stored, values, dictionary);
         } else {
             if (source != null) {
-                replaceByEntries(values, source.getNumbers());
+                replaceByEntries(values, values.length, source.getNumbers());
             }
             if (bucket != null) {
                 bucket.apply(values);
@@ -40,6 +53,42 @@ public record ColumnForm(
             }
         }
         return PackedColumn.pack(values, dictionary, stored.runs);
+    }
+
+    /** Returns null unless the dictionary's numbers are dense, and include those of the column. */
+    private static @Nullable PackedColumn findDenseCodes(PackedColumn numbers, ValueDictionary dictionary) {
+        DenseCodes dense = numbers.size < MIN_DENSE_VALUES ? null : dictionary.findDenseCodes();
+        if (dense == null || !dense.covers(numbers)) {
+            return null;
+        }
+        AtomicBoolean isComplete = new AtomicBoolean(true);
+        PackedColumn codes = PackedColumn.packRanges(
+                numbers.size,
+                new ValueBounds(0, dense.codeCount - 1, false),
+                dictionary,
+                numbers.runs,
+                (start, count, output) -> {
+                    numbers.widen(start, count, output);
+                    if (isComplete.get() && !dense.replaceWithCodes(output, count, numbers.hasNulls)) {
+                        isComplete.set(false);
+                    }
+                });
+        return isComplete.get() ? codes : null;
+    }
+
+    /** Returns null unless the source has fewer entries than the column, so that translating all of them is cheaper. */
+    private static @Nullable PackedColumn findRecoded(
+            PackedColumn codes, ValueDictionary source, ValueDictionary dictionary) {
+        if (codes.size == 0 || codes.maximum >= codes.size) {
+            return null;
+        }
+        long[] entries = dictionary.encode(
+                source.decode(LongStream.rangeClosed(0, codes.maximum).toArray()));
+        return PackedColumn.packRanges(
+                codes.size, ValueBounds.compute(entries), dictionary, codes.runs, (start, count, output) -> {
+                    codes.widen(start, count, output);
+                    replaceByEntries(output, count, entries);
+                });
     }
 
     private static boolean hasDenseRange(PackedColumn numbers, int valueCount) {
@@ -69,8 +118,8 @@ public record ColumnForm(
         }
     }
 
-    private static void replaceByEntries(long[] indexes, long[] entries) {
-        for (int row = 0; row < indexes.length; row++) {
+    private static void replaceByEntries(long[] indexes, int count, long[] entries) {
+        for (int row = 0; row < count; row++) {
             indexes[row] = entries[(int) indexes[row]];
         }
     }

@@ -212,7 +212,7 @@ record FunctionCompiler(
         return new Unary(UnaryOperator.IS_NOT_NULL, value);
     }
 
-    private static @Nullable RowFunction findConstant(Literal literal) {
+    static @Nullable RowFunction findConstant(Literal literal) {
         String text = literal.text();
         SqlType type = literal.type();
         if (text == null) {

@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,8 +17,9 @@ public final class PackedColumn implements Sized {
     public static final long NULL = Long.MIN_VALUE;
 
     private static final int OVERHEAD_BYTES = 96;
+    private static final int RANGE_SIZE = 1024;
 
-    /** The least and greatest integers other than NULL; NULL if there are none. */
+    /** The {@link ValueBounds} of the integers. */
     final long minimum;
 
     final long maximum;
@@ -28,9 +30,15 @@ public final class PackedColumn implements Sized {
     /** A byte[], short[], int[] or long[]. It is empty if every value is the base. */
     private final Object offsets;
 
-    private final int size;
+    final int size;
     private final int width;
     private final long base;
+
+    /** A source of integers. */
+    public interface RangeReader {
+        /** Writes count integers from start on to the start of output. */
+        void readRange(int start, int count, long[] output);
+    }
 
     private PackedColumn(
             int size,
@@ -66,16 +74,28 @@ public final class PackedColumn implements Sized {
      * @param runs null if there is an integer for each row
      */
     public static PackedColumn pack(long[] values, @Nullable ValueDictionary dictionary, @Nullable RunBitmap runs) {
-        long lowest = Long.MAX_VALUE;
-        long maximum = NULL;
-        for (long value : values) {
-            lowest = Math.min(lowest, value);
-            maximum = Math.max(maximum, value);
+        ValueBounds bounds = ValueBounds.compute(values);
+        PackedColumn column = new PackedColumn(
+                values.length, bounds.minimum(), bounds.maximum(), bounds.hasNulls(), dictionary, runs);
+        column.storeValues(values, 0, values.length);
+        return column;
+    }
+
+    /** Like {@link #pack}, for size integers within known bounds. It reads them in ranges that stay in the first-level cache. */
+    public static PackedColumn packRanges(
+            int size,
+            ValueBounds bounds,
+            @Nullable ValueDictionary dictionary,
+            @Nullable RunBitmap runs,
+            RangeReader reader) {
+        PackedColumn column =
+                new PackedColumn(size, bounds.minimum(), bounds.maximum(), bounds.hasNulls(), dictionary, runs);
+        long[] values = new long[Math.min(size, RANGE_SIZE)];
+        for (int start = 0; start < size; start += RANGE_SIZE) {
+            int count = Math.min(RANGE_SIZE, size - start);
+            reader.readRange(start, count, values);
+            column.storeValues(values, start, count);
         }
-        boolean hasNulls = lowest == NULL;
-        long minimum = (hasNulls || values.length == 0) ? findMinimumAboveNull(values) : lowest;
-        PackedColumn column = new PackedColumn(values.length, minimum, maximum, hasNulls, dictionary, runs);
-        column.storeValues(values);
         return column;
     }
 
@@ -168,6 +188,30 @@ public final class PackedColumn implements Sized {
         return hasNulls ? wrapNumbers(values) : ColumnVector.Longs.of(values);
     }
 
+    /** Returns the ascending rows that have one of some values. With runs, rowCount ends the last one. */
+    public int[] findRows(ValueSet values, int rowCount) {
+        ValueSet keys = values.toIntegers(dictionary, new ValueBounds(minimum, maximum, hasNulls));
+        IntStream.Builder rows = IntStream.builder();
+        long[] vector = ScanCursor.borrowVector();
+        for (int start = 0; start < size && keys.getRangeCount() > 0; start += vector.length) {
+            int first = start;
+            int count = Math.min(vector.length, size - start);
+            widen(start, count, vector);
+            keys.findMatches(vector, count, index -> rows.add(first + index));
+        }
+        ScanCursor.returnVector(vector);
+        return runs == null
+                ? rows.build().toArray()
+                : runs.listRows(rows.build().toArray(), rowCount);
+    }
+
+    /** Returns a column of some rows, without runs. */
+    public PackedColumn selectRows(int[] rows) {
+        long[] values = new long[rows.length];
+        readRows(rows, rows.length, values);
+        return pack(values, dictionary, null);
+    }
+
     /** Returns a vector that owns the array. */
     static ColumnVector wrapNumbers(long[] values) {
         long lowest = 0;
@@ -185,7 +229,7 @@ public final class PackedColumn implements Sized {
     }
 
     /** Returns the integer of each run, or of each row if there are no runs. */
-    long[] getStoredValues() {
+    public long[] getStoredValues() {
         long[] values = new long[size];
         widen(0, size, values);
         return values;
@@ -256,16 +300,8 @@ public final class PackedColumn implements Sized {
         }
     }
 
-    /** Subtracting 1 turns NULL into the greatest value. */
-    private static long findMinimumAboveNull(long[] values) {
-        long predecessor = Long.MAX_VALUE;
-        for (long value : values) {
-            predecessor = Math.min(predecessor, value - 1);
-        }
-        return predecessor + 1;
-    }
-
-    private void widen(int start, int count, long[] output) {
+    /** Like {@link #readRange}, for the integers of the runs if there are any. */
+    void widen(int start, int count, long[] output) {
         switch (width) {
             case 0 -> Arrays.fill(output, 0, count, base);
             case Byte.BYTES -> widen((byte[]) offsets, start, count, base, output);
@@ -331,24 +367,34 @@ public final class PackedColumn implements Sized {
         }
     }
 
-    private void storeValues(long[] values) {
+    private void storeValues(long[] values, int start, int count) {
         if (hasNulls && width % Long.BYTES != 0) {
-            replace(values, size, NULL, minimum - 1);
+            replace(values, count, NULL, minimum - 1);
         }
-        if (offsets instanceof byte[] bytes) {
-            for (int row = 0; row < bytes.length; row++) {
-                bytes[row] = (byte) (values[row] - base);
-            }
-        } else if (offsets instanceof short[] shorts) {
-            for (int row = 0; row < values.length; row++) {
-                shorts[row] = (short) (values[row] - base);
-            }
-        } else if (offsets instanceof int[] ints) {
-            for (int row = 0; row < values.length; row++) {
-                ints[row] = (int) (values[row] - base);
-            }
-        } else if (offsets instanceof long[] longs) {
-            System.arraycopy(values, 0, longs, 0, size);
+        switch (width) {
+            case 0 -> {}
+            case Byte.BYTES -> narrow(values, count, base, (byte[]) offsets, start);
+            case Short.BYTES -> narrow(values, count, base, (short[]) offsets, start);
+            case Integer.BYTES -> narrow(values, count, base, (int[]) offsets, start);
+            default -> System.arraycopy(values, 0, (long[]) offsets, start, count);
+        }
+    }
+
+    private static void narrow(long[] input, int count, long base, byte[] output, int start) {
+        for (int index = 0; index < count; index++) {
+            output[start + index] = (byte) (input[index] - base);
+        }
+    }
+
+    private static void narrow(long[] input, int count, long base, short[] output, int start) {
+        for (int index = 0; index < count; index++) {
+            output[start + index] = (short) (input[index] - base);
+        }
+    }
+
+    private static void narrow(long[] input, int count, long base, int[] output, int start) {
+        for (int index = 0; index < count; index++) {
+            output[start + index] = (int) (input[index] - base);
         }
     }
 }

@@ -84,7 +84,12 @@ final class PlanCompiler {
                     rollup.weight()));
         }
         return new AggregationPlan(
-                rollup, layout, tables, new AggregationPlan.Steps(inputs, parts, numberKeys, keys, terms), maxBytes);
+                rollup,
+                layout,
+                tables,
+                new AggregationPlan.Steps(
+                        inputs, parts, numberKeys, keys, terms, Restriction.findAll(rollup.predicate(), layout)),
+                maxBytes);
     }
 
     private KeyPart compilePart(Expression operand, OperandUses uses) {

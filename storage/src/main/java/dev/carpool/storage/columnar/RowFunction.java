@@ -1,6 +1,7 @@
 package dev.carpool.storage.columnar;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 
 /** Computes a 64-bit integer for each selected row. A boolean is 1, 0 or NULL. */
@@ -16,6 +17,21 @@ sealed interface RowFunction {
      * {@link #evaluate} does not check.
      */
     double getMagnitude(ScanCursor cursor);
+
+    /** Adds the indexes of the inputs that the function reads. */
+    default void collectInputs(BitSet inputs) {
+        switch (this) {
+            case Constant _ -> {}
+            case Input input -> inputs.set(input.inputIndex());
+            case Mapped mapped -> inputs.set(mapped.inputIndex());
+            case Unary unary -> unary.operand().collectInputs(inputs);
+            case Binary binary ->
+                List.of(binary.left(), binary.right()).forEach(operand -> operand.collectInputs(inputs));
+            case Choice choice ->
+                List.of(choice.condition(), choice.ifTrue(), choice.otherwise())
+                        .forEach(operand -> operand.collectInputs(inputs));
+        }
+    }
 
     /** The same number for every row. */
     record Constant(long value) implements RowFunction {

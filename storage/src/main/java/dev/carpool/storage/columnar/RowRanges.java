@@ -1,6 +1,9 @@
 package dev.carpool.storage.columnar;
 
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -94,35 +97,65 @@ public final class RowRanges implements Sized {
 
     /** Copies one column of the rows. */
     public PackedColumn gatherColumn(List<? extends Block> sources, ColumnForm form) {
-        long[] values = new long[dateRuns.getRowCount()];
-        long[] vector = ScanCursor.borrowVector();
-        int[] rows = new int[Math.min(values.length, vector.length)];
-        @Nullable PackedColumn[] columns = new PackedColumn[sources.size()];
-        boolean hasRuns = false;
-        int position = 0;
+        int[] rowCounts = new int[sources.size()];
+        for (int index = 0; index < ranges.length; index += FIELD_COUNT) {
+            rowCounts[ranges[index]] += ranges[index + 2];
+        }
+        // Reading all ranges of a source in one loop overlaps their cache misses.
+        long[][] sourceValues = new long[sources.size()][];
+        Arrays.setAll(
+                sourceValues,
+                source -> rowCounts[source] == 0
+                        ? new long[0]
+                        : sources.get(source).readRows(form, listRows(source, rowCounts[source])));
+        long[] values = sources.size() == 1 ? sourceValues[0] : interleaveRanges(sourceValues);
+        RunBitmap runs = RunBitmap.findRuns(values);
+        return PackedColumn.pack(runs == null ? values : runs.selectRunValues(values), form.dictionary(), runs);
+    }
+
+    /** Returns these rows of one block. The result keeps the columns that have been read. */
+    public Block toBlock(Block source) {
+        Map<ColumnForm, PackedColumn> columns = new ConcurrentHashMap<>();
+        return new Block() {
+            @Override
+            public int getSiteId() {
+                return source.getSiteId();
+            }
+
+            @Override
+            public DateRuns getDateRuns() {
+                return dateRuns;
+            }
+
+            @Override
+            public PackedColumn getColumn(ColumnForm form) {
+                return columns.computeIfAbsent(form, _ -> gatherColumn(List.of(source), form));
+            }
+        };
+    }
+
+    private int[] listRows(int source, int rowCount) {
+        int[] rows = new int[rowCount];
         int count = 0;
         for (int index = 0; index < ranges.length; index += FIELD_COUNT) {
-            PackedColumn column = columns[ranges[index]];
-            if (column == null) {
-                column = sources.get(ranges[index]).getColumn(form);
-                columns[ranges[index]] = column;
-                hasRuns |= column.runs != null;
-            }
-            boolean isSourceEnd = index + FIELD_COUNT == ranges.length || ranges[index + FIELD_COUNT] != ranges[index];
-            // Reading many short ranges in one loop overlaps their cache misses.
-            for (int offset = 0; offset < ranges[index + 2]; offset++) {
+            for (int offset = 0; ranges[index] == source && offset < ranges[index + 2]; offset++) {
                 rows[count++] = ranges[index + 1] + offset;
-                if (count == rows.length || (isSourceEnd && offset == ranges[index + 2] - 1)) {
-                    column.readRows(rows, count, vector);
-                    System.arraycopy(vector, 0, values, position, count);
-                    position += count;
-                    count = 0;
-                }
             }
         }
-        ScanCursor.returnVector(vector);
-        RunBitmap runs = hasRuns ? RunBitmap.findRuns(values) : null;
-        return PackedColumn.pack(runs == null ? values : runs.selectRunValues(values), form.dictionary(), runs);
+        return rows;
+    }
+
+    private long[] interleaveRanges(long[][] sourceValues) {
+        long[] values = new long[dateRuns.getRowCount()];
+        int[] sourcePositions = new int[sourceValues.length];
+        int position = 0;
+        for (int index = 0; index < ranges.length; index += FIELD_COUNT) {
+            int source = ranges[index];
+            System.arraycopy(sourceValues[source], sourcePositions[source], values, position, ranges[index + 2]);
+            sourcePositions[source] += ranges[index + 2];
+            position += ranges[index + 2];
+        }
+        return values;
     }
 
     @Override

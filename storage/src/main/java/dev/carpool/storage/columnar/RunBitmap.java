@@ -1,5 +1,6 @@
 package dev.carpool.storage.columnar;
 
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Divides rows into runs, such as the lines of one receipt, with one bit for each row that starts a run. */
@@ -57,6 +58,23 @@ public final class RunBitmap {
 
     int getRun(int row) {
         return precedingRuns[row >>> 6] + Long.bitCount(words[row >>> 6] << ~row);
+    }
+
+    /** Returns the rows of some ascending runs. {@code rowCount} ends the last run. */
+    int[] listRows(int[] runs, int rowCount) {
+        IntStream.Builder rows = IntStream.builder();
+        int word = 0;
+        for (int run : runs) {
+            while (word + 1 < words.length && precedingRuns[word + 1] < run) {
+                word++;
+            }
+            int row = word * Long.SIZE
+                    + Long.numberOfTrailingZeros(Long.expand(1L << (run - precedingRuns[word] - 1), words[word]));
+            do {
+                rows.add(row++);
+            } while (row < rowCount && (words[row >>> 6] >>> row & 1) == 0);
+        }
+        return rows.build().toArray();
     }
 
     /** Replaces the values of the runs of count rows from start on by the values of those rows. */

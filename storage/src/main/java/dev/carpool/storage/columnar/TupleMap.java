@@ -48,6 +48,10 @@ final class TupleMap extends CodeMap {
         return isFiltering;
     }
 
+    boolean hasConjuncts() {
+        return !conjuncts.isEmpty();
+    }
+
     /** Returns 1 for each accepted code that {@link #getEntries} has covered. Unlike the entries, it fits the first-level cache. */
     byte[] getFlags() {
         return acceptedFlags;

@@ -23,6 +23,7 @@ public final class ValueDictionary {
     private static final int BYTES_PER_SLOT = 28;
 
     private static final int RECENT_TEXT_COUNT = 256;
+    private static final int MAX_DENSE_SIZE = 1 << 18;
 
     /** Set once the cache that weighed this dictionary has dropped it. */
     volatile boolean isEvicted;
@@ -38,6 +39,10 @@ public final class ValueDictionary {
     private volatile double magnitude;
     private volatile int size;
     private volatile long textBytes;
+    private volatile @Nullable DenseCodes denseCodes;
+
+    /** The size at which denseCodes was last computed. */
+    private volatile int denseSize;
 
     public ValueDictionary(SqlType type) {
         this.type = type;
@@ -49,7 +54,8 @@ public final class ValueDictionary {
 
     /** Estimates the heap that the dictionary occupies. */
     public long getByteCount() {
-        return (long) BYTES_PER_SLOT * numbers.length + textBytes;
+        DenseCodes dense = denseCodes;
+        return (long) BYTES_PER_SLOT * numbers.length + textBytes + (dense == null ? 0 : dense.getByteCount());
     }
 
     /** Returns the part of {@link #getByteCount} that text values occupy. */
@@ -79,6 +85,17 @@ public final class ValueDictionary {
     /** Like {@link #encodeNumbers}, but it holds the lock for every value. */
     synchronized void encodeDistinctNumbers(long[] values) {
         Arrays.setAll(values, index -> values[index] == PackedColumn.NULL ? addNull() : addNumber(values[index]));
+    }
+
+    /** Returns the codes that exist now, or null if the dictionary is empty, large or not dense. It takes no lock. */
+    @Nullable
+    DenseCodes findDenseCodes() {
+        int codeCount = size;
+        if (codeCount != denseSize) {
+            denseCodes = (hasOnlyNumbers && codeCount <= MAX_DENSE_SIZE) ? DenseCodes.find(numbers, codeCount) : null;
+            denseSize = codeCount;
+        }
+        return denseCodes;
     }
 
     /** Returns the values of codes. Decimals are text if one of them exceeds 64 bits. */

@@ -1,104 +1,72 @@
 package dev.carpool.storage.segment;
 
-import dev.carpool.storage.columnar.RowOrder;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Stores a column as the most common value in each context, and the exceptions. A row's context is its value of a parent
- * column, as a product is for its price, or else the same for all rows.
+ * Writes a column as its most common value, the most common value in each context where that differs, and the rows that
+ * have another value. A row's context is the low bits of its value of a parent column, as a product is for its price.
  */
 final class Prediction {
-    private static final int CONTEXT_MASK = 0xffff;
+    private static final int MAX_CONTEXT_MASK = 0xffff;
 
     private final long[] values;
-    private final int[] contexts;
+    private final int contextMask;
+    private final long commonValue;
     private final long[] predictions;
+    private final long[] contextBits;
     private final long[] exceptionBits;
-    private int exceptionCount;
 
-    /** The context of each row, numbered from 0. */
-    static final class Contexts {
-        private final int[] indexes;
-        private final int count;
-
-        private Contexts(int[] indexes, int count) {
-            this.indexes = indexes;
-            this.count = count;
-        }
-
-        static Contexts createConstant(int rowCount) {
-            return new Contexts(new int[rowCount], 1);
-        }
-
-        /** Parent values with the same low bits share a context, which only makes predictions worse. */
-        static Contexts of(long[] parentValues) {
-            int[] ranks = new int[CONTEXT_MASK + 1];
-            for (long value : parentValues) {
-                ranks[(int) value & CONTEXT_MASK] = 1;
-            }
-            int count = 0;
-            for (int slot = 0; slot < ranks.length; slot++) {
-                int isUsed = ranks[slot];
-                ranks[slot] = count;
-                count += isUsed;
-            }
-            int[] indexes = new int[parentValues.length];
-            for (int row = 0; row < indexes.length; row++) {
-                indexes[row] = ranks[(int) parentValues[row] & CONTEXT_MASK];
-            }
-            return new Contexts(indexes, count);
-        }
-    }
-
-    /** Chooses each context's value by the majority vote of Boyer and Moore. */
-    Prediction(long[] values, Contexts rowContexts) {
+    /** Without a parent, all rows have one context. */
+    Prediction(long[] values, long @Nullable [] parent) {
         this.values = values;
-        contexts = rowContexts.indexes;
-        predictions = new long[rowContexts.count];
-        int[] votes = new int[predictions.length];
-        for (int row = 0; row < values.length; row++) {
-            int context = contexts[row];
-            predictions[context] = votes[context] == 0 ? values[row] : predictions[context];
-            votes[context] += predictions[context] == values[row] ? 1 : -1;
-        }
+        contextMask = parent == null ? 0 : chooseContextMask(parent);
+        commonValue = voteByContext(values, values, 0)[0];
+        long[] contexts = parent == null ? values : parent;
+        predictions = contextMask == 0 ? new long[] {commonValue} : voteByContext(values, contexts, contextMask);
+        contextBits = new long[Math.ceilDiv(predictions.length, Long.SIZE)];
         exceptionBits = new long[Math.ceilDiv(values.length, Long.SIZE)];
         for (int row = 0; row < values.length; row++) {
-            long difference = values[row] ^ predictions[contexts[row]];
-            long isException = (difference | -difference) >>> 63;
-            exceptionBits[row >>> 6] |= isException << row;
-            exceptionCount += (int) isException;
+            int context = (int) contexts[row] & contextMask;
+            contextBits[context >>> 6] |= (predictions[context] != commonValue ? 1L : 0L) << context;
+            exceptionBits[row >>> 6] |= (values[row] != predictions[context] ? 1L : 0L) << row;
         }
     }
 
     int getStoredValueCount() {
-        return predictions.length + exceptionCount;
+        return 1
+                + BitSet.valueOf(contextBits).cardinality()
+                + BitSet.valueOf(exceptionBits).cardinality();
     }
 
+    /** Writes what {@link PredictedIntegers} reads. */
     void write(DataOutputStream output) throws IOException {
-        IntegerCodec.write(output, predictions);
-        IntegerCodec.writeBits(output, exceptionBits);
-        IntegerCodec.write(
-                output,
-                BitSet.valueOf(exceptionBits).stream()
-                        .mapToLong(row -> values[row])
-                        .toArray());
+        output.writeInt(contextMask);
+        output.writeLong(commonValue);
+        SparseIntegers.write(output, contextBits, predictions);
+        SparseIntegers.write(output, exceptionBits, values);
     }
 
-    static long[] read(ByteBuffer input, Contexts rowContexts) {
-        long[] values = RowOrder.selectValues(IntegerCodec.read(input, rowContexts.count), rowContexts.indexes);
-        long[] exceptionBits = IntegerCodec.readBits(input, values.length);
-        long[] exceptions = IntegerCodec.read(
-                input, Arrays.stream(exceptionBits).mapToInt(Long::bitCount).sum());
-        int next = 0;
-        for (int word = 0; word < exceptionBits.length; word++) {
-            for (long bits = exceptionBits[word]; bits != 0; bits &= bits - 1) {
-                values[word * Long.SIZE + Long.numberOfTrailingZeros(bits)] = exceptions[next++];
-            }
+    /** Parent values with the same low bits share a context, which only makes predictions worse. */
+    private static int chooseContextMask(long[] parent) {
+        long differingBits = 1;
+        for (long value : parent) {
+            differingBits |= value ^ parent[0];
         }
-        return values;
+        return (int) (-1L >>> Long.numberOfLeadingZeros(differingBits)) & MAX_CONTEXT_MASK;
+    }
+
+    /** Chooses each context's value by the majority vote of Boyer and Moore. */
+    private static long[] voteByContext(long[] values, long[] contexts, int contextMask) {
+        long[] candidates = new long[contextMask + 1];
+        int[] votes = new int[candidates.length];
+        for (int row = 0; row < values.length; row++) {
+            int context = (int) contexts[row] & contextMask;
+            candidates[context] = votes[context] == 0 ? values[row] : candidates[context];
+            votes[context] += candidates[context] == values[row] ? 1 : -1;
+        }
+        return candidates;
     }
 }

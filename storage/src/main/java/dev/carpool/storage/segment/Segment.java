@@ -7,11 +7,14 @@ import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.storage.columnar.DateRuns;
 import dev.carpool.storage.columnar.PackedColumn;
+import dev.carpool.storage.columnar.ValueBounds;
 import dev.carpool.storage.columnar.ValueDictionary;
+import dev.carpool.storage.columnar.ValueSet;
 import dev.carpool.transport.codec.ColumnBatch;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 public final class Segment {
     /** The signed number of rows that a row of changes stands for. */
     public static final Column WEIGHT = new Column("$weight", SqlType.BIGINT);
+
+    /** Reading one row costs about as much as decoding this many in sequence. */
+    private static final int ROWS_PER_RANDOM_READ = 12;
 
     private final SegmentHeader header;
     private volatile MemorySegment bytes;
@@ -64,7 +70,13 @@ public final class Segment {
             isCorrupt = true;
             throw e;
         }
-        header.blocks().forEach(block -> block.pages().forEach(this::readPage));
+        for (SegmentHeader.BlockEntry block : header.blocks()) {
+            block.pages()
+                    .forEach(
+                            isVersion1()
+                                    ? this::readVersion1Page
+                                    : page -> openPage(page).verifyChunks());
+        }
     }
 
     /** Returns whether any read has failed a checksum or faulted. */
@@ -132,10 +144,44 @@ public final class Segment {
     /** Decodes one column of a block. */
     public PackedColumn readColumn(int blockIndex, String name) {
         SegmentHeader.BlockEntry block = header.blocks().get(blockIndex);
-        return PageCodec.decode(
-                readPage(block.pages().get(getColumnIndex(name))),
-                block.dateRuns().getRowCount(),
-                () -> readPage(block.pages().get(block.parentIndex())));
+        return isVersion1()
+                ? Version1Pages.decode(
+                        readVersion1Page(block.pages().get(getColumnIndex(name))),
+                        block.dateRuns().getRowCount(),
+                        () -> readVersion1Page(block.pages().get(block.parentIndex())))
+                : openColumn(block, getColumnIndex(name)).readColumn();
+    }
+
+    /** Returns a column with the values of some rows of a block, without runs. It decodes all rows only if they are many. */
+    PackedColumn readRows(int blockIndex, String name, int[] rows) {
+        return decodesAllRows(blockIndex, rows.length)
+                ? readColumn(blockIndex, name).selectRows(rows)
+                : openColumn(header.blocks().get(blockIndex), getColumnIndex(name))
+                        .readRows(rows);
+    }
+
+    boolean decodesAllRows(int blockIndex, int readRowCount) {
+        return isVersion1() || readRowCount > getDateRuns(blockIndex).getRowCount() / ROWS_PER_RANDOM_READ;
+    }
+
+    /** Returns the bounds of a column of numbers in a block, if the header has them. */
+    @Nullable
+    ValueBounds findBounds(int blockIndex, String name) {
+        SegmentHeader.Page page = header.blocks().get(blockIndex).pages().get(getColumnIndex(name));
+        return page.hasDictionary() ? null : page.bounds();
+    }
+
+    /** Returns the ascending rows of a block in which a column has one of some values. */
+    int[] findRows(int blockIndex, String name, ValueSet values) {
+        ValueBounds bounds = findBounds(blockIndex, name);
+        if (bounds != null && values.toIntegers(null, bounds).getRangeCount() == 0) {
+            return new int[0];
+        }
+        return isVersion1()
+                ? readColumn(blockIndex, name)
+                        .findRows(values, getDateRuns(blockIndex).getRowCount())
+                : openColumn(header.blocks().get(blockIndex), getColumnIndex(name))
+                        .findRows(values, name.equals(getClusterName()));
     }
 
     /** Returns a new segment with the same rows of some columns, which must include the date column. */
@@ -161,19 +207,59 @@ public final class Segment {
         throw new IllegalArgumentException("Segment lacks a column: name=%s, columns=%s".formatted(name, getColumns()));
     }
 
-    private byte[] readPage(SegmentHeader.Page page) {
+    private boolean isVersion1() {
+        return header.formatVersion() == 1;
+    }
+
+    private StoredColumn openColumn(SegmentHeader.BlockEntry block, int columnIndex) {
+        SegmentHeader.Page page = block.pages().get(columnIndex);
+        return new StoredColumn(
+                openPage(page),
+                Objects.requireNonNull(page.bounds()),
+                block.dateRuns(),
+                () -> openColumn(block, block.parentIndex()).integers);
+    }
+
+    private PageReader openPage(SegmentHeader.Page page) {
+        return new PageReader(
+                new PageReader.Source() {
+                    @Override
+                    public void copyBytes(int offset, byte[] output, int outputOffset, int length) {
+                        copyPageBytes(page, offset, output, outputOffset, length);
+                    }
+
+                    @Override
+                    public RuntimeException markCorrupt() {
+                        return Segment.this.markCorrupt(page, null);
+                    }
+                },
+                page.length(),
+                page.checksum());
+    }
+
+    private byte[] readVersion1Page(SegmentHeader.Page page) {
+        byte[] copy = new byte[page.length()];
+        copyPageBytes(page, 0, copy, 0, copy.length);
+        if (Checksums.computeCrc32c(copy) != page.checksum()) {
+            throw markCorrupt(page, null);
+        }
+        return copy;
+    }
+
+    private void copyPageBytes(SegmentHeader.Page page, int offset, byte[] output, int outputOffset, int length) {
         MemorySegment source = bytes;
         try {
-            byte[] copy = source.asSlice(source.byteSize() - header.bodyLength() + page.offset(), page.length())
-                    .toArray(ValueLayout.JAVA_BYTE);
-            if (Checksums.computeCrc32c(copy) == page.checksum()) {
-                return copy;
-            }
+            MemorySegment.copy(
+                    source,
+                    ValueLayout.JAVA_BYTE,
+                    source.byteSize() - header.bodyLength() + page.offset() + offset,
+                    output,
+                    outputOffset,
+                    length);
         } catch (InternalError e) {
             // The JVM reports SIGBUS on a mapped file in this way.
             throw markCorrupt(page, e);
         }
-        throw markCorrupt(page, null);
     }
 
     private CarpoolException markCorrupt(SegmentHeader.Page page, @Nullable Throwable cause) {

@@ -9,6 +9,7 @@ import dev.carpool.core.Json;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.storage.columnar.DateRuns;
+import dev.carpool.storage.columnar.ValueBounds;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
@@ -20,6 +21,8 @@ import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The start of a segment's bytes: the format version, the length and CRC-32C of the directory, and the directory. The
@@ -29,8 +32,14 @@ import java.util.List;
  * @param clusterIndex the index of the column by which the rows of each date of a block are sorted, or -1
  */
 record SegmentHeader(
-        long id, List<Column> columns, int dateIndex, int clusterIndex, List<BlockEntry> blocks, long bodyLength) {
-    private static final int FORMAT_VERSION = 1;
+        int formatVersion,
+        long id,
+        List<Column> columns,
+        int dateIndex,
+        int clusterIndex,
+        List<BlockEntry> blocks,
+        long bodyLength) {
+    static final int FORMAT_VERSION = 2;
     private static final int PREFIX_LENGTH = 3 * Integer.BYTES;
 
     /** Thousands of segments have the same columns, so they share one list, which a reader then examines once. */
@@ -44,8 +53,13 @@ record SegmentHeader(
     /** {@code parentIndex} is the index of the column that pages may be predicted by, or -1. */
     record BlockEntry(DateRuns dateRuns, int parentIndex, List<Page> pages) {}
 
-    /** One column of one block. The offset is relative to the body. */
-    record Page(long offset, int length, int checksum) {}
+    /**
+     * One column of one block. The offset is relative to the body.
+     *
+     * @param bounds those of the page's numbers or codes; null in format version 1
+     */
+    record Page(
+            long offset, int length, int checksum, @Nullable ValueBounds bounds, boolean hasDictionary) {}
 
     byte[] toBytes() {
         ByteArrayOutputStream directory = new ByteArrayOutputStream();
@@ -69,6 +83,11 @@ record SegmentHeader(
                 for (Page page : block.pages()) {
                     output.writeInt(page.length());
                     output.writeInt(page.checksum());
+                    ValueBounds bounds = Objects.requireNonNull(page.bounds());
+                    output.writeLong(bounds.minimum());
+                    output.writeLong(bounds.maximum());
+                    output.writeBoolean(bounds.hasNulls());
+                    output.writeBoolean(page.hasDictionary());
                 }
             }
         } catch (IOException e) {
@@ -87,14 +106,15 @@ record SegmentHeader(
         try {
             ByteBuffer prefix = ByteBuffer.wrap(bytes.asSlice(0, PREFIX_LENGTH).toArray(ValueLayout.JAVA_BYTE));
             int formatVersion = prefix.getInt();
-            if (formatVersion != FORMAT_VERSION) {
+            if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
                 throw new IOException("unknown formatVersion=" + formatVersion);
             }
             byte[] directory = bytes.asSlice(PREFIX_LENGTH, prefix.getInt()).toArray(ValueLayout.JAVA_BYTE);
             if (Checksums.computeCrc32c(directory) != prefix.getInt()) {
                 throw new IOException("checksum mismatch");
             }
-            SegmentHeader header = readDirectory(new DataInputStream(new ByteArrayInputStream(directory)));
+            SegmentHeader header =
+                    readDirectory(new DataInputStream(new ByteArrayInputStream(directory)), formatVersion);
             long expectedLength = PREFIX_LENGTH + directory.length + header.bodyLength();
             if (bytes.byteSize() != expectedLength) {
                 throw new IOException("length=%d, expectedLength=%d".formatted(bytes.byteSize(), expectedLength));
@@ -105,7 +125,7 @@ record SegmentHeader(
         }
     }
 
-    private static SegmentHeader readDirectory(DataInputStream input) throws IOException {
+    private static SegmentHeader readDirectory(DataInputStream input, int formatVersion) throws IOException {
         long id = input.readLong();
         int dateIndex = input.readShort();
         int clusterIndex = input.readShort();
@@ -125,12 +145,21 @@ record SegmentHeader(
             int parentIndex = input.readShort();
             List<Page> pages = new ArrayList<>();
             for (int index = 0; index < columns.size(); index++) {
-                pages.add(new Page(offset, input.readInt(), input.readInt()));
+                pages.add(
+                        formatVersion == 1
+                                ? new Page(offset, input.readInt(), input.readInt(), null, false)
+                                : new Page(
+                                        offset,
+                                        input.readInt(),
+                                        input.readInt(),
+                                        new ValueBounds(input.readLong(), input.readLong(), input.readBoolean()),
+                                        input.readBoolean()));
                 offset += pages.getLast().length();
             }
             blocks.add(new BlockEntry(
                     new DateRuns(dateIndex < 0 ? new int[0] : dates, starts), parentIndex, List.copyOf(pages)));
         }
-        return new SegmentHeader(id, List.copyOf(columns), dateIndex, clusterIndex, List.copyOf(blocks), offset);
+        return new SegmentHeader(
+                formatVersion, id, List.copyOf(columns), dateIndex, clusterIndex, List.copyOf(blocks), offset);
     }
 }

@@ -8,6 +8,7 @@ import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.storage.columnar.DateRuns;
 import dev.carpool.storage.columnar.RowOrder;
 import dev.carpool.storage.columnar.RunBitmap;
+import dev.carpool.storage.columnar.ValueBounds;
 import dev.carpool.storage.columnar.ValueDictionary;
 import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.ColumnVector;
@@ -59,7 +60,8 @@ public final class SegmentWriter {
                         .toList());
     }
 
-    SegmentWriter(List<Column> columns, @Nullable String dateName, List<String> keyNames) {
+    /** Creates a writer that clusters the rows by the first of keyNames that is not the date, if it has that column. */
+    public SegmentWriter(List<Column> columns, @Nullable String dateName, List<String> keyNames) {
         this.columns = List.copyOf(columns);
         List<String> names = columns.stream().map(Column::name).toList();
         dateIndex = dateName == null ? -1 : names.indexOf(dateName);
@@ -98,7 +100,13 @@ public final class SegmentWriter {
     public Segment finish() {
         finishBlock();
         SegmentHeader header = new SegmentHeader(
-                ID_GENERATOR.nextLong(), columns, dateIndex, clusterIndex, List.copyOf(blocks), bodyLength);
+                SegmentHeader.FORMAT_VERSION,
+                ID_GENERATOR.nextLong(),
+                columns,
+                dateIndex,
+                clusterIndex,
+                List.copyOf(blocks),
+                bodyLength);
         byte[] headerBytes = header.toBytes();
         ByteBuffer bytes = ByteBuffer.allocate(Math.toIntExact(headerBytes.length + bodyLength))
                 .put(headerBytes);
@@ -132,18 +140,33 @@ public final class SegmentWriter {
         int parentIndex = search == null
                 ? -1
                 : findBestColumn(index -> canBeParent(index, sorted.get(index)) ? search.getValueCount(index) - 1 : 0);
-        Prediction.Contexts parent = parentIndex < 0 ? null : Prediction.Contexts.of(sorted.get(parentIndex).values);
         List<SegmentHeader.Page> entries = new ArrayList<>();
         for (int index = 0; index < columns.size(); index++) {
-            byte[] page = PageCodec.encode(sorted.get(index), index == parentIndex ? null : parent);
-            entries.add(new SegmentHeader.Page(bodyLength, page.length, Checksums.computeCrc32c(page)));
-            pages.add(page);
-            bodyLength += page.length;
+            // The cluster column is sorted, so it needs no index.
+            entries.add(writePage(
+                    sorted.get(index),
+                    (parentIndex < 0 || index == parentIndex) ? null : sorted.get(parentIndex),
+                    index == parentIndex && index != clusterIndex));
         }
         DateRuns dateRuns = dateIndex < 0
                 ? DateRuns.createUndated(rows.length)
                 : DateRuns.of(RowOrder.selectValues(dates, sortedRows));
         blocks.add(new SegmentHeader.BlockEntry(dateRuns, parentIndex, entries));
+    }
+
+    private SegmentHeader.Page writePage(
+            PageCodec.Integers column, PageCodec.@Nullable Integers parent, boolean isIndexed) {
+        byte[] content = PageCodec.encode(column, parent, isIndexed);
+        int checksum = Checksums.computeCrc32c(content);
+        byte[] page = PageReader.addChecksums(content, checksum);
+        pages.add(page);
+        bodyLength += page.length;
+        return new SegmentHeader.Page(
+                bodyLength - page.length,
+                page.length,
+                checksum,
+                ValueBounds.compute(column.values),
+                column.dictionary != null);
     }
 
     /** The parent is the identifier with the most values among those that change from row to row, such as a product. */

@@ -26,7 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SegmentTest {
-    private static final List<Column> COLUMNS = List.of(
+    static final List<Column> COLUMNS = List.of(
             new Column("day", SqlType.DATE),
             new Column("receipt", SqlType.BIGINT),
             new Column("channel", SqlType.TEXT),
@@ -36,7 +36,7 @@ class SegmentTest {
             new Column("promotion", SqlType.INTEGER),
             new Column("extreme", SqlType.BIGINT),
             new Column("rate", SqlType.DOUBLE));
-    private static final List<String> NAMES = COLUMNS.stream().map(Column::name).toList();
+    static final List<String> NAMES = COLUMNS.stream().map(Column::name).toList();
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 127, 1000, 20_000})
@@ -125,7 +125,7 @@ class SegmentTest {
         assertCorrupted(() -> PatchedRows.getBatches(List.of(base), changes, columns, "day", IntRanges.ALL));
     }
 
-    private static void assertCorrupted(Runnable action) {
+    static void assertCorrupted(Runnable action) {
         assertThatThrownBy(action::run)
                 .isInstanceOfSatisfying(
                         CarpoolException.class,
@@ -133,7 +133,7 @@ class SegmentTest {
     }
 
     /** The rows are in random order. Receipts determine three columns, and products mostly determine the amount. */
-    private static ColumnBatch createRows(int rowCount) {
+    static ColumnBatch createRows(int rowCount) {
         Random random = new Random(rowCount);
         long[] receipts = random.longs(rowCount, 0, 1 + rowCount / 10).toArray();
         long[] products = random.longs(rowCount, 0, 500).toArray();
@@ -172,7 +172,7 @@ class SegmentTest {
         return new ColumnVector.Longs(values, nulls);
     }
 
-    private static List<String> toSortedTexts(List<ColumnBatch> batches) {
+    static List<String> toSortedTexts(List<ColumnBatch> batches) {
         return batches.stream()
                 .flatMap(batch -> IntStream.range(0, batch.rowCount())
                         .mapToObj(row -> batch.columns().stream()

@@ -1,0 +1,143 @@
+package dev.carpool.storage.columnar;
+
+import dev.carpool.core.IntRanges;
+import dev.carpool.storage.columnar.AggregationPlan.KeyPart;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Narrows a block to the few rows that can pass a plan's filters, so that a scan decodes and reads no others. */
+final class RowSelector {
+    /** Reading one row of a column costs about as much as decoding this many in sequence. */
+    private static final int ROWS_PER_SELECTED_ROW = 24;
+
+    /** A filter is abandoned once it has accepted this many more rows than its share. */
+    private static final int MAX_EXCESS_ROWS = 128;
+
+    private static final int MAX_KEY_COUNT = 64;
+    private static final int MIN_ROWS = 4096;
+
+    private final AggregationPlan plan;
+
+    RowSelector(AggregationPlan plan) {
+        this.plan = plan;
+    }
+
+    /** Returns a block that has all accepted rows on some dates, or null if there are none. */
+    @Nullable
+    Block narrowBlock(Block block, IntRanges dates) {
+        List<Restriction> restrictions = plan.steps.restrictions();
+        for (Restriction restriction : restrictions) {
+            if (!restriction.mayMatch(block)) {
+                return null;
+            }
+        }
+        if (block.getRowCount() < MIN_ROWS || plan.rollup.predicate().isEmpty()) {
+            return block;
+        }
+        for (Restriction restriction : restrictions) {
+            ValueBounds bounds = block.findBounds(restriction.name());
+            long[] keys = bounds == null ? null : restriction.values().findNumbers(MAX_KEY_COUNT);
+            // Among few possible values, each is likely to have many rows.
+            if (bounds != null
+                    && keys != null
+                    && Long.compareUnsigned(
+                                    bounds.maximum() - bounds.minimum(), (long) ROWS_PER_SELECTED_ROW * keys.length)
+                            >= 0) {
+                int[] rows = block.findRows(restriction.name(), restriction.values());
+                if (rows.length <= block.getRowCount() / ROWS_PER_SELECTED_ROW) {
+                    return selectRows(block, rows);
+                }
+            }
+        }
+        return filterBeforeDecoding(block, dates);
+    }
+
+    /** Tries each filter that does not itself read every column that remains to be decoded. */
+    private @Nullable Block filterBeforeDecoding(Block block, IntRanges dates) {
+        List<ColumnForm> inputs = plan.steps.inputs();
+        BitSet undecoded = new BitSet();
+        BitSet constants = new BitSet();
+        for (int index = 0; index < inputs.size(); index++) {
+            constants.set(index, plan.layout.isConstant(inputs.get(index).name()));
+            undecoded.set(index, !constants.get(index) && !block.isDecoded(inputs.get(index)));
+        }
+        if (undecoded.isEmpty()) {
+            return block;
+        }
+        ScanCursor cursor = new ScanCursor(inputs.size(), plan.tables);
+        Map<ColumnForm, PackedColumn> decoded = new HashMap<>();
+        for (KeyPart part : plan.steps.parts()) {
+            BitSet operands = new BitSet();
+            part.codes().collectInputs(operands);
+            if (part.map().hasConjuncts()
+                    && !operands.intersects(constants)
+                    && undecoded.stream().anyMatch(index -> !operands.get(index))) {
+                operands.stream()
+                        .forEach(index -> cursor.columns[index] =
+                                decoded.computeIfAbsent(inputs.get(index), form -> plan.readColumn(block, form)));
+                int[] rows = findAcceptedRows(part, cursor, block.getDateRuns(), dates);
+                if (rows != null) {
+                    return selectRows(new PartlyDecodedBlock(block, decoded), rows);
+                }
+            }
+        }
+        return new PartlyDecodedBlock(block, decoded);
+    }
+
+    /** Returns null unless a filter accepts few rows. */
+    private int @Nullable [] findAcceptedRows(KeyPart part, ScanCursor cursor, DateRuns runs, IntRanges dates) {
+        double maxCode = part.codes().getMagnitude(cursor);
+        BlockScan.verifyNoOverflow(Double.isFinite(maxCode));
+        var _ = part.map().getEntries((int) maxCode + 1, plan.tables);
+        int[] rows = new int[MAX_EXCESS_ROWS + runs.getRowCount() / ROWS_PER_SELECTED_ROW];
+        int count = 0;
+        long[] codes = ScanCursor.borrowVector();
+        for (int run = 0; run < runs.getRunCount(); run++) {
+            int end = runs.isSelected(run, dates) ? runs.getStart(run + 1) : 0;
+            for (int row = runs.getStart(run); row < end; row += ScanCursor.VECTOR_SIZE) {
+                cursor.selectRange(row, Math.min(ScanCursor.VECTOR_SIZE, end - row));
+                cursor.retainRows(part.codes(), part.map().getFlags(), codes);
+                if (count + cursor.count > MAX_EXCESS_ROWS + row / ROWS_PER_SELECTED_ROW) {
+                    ScanCursor.returnVector(codes);
+                    return null;
+                }
+                System.arraycopy(cursor.getRowList(), 0, rows, count, cursor.count);
+                count += cursor.count;
+            }
+        }
+        ScanCursor.returnVector(codes);
+        return Arrays.copyOf(rows, count);
+    }
+
+    private static @Nullable Block selectRows(Block block, int[] rows) {
+        return rows.length == 0 ? null : RowRanges.select(block, rows, null).toBlock(block);
+    }
+
+    /** A block that keeps the columns that a filter has read. */
+    private record PartlyDecodedBlock(Block source, Map<ColumnForm, PackedColumn> columns) implements Block {
+        @Override
+        public int getSiteId() {
+            return source.getSiteId();
+        }
+
+        @Override
+        public DateRuns getDateRuns() {
+            return source.getDateRuns();
+        }
+
+        @Override
+        public PackedColumn getColumn(ColumnForm form) {
+            PackedColumn column = columns.get(form);
+            return column != null ? column : source.getColumn(form);
+        }
+
+        @Override
+        public long[] readRows(ColumnForm form, int[] rows) {
+            return columns.containsKey(form) ? Block.super.readRows(form, rows) : source.readRows(form, rows);
+        }
+    }
+}

@@ -1,0 +1,180 @@
+package dev.carpool.storage.columnar;
+
+import dev.carpool.transport.codec.ColumnVector;
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.IntConsumer;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** An immutable set of the values of a column. It matches identical values, and never NULL. */
+public final class ValueSet {
+    private static final int MAX_BITMAP_BITS = 1 << 22;
+    private static final Pattern INTEGER = Pattern.compile("0|-?[1-9]\\d{0,18}");
+
+    /** The inclusive bounds of ascending, disjoint ranges of integers. */
+    private final long[] minima;
+
+    private final long[] maxima;
+
+    /** The texts that do not spell a 64-bit integer. A wide decimal can be either in a vector, so it has only one form here. */
+    private final Set<String> texts;
+
+    private final boolean isText;
+
+    /** A bit for each integer from the least to the greatest, once a scan has needed it. */
+    private volatile @Nullable BitSet bitmap;
+
+    private ValueSet(long[] minima, long[] maxima, Set<String> texts, boolean isText) {
+        this.minima = minima;
+        this.maxima = maxima;
+        this.texts = texts;
+        this.isText = isText;
+    }
+
+    public static ValueSet of(ColumnVector values) {
+        LongStream.Builder numbers = LongStream.builder();
+        Set<String> texts = new HashSet<>();
+        for (int row = 0; row < values.size(); row++) {
+            Long number = findNumber(values, row);
+            if (number != null) {
+                numbers.add(number);
+            } else if (values instanceof ColumnVector.Texts strings && !strings.isNull(row)) {
+                texts.add(Objects.requireNonNull(strings.get(row)));
+            }
+        }
+        long[] sorted = numbers.build().sorted().distinct().toArray();
+        return new ValueSet(sorted, sorted, texts, values instanceof ColumnVector.Texts);
+    }
+
+    /** Returns the integers from minimum to maximum, inclusive. */
+    public static ValueSet range(long minimum, long maximum) {
+        return minimum > maximum
+                ? of(ColumnVector.Longs.of())
+                : new ValueSet(new long[] {minimum}, new long[] {maximum}, Set.of(), false);
+    }
+
+    /** Returns whether the values came from a vector of text. */
+    boolean isText() {
+        return isText;
+    }
+
+    public int getRangeCount() {
+        return minima.length;
+    }
+
+    public long getMinimum(int range) {
+        return minima[range];
+    }
+
+    public long getMaximum(int range) {
+        return maxima[range];
+    }
+
+    /** Returns the ascending integers of the set, or null if they are more than maxCount. */
+    public long @Nullable [] findNumbers(int maxCount) {
+        double count = 0;
+        for (int range = 0; range < minima.length; range++) {
+            long difference = maxima[range] - minima[range];
+            count += difference < 0 ? Double.POSITIVE_INFINITY : (double) difference + 1;
+        }
+        return count > maxCount
+                ? null
+                : IntStream.range(0, minima.length)
+                        .boxed()
+                        .flatMapToLong(range -> LongStream.rangeClosed(minima[range], maxima[range]))
+                        .toArray();
+    }
+
+    /** Returns the integers that stand for these values in a column: its codes, or its numbers if dictionary is null. */
+    public ValueSet toIntegers(@Nullable ValueDictionary dictionary, ValueBounds bounds) {
+        if (dictionary == null) {
+            return intersect(range(Math.max(bounds.minimum(), PackedColumn.NULL + 1), bounds.maximum()));
+        }
+        ColumnVector entries =
+                dictionary.decode(LongStream.range(0, dictionary.size()).toArray());
+        return of(ColumnVector.Longs.of(IntStream.range(0, entries.size())
+                .filter(code -> contains(entries, code))
+                .asLongStream()
+                .toArray()));
+    }
+
+    /** Returns the integers that are in both sets. */
+    ValueSet intersect(ValueSet other) {
+        LongStream.Builder lows = LongStream.builder();
+        LongStream.Builder highs = LongStream.builder();
+        for (int left = 0, right = 0; left < minima.length && right < other.minima.length; ) {
+            long low = Math.max(minima[left], other.minima[right]);
+            long high = Math.min(maxima[left], other.maxima[right]);
+            if (low <= high) {
+                lows.add(low);
+                highs.add(high);
+            }
+            if (maxima[left] < other.maxima[right]) {
+                left++;
+            } else {
+                right++;
+            }
+        }
+        return new ValueSet(lows.build().toArray(), highs.build().toArray(), Set.of(), false);
+    }
+
+    /** Passes on the index of each of the first count integers that is in this result of {@link #toIntegers}. */
+    public void findMatches(long[] values, int count, IntConsumer output) {
+        if (minima.length == 0) {
+            return;
+        }
+        long least = minima[0];
+        long span = maxima[minima.length - 1] - least;
+        BitSet bits = (minima.length > 1 && Long.compareUnsigned(span, MAX_BITMAP_BITS) < 0) ? getBitmap() : null;
+        for (int index = 0; index < count; index++) {
+            long offset = values[index] - least;
+            if (Long.compareUnsigned(offset, span) <= 0
+                    && (bits != null ? bits.get((int) offset) : contains(values[index]))) {
+                output.accept(index);
+            }
+        }
+    }
+
+    private BitSet getBitmap() {
+        BitSet bits = bitmap;
+        if (bits == null) {
+            bits = new BitSet();
+            for (int range = 0; range < minima.length; range++) {
+                bits.set((int) (minima[range] - minima[0]), (int) (maxima[range] - minima[0]) + 1);
+            }
+            bitmap = bits;
+        }
+        return bits;
+    }
+
+    private boolean contains(long number) {
+        int index = Arrays.binarySearch(minima, number);
+        return index >= 0 || (index < -1 && number <= maxima[-index - 2]);
+    }
+
+    private boolean contains(ColumnVector vector, int row) {
+        Long number = findNumber(vector, row);
+        return number != null
+                ? contains(number)
+                : vector instanceof ColumnVector.Texts strings
+                        && !strings.isNull(row)
+                        && texts.contains(strings.get(row));
+    }
+
+    private static @Nullable Long findNumber(ColumnVector vector, int row) {
+        if (vector instanceof ColumnVector.Longs longs) {
+            return longs.isNull(row) ? null : longs.get(row);
+        }
+        String text = ((ColumnVector.Texts) vector).get(row);
+        return (text != null && INTEGER.matcher(text).matches() && new BigInteger(text).bitLength() < Long.SIZE)
+                ? Long.valueOf(text)
+                : null;
+    }
+}

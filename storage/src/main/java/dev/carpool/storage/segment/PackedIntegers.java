@@ -1,0 +1,244 @@
+package dev.carpool.storage.segment;
+
+import dev.carpool.storage.columnar.PackedColumn;
+import java.io.ByteArrayOutputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/**
+ * Bit-packed integers. Each is first reduced to a code: its offset from the minimum, divided by the common divisor. Each
+ * group of 256 codes has its own width, and holds the offsets from its least code or the differences between its codes.
+ *
+ * <p>The header is followed by a directory, with the base and the descriptor of each group, and then by the groups.
+ */
+final class PackedIntegers implements StoredIntegers {
+    private static final int GROUP_SIZE = 256;
+    private static final int HEADER_BYTES = 3 * Integer.BYTES + 2 * Long.BYTES;
+    private static final int ENTRY_BYTES = Long.BYTES + Integer.BYTES;
+
+    /** One unaligned read of 8 bytes holds a value up to this width, at any bit offset. A wider one takes 64 bits. */
+    private static final int MAX_UNALIGNED_WIDTH = 56;
+
+    // A descriptor has the group's byte offset in its low bits, then its width, then its mode.
+    private static final int WIDTH_SHIFT = 23;
+    private static final int MODE_SHIFT = 30;
+
+    private static final int OFFSETS = 0;
+    private static final int INCREMENTS = 1;
+    private static final int ZIGZAG_DIFFERENCES = 2;
+
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+    final int size;
+
+    /** The offset in the page after the integers. */
+    final int endOffset;
+
+    private final PageReader directory;
+    private final PageReader groups;
+    private final int directoryOffset;
+    private final int groupsOffset;
+    private final boolean hasNulls;
+    private final long minimum;
+    private final long divisor;
+    private final long[] groupValues;
+    private int decodedGroup = -1;
+
+    PackedIntegers(PageReader page, int offset) {
+        directory = page.createSibling();
+        groups = page.createSibling();
+        size = directory.readInt(offset);
+        directoryOffset = offset + HEADER_BYTES;
+        groupsOffset = directoryOffset + ENTRY_BYTES * Math.ceilDiv(size, GROUP_SIZE);
+        endOffset = groupsOffset + directory.readInt(offset + Integer.BYTES);
+        hasNulls = directory.readInt(offset + 2 * Integer.BYTES) != 0;
+        minimum = directory.readLong(offset + 3 * Integer.BYTES);
+        divisor = directory.readLong(offset + 3 * Integer.BYTES + Long.BYTES);
+        groupValues = new long[Math.min(size, GROUP_SIZE)];
+    }
+
+    /** Writes at most a million integers. */
+    static void write(DataOutputStream output, long[] values) throws IOException {
+        long minimum = Long.MAX_VALUE;
+        int nullCodeCount = 0;
+        for (long value : values) {
+            nullCodeCount |= value == PackedColumn.NULL ? 1 : 0;
+            minimum = value == PackedColumn.NULL ? minimum : Math.min(minimum, value);
+        }
+        long divisor = findDivisor(values, minimum);
+        ByteBuffer entries = ByteBuffer.allocate(ENTRY_BYTES * Math.ceilDiv(values.length, GROUP_SIZE));
+        ByteArrayOutputStream packed = new ByteArrayOutputStream();
+        for (int start = 0; start < values.length; start += GROUP_SIZE) {
+            long[] codes = Arrays.copyOfRange(values, start, Math.min(values.length, start + GROUP_SIZE));
+            for (int index = 0; index < codes.length; index++) {
+                long offset = codes[index] - minimum;
+                codes[index] = codes[index] == PackedColumn.NULL
+                        ? 0
+                        : (divisor == 1 ? offset : offset / divisor) + nullCodeCount;
+            }
+            writeGroup(codes, entries, packed);
+        }
+        output.writeInt(values.length);
+        output.writeInt(packed.size());
+        output.writeInt(nullCodeCount);
+        output.writeLong(minimum);
+        output.writeLong(divisor);
+        output.write(entries.array());
+        packed.writeTo(output);
+    }
+
+    @Override
+    public long readValue(int index) {
+        return getGroup(index / GROUP_SIZE)[index % GROUP_SIZE];
+    }
+
+    /** Any start is valid. */
+    @Override
+    public void readRange(int start, int count, long[] output) {
+        for (int index = start; index < start + count; ) {
+            int length = Math.min(start + count - index, GROUP_SIZE - index % GROUP_SIZE);
+            System.arraycopy(getGroup(index / GROUP_SIZE), index % GROUP_SIZE, output, index - start, length);
+            index += length;
+        }
+    }
+
+    long[] readAll() {
+        long[] values = new long[size];
+        readRange(0, size, values);
+        return values;
+    }
+
+    /** It overwrites the codes. */
+    private static void writeGroup(long[] codes, ByteBuffer entries, ByteArrayOutputStream packed) {
+        long least = codes[0];
+        for (long code : codes) {
+            least = Math.min(least, code);
+        }
+        long[] usedBits = {codes[0] - least, 0, 0};
+        for (int index = 1; index < codes.length; index++) {
+            usedBits[OFFSETS] |= codes[index] - least;
+            usedBits[INCREMENTS] |= codes[index] - codes[index - 1];
+            usedBits[ZIGZAG_DIFFERENCES] |= toZigzag(codes[index] - codes[index - 1]);
+        }
+        int mode = OFFSETS;
+        for (int other = INCREMENTS; other <= ZIGZAG_DIFFERENCES; other++) {
+            mode = getWidth(usedBits[other]) < getWidth(usedBits[mode]) ? other : mode;
+        }
+        long base = mode == OFFSETS ? least : codes[0];
+        int width = getWidth(usedBits[mode]);
+        entries.putLong(base).putInt(packed.size() | width << WIDTH_SHIFT | mode << MODE_SHIFT);
+        for (int index = codes.length - 1; index >= 0; index--) {
+            long difference = codes[index] - ((mode == OFFSETS || index == 0) ? base : codes[index - 1]);
+            codes[index] = mode == ZIGZAG_DIFFERENCES ? toZigzag(difference) : difference;
+        }
+        packBits(codes, width, packed);
+    }
+
+    private static void packBits(long[] values, int width, ByteArrayOutputStream packed) {
+        int length = Math.ceilDiv(values.length * width, Byte.SIZE);
+        byte[] bytes = new byte[length + Long.BYTES];
+        for (int index = 0, bit = 0; index < values.length; index++, bit += width) {
+            WORDS.set(bytes, bit >>> 3, (bytes[bit >>> 3] & 0xffL) | values[index] << (bit & 7));
+        }
+        packed.write(bytes, 0, length);
+    }
+
+    private static int getWidth(long usedBits) {
+        int width = Long.SIZE - Long.numberOfLeadingZeros(usedBits);
+        return width > MAX_UNALIGNED_WIDTH ? Long.SIZE : width;
+    }
+
+    private static long toZigzag(long difference) {
+        return (difference << 1) ^ (difference >> 63);
+    }
+
+    private long[] getGroup(int group) {
+        if (group != decodedGroup) {
+            decodeGroup(group, groupValues, Math.min(GROUP_SIZE, size - group * GROUP_SIZE));
+            decodedGroup = group;
+        }
+        return groupValues;
+    }
+
+    private void decodeGroup(int group, long[] values, int count) {
+        long base = directory.readLong(directoryOffset + group * ENTRY_BYTES);
+        int descriptor = directory.readInt(directoryOffset + group * ENTRY_BYTES + Long.BYTES);
+        int width = descriptor >>> WIDTH_SHIFT & ((1 << (MODE_SHIFT - WIDTH_SHIFT)) - 1);
+        int mode = descriptor >>> MODE_SHIFT;
+        boolean isUnscaled = divisor == 1 && !hasNulls;
+        long origin = isUnscaled ? base + minimum : base;
+        if (width == 0) {
+            Arrays.fill(values, 0, count, origin);
+        } else {
+            int index = groups.loadRange(
+                    groupsOffset + (descriptor & ((1 << WIDTH_SHIFT) - 1)), Math.ceilDiv(count * width, Byte.SIZE));
+            unpackBits(groups.getBuffer(), index, width, mode == OFFSETS ? origin : 0, values, count);
+        }
+        if (mode != OFFSETS) {
+            addDifferences(values, count, origin, mode == ZIGZAG_DIFFERENCES ? 1 : 0);
+        }
+        if (!isUnscaled) {
+            scaleCodes(values, count, minimum, divisor, hasNulls);
+        }
+    }
+
+    /** Narrow values share a read, which is the costliest step. */
+    private static void unpackBits(byte[] bytes, int start, int width, long origin, long[] values, int count) {
+        long mask = -1L >>> -width;
+        int index = 0;
+        int bit = start * Byte.SIZE;
+        if (4 * width <= MAX_UNALIGNED_WIDTH || width == Short.SIZE) {
+            for (; index < count - 3; index += 4, bit += 4 * width) {
+                long word = (long) WORDS.get(bytes, bit >>> 3) >>> (bit & 7);
+                values[index] = origin + (word & mask);
+                values[index + 1] = origin + ((word >>>= width) & mask);
+                values[index + 2] = origin + ((word >>>= width) & mask);
+                values[index + 3] = origin + ((word >>> width) & mask);
+            }
+        }
+        for (; index < count; index++, bit += width) {
+            values[index] = origin + ((long) WORDS.get(bytes, bit >>> 3) >>> (bit & 7) & mask);
+        }
+    }
+
+    /** Replaces differences by their running sum. With a signBitCount of 1 they are in the zigzag encoding. */
+    static void addDifferences(long[] values, int count, long origin, int signBitCount) {
+        long code = origin;
+        for (int index = 0; index < count; index++) {
+            code += (values[index] >>> signBitCount) ^ -(values[index] & signBitCount);
+            values[index] = code;
+        }
+    }
+
+    /** Replaces codes by their integers. With hasNulls, the code 0 is NULL and the minimum has the code 1. */
+    static void scaleCodes(long[] codes, int count, long minimum, long divisor, boolean hasNulls) {
+        long origin = hasNulls ? minimum - divisor : minimum;
+        long notNullBit = hasNulls ? 0 : 1;
+        for (int index = 0; index < count; index++) {
+            long bits = codes[index] | notNullBit;
+            long valueMask = (bits | -bits) >> 63;
+            codes[index] = ((origin + codes[index] * divisor) & valueMask) | (PackedColumn.NULL & ~valueMask);
+        }
+    }
+
+    private static long findDivisor(long[] values, long minimum) {
+        long divisor = 0;
+        for (int index = 0; index < values.length && divisor != 1; index++) {
+            long remainder = values[index] == PackedColumn.NULL ? 0 : values[index] - minimum;
+            if (remainder < 0) {
+                return 1;
+            }
+            while (remainder != 0) {
+                long next = divisor % remainder;
+                divisor = remainder;
+                remainder = next;
+            }
+        }
+        return Math.max(divisor, 1);
+    }
+}
