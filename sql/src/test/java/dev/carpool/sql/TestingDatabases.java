@@ -194,7 +194,9 @@ public final class TestingDatabases implements AutoCloseable {
                                                 .map(Column::name)
                                                 .collect(Collectors.joining(", "))));
             }
-            return queryRows(duckDb, referencesSql + residual.finalSql());
+            return runResidual(query, residual.finalSql(), residual.steps()).stream()
+                    .map(List::toString)
+                    .toList();
         } catch (SQLException exception) {
             throw DuckDbErrors.translate(exception);
         }
@@ -271,11 +273,31 @@ public final class TestingDatabases implements AutoCloseable {
             }
             assertThat(query.referenceColumns().keySet())
                     .allMatch(table -> catalog.getTable(table).isReference());
-            return queryValues(
-                    duckDb, toWithSql(query.referenceColumns(), table -> toTableSql(table, 0)) + query.residualSql());
+            return runResidual(query, query.residualSql(), List.of());
         } catch (SQLException exception) {
             throw DuckDbErrors.translate(exception);
         }
+    }
+
+    /** Runs sql in DuckDB and in the interpreter, on the tables of the query's fragments and of steps. */
+    private List<List<String>> runResidual(CompiledQuery query, String sql, List<PartitionedResidual.Step> steps) {
+        Map<String, TestingInterpreter.Table> tables =
+                TestingInterpreter.getReferenceTables(query, catalog, table -> toTableSql(table, 0));
+        List<List<Column>> inputs = Stream.concat(
+                        query.fragments().stream().map(fragment -> AggregateRows.getColumns(fragment.definition())),
+                        steps.stream().map(PartitionedResidual.Step::columns))
+                .toList();
+        for (int index = 0; index < inputs.size(); index++) {
+            String name = CompiledQuery.getFragmentName(index);
+            tables.put(name, new TestingInterpreter.Table(SqlText.quoteIdentifier(name), inputs.get(index)));
+        }
+        return TestingInterpreter.runBoth(duckDb, sql, tables, () -> {
+            try {
+                return queryValues(duckDb, toWithSql(query.referenceColumns(), table -> toTableSql(table, 0)) + sql);
+            } catch (SQLException exception) {
+                throw DuckDbErrors.translate(exception);
+            }
+        });
     }
 
     /** Returns one line per fragment, with the types of literals and the quotes left out. */
@@ -371,11 +393,7 @@ public final class TestingDatabases implements AutoCloseable {
                 ResultSet resultSet = statement.executeQuery(sql)) {
             List<List<String>> rows = new ArrayList<>();
             while (resultSet.next()) {
-                List<String> values = new ArrayList<>();
-                for (int index = 1; index <= resultSet.getMetaData().getColumnCount(); index++) {
-                    values.add(resultSet.getString(index));
-                }
-                rows.add(values);
+                rows.add(TestingInterpreter.readValues(resultSet));
             }
             return rows;
         }

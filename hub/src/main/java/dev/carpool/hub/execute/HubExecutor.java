@@ -76,6 +76,7 @@ public final class HubExecutor implements AutoCloseable {
                 resources.parallel,
                 () -> 2 * resources.workers.getIdleCount() > resources.workers.getWorkerCount(),
                 settings.get(QuerySettings.RESULT_MAX_MIB) << 20,
+                resources.memory,
                 DatabaseMemory.from(settings).createGuard(resources.serial));
         InputLoader loader = new InputLoader(resources.memory, resources.workers);
         QueryExecution.Services services = new QueryExecution.Services(

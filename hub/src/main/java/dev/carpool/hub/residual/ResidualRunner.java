@@ -7,6 +7,7 @@ import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.query.CompiledQuery;
+import dev.carpool.engine.memory.MemoryPool;
 import dev.carpool.hub.link.ReferenceStore.ReferenceSnapshot;
 import dev.carpool.hub.result.EncodedResult;
 import dev.carpool.protocol.RunPartition;
@@ -21,12 +22,14 @@ import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.ColumnVector;
 import dev.carpool.transport.codec.Compression;
+import io.micrometer.core.instrument.Metrics;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -43,6 +46,7 @@ public final class ResidualRunner {
 
     private final Catalog catalog;
 
+    private final ResidualInterpreter interpreter;
     private final BooleanSupplier isIdle;
     private final Database serial;
     private final Database parallel;
@@ -55,7 +59,9 @@ public final class ResidualRunner {
             Database parallel,
             BooleanSupplier isIdle,
             long maxResultSize,
+            MemoryPool memory,
             NativeMemoryGuard memoryGuard) {
+        interpreter = new ResidualInterpreter(catalog, serial, memory);
         this.memoryGuard = memoryGuard;
         this.isIdle = isIdle;
         this.catalog = catalog;
@@ -65,7 +71,7 @@ public final class ResidualRunner {
     }
 
     /**
-     * Runs the residual query of request, and returns its encoded rows. It blocks in DuckDB.
+     * Runs the residual query of request, and returns its encoded rows. It blocks in DuckDB, unless the residual is small and simple.
      *
      * @param chunks for each input of the request, its aggregate rows
      * @param references null if the residual reads no reference table
@@ -77,6 +83,13 @@ public final class ResidualRunner {
             List<List<byte[]>> chunks,
             @Nullable ReferenceSnapshot references,
             CompletableFuture<?> query) {
+        Optional<List<List<@Nullable String>>> rows = interpreter.interpretResidual(request, chunks, references);
+        if (rows.isPresent()) {
+            EncodedResult.Builder builder = new EncodedResult.Builder(maxResultSize);
+            rows.get().forEach(builder::addRow);
+            return builder.build();
+        }
+        Metrics.counter("carpool.hub.duckdb_residuals").increment();
         return memoryGuard.call(() -> {
             EncodedResult.Builder builder = new EncodedResult.Builder(maxResultSize);
             List<SqlType> types = Collections.nCopies(request.columnCount(), SqlType.TEXT);

@@ -35,8 +35,8 @@ class ResidualCacheTest {
 
     private final Database serial = Database.openInMemory();
     private final Database parallel = Database.openInMemory();
-    private final ResidualRunner runner =
-            new ResidualRunner(CATALOG, serial, parallel, () -> false, 1 << 20, NativeMemoryGuard.create(1024));
+    private final ResidualRunner runner = new ResidualRunner(
+            CATALOG, serial, parallel, () -> false, 1 << 20, new MemoryPool(1 << 20), NativeMemoryGuard.create(1024));
     private final ResidualCache cache = new ResidualCache(CATALOG, new MemoryPool(1 << 20));
     private int runCount;
 

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.duckdb.DuckDBColumnType;
 import org.duckdb.DuckDBDataChunkReader;
@@ -45,6 +46,12 @@ public final class PostgresFunctions {
                     .withReturnType(text);
             InterruptibleFunctions.registerFunction(connection, builder, PostgresFunctions::evaluateChunk);
         }
+    }
+
+    /** Returns what {@code pg_call(id, ...)} computes from the other arguments, without a timeout. */
+    public static Function<List<@Nullable String>, @Nullable String> resolveCall(String id) {
+        JavaCall javaCall = JavaCall.parseId(id);
+        return texts -> evaluateCall(javaCall, texts);
     }
 
     private static void evaluateChunk(DuckDBDataChunkReader input, DuckDBWritableVector output) {
@@ -110,6 +117,10 @@ public final class PostgresFunctions {
 
     private static @Nullable String evaluateRow(JavaCall javaCall, List<@Nullable String> texts) {
         EvaluationBudget.restartTimeout();
+        return evaluateCall(javaCall, texts);
+    }
+
+    private static @Nullable String evaluateCall(JavaCall javaCall, List<@Nullable String> texts) {
         Object value = javaCall.evaluate(texts);
         return value == null ? null : Values.formatStored(value, javaCall.resultType());
     }

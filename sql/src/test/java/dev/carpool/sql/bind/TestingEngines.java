@@ -8,6 +8,7 @@ import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.QueryContext;
 import dev.carpool.core.testing.TestingPostgres;
 import dev.carpool.sql.SqlCompiler;
+import dev.carpool.sql.TestingInterpreter;
 import dev.carpool.sql.function.PostgresFunctions;
 import dev.carpool.sql.value.Types;
 import dev.carpool.storage.Database;
@@ -110,7 +111,7 @@ final class TestingEngines implements AutoCloseable {
                 }
                 List<String> lines = new ArrayList<>(List.of(header.toString()));
                 while (rows.next()) {
-                    lines.add(formatRow(rows));
+                    lines.add(formatValues(TestingInterpreter.readValues(rows)));
                 }
                 return new Outcome(lines, "");
             }
@@ -138,20 +139,23 @@ final class TestingEngines implements AutoCloseable {
                     .map(column -> column.name() + " " + Types.getName(column.type()))
                     .toList();
             List<String> lines = new ArrayList<>(List.of(header.toString()));
-            lines.addAll(database.query(
-                    query.residualSql().replace(CompiledQuery.SNAPSHOT_VERSION_TOKEN, "0"), TestingEngines::formatRow));
+            String residualSql = query.residualSql().replace(CompiledQuery.SNAPSHOT_VERSION_TOKEN, "0");
+            database.call(duckDb -> TestingInterpreter.runBoth(
+                            duckDb,
+                            residualSql,
+                            TestingInterpreter.getReferenceTables(query, catalog, SqlText::quoteIdentifier),
+                            () -> database.query(residualSql, TestingInterpreter::readValues)))
+                    .forEach(values -> lines.add(formatValues(values)));
             return new Outcome(lines, "");
         } catch (CarpoolException exception) {
             return new Outcome(List.of(exception.getCode().getSqlState()), exception.getMessage());
         }
     }
 
-    private static String formatRow(ResultSet row) throws SQLException {
-        List<String> values = new ArrayList<>();
-        for (int column = 1; column <= row.getMetaData().getColumnCount(); column++) {
-            values.add(Objects.requireNonNullElse(row.getString(column), "<null>"));
-        }
-        return String.join(" | ", values);
+    private static String formatValues(List<String> values) {
+        return values.stream()
+                .map(value -> Objects.requireNonNullElse(value, "<null>"))
+                .collect(Collectors.joining(" | "));
     }
 
     @Override
