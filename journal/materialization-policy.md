@@ -3,6 +3,38 @@
 This replaces the rules of [rent-or-buy.md](rent-or-buy.md). They fetched ever wider aggregates, each of which sent the
 same facts again, so bytes grew linearly ([workload.md](workload.md)).
 
+## One policy for each shard
+
+The sections after this one describe the policy for each site, which commit ee364944 still has. At 640 sites it had spent 82% of
+the bytes on columns after half an hour, and a quarter of the reads still needed a site. Three causes:
+
+- Each site had the *average* site's savings as its budget. A store of five times the mean needed five times as long, and a
+  chain-wide query needs all stores.
+- Each site chose its own columns and dates, so few dates were complete at all sites.
+- Tiny misses could spend only a tenth of the savings, and most misses are about 100 bytes. A typical store is worth copying
+  because of their number, not their size.
+
+The budget and the evidence are now those of the shard. The price is that the bound against `none` holds for a shard's links
+together. For each link it rested on the same average before.
+
+**Method.** The production planner, store and codecs ran in one process, over one store of 11 million rows of a chain of 600, with the
+`dashboards` workload, a virtual clock, and a product change every 30 s. There were no commits and no key queries. Bytes are encoded
+payloads. Single runs; `none` took 10.9 MB in the first 15 minutes.
+
+| Policy | Last read that needed the site | Aggregates, MB | Columns, MB | Transfers of columns |
+| --- | --- | --- | --- | --- |
+| For each site | After 45 minutes | 3.25 | 21.3 | 68 |
+| For each shard, in tiers | After 18 minutes | 2.76 | 20.6 | 22 |
+
+The bound decides the time. The copy and the misses take 23 MB, so `none` must have reached 11.5 MB, which the burst at 15 minutes does.
+
+| Rejected on paper | Why |
+| --- | --- |
+| A budget for each link, with savings attributed by row count | Aggregates grow far more slowly than rows, so the bound would be nominal, and sites would still diverge while it binds. |
+| Credit for each column and range | It copied the cheap ranges of unrelated queries, which nothing read again. One break-even for the whole shard is the latest that keeps the bound. |
+| Overlap measured in bytes | After the cold burst, sharing had saved only a fifth of the bytes, but 55% of the reads. |
+| Base aggregates as a separate kind of transfer | The multiset codec already sends a subset of columns as counts by key, and encodes further columns given it. |
+
 ## Where the policy lives
 
 | Option | Why or why not |

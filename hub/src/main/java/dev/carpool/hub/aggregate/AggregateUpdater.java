@@ -178,8 +178,8 @@ final class AggregateUpdater {
                 context.getQueryIds(site.siteId),
                 miss::shouldDownload));
         long byteCount = ChunkCodec.getByteCount(transfer.chunks());
-        context.recordTransfer(site.siteId, byteCount, diff == null);
-        miss.recordTransfer(byteCount);
+        context.recordAggregateRows(site.siteId, byteCount, diff == null);
+        miss.recordTransfer(byteCount, diff != null);
         site.observeIncarnation(transfer.incarnation());
         if (transfer.incarnation() != state.incarnation()) {
             return Optional.empty();

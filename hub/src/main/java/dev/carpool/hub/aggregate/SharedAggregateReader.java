@@ -206,7 +206,7 @@ final class SharedAggregateReader implements ShardReader.SharedAggregateLease {
                 ? "site"
                 : aggregateRows.isEmpty() ? "columns" : "aggregate";
         Metrics.counter("carpool.store.reads", "source", source).increment(fragment.queryCount());
-        recordSavings(fragment, ChunkCodec.getByteCount(chunks));
+        recordSavings(fragment, ChunkCodec.getByteCount(chunks), !rows.isEmpty());
         Freshness freshness = Stream.concat(
                         inputs.stream().map(SiteInput::freshness),
                         Stream.ofNullable(references).map(ReferenceSnapshot::getFreshness))
@@ -260,12 +260,13 @@ final class SharedAggregateReader implements ShardReader.SharedAggregateLease {
     }
 
     /** No site's part of a fragment is larger than the whole, which bounds the error of the planner's estimate. */
-    private void recordSavings(FragmentPlan fragment, long resultBytes) {
+    private void recordSavings(FragmentPlan fragment, long resultBytes, boolean readsColumns) {
         long siteBytes = Math.min(fragment.unsharedBytesPerSite(), resultBytes + Materializer.REQUEST_BYTES);
-        fragment.slice().sites().stream()
-                .forEach(siteId -> sites.getSite(siteId)
-                        .store()
-                        .policy
-                        .recordSavings(context.computeSavings(siteId, siteBytes, fragment.queryCount())));
+        IntRanges siteIds = fragment.slice().sites();
+        sites.getPolicies()
+                .recordReads(
+                        siteIds,
+                        fragment.queryCount(),
+                        context.computeSavings(siteBytes, siteIds.getSize() * fragment.queryCount(), readsColumns));
     }
 }

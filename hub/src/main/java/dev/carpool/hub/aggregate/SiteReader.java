@@ -23,12 +23,12 @@ import dev.carpool.hub.link.ReferenceStore.ReferenceSnapshot;
 import dev.carpool.hub.link.SiteGateway;
 import dev.carpool.hub.store.BlockingTasks;
 import dev.carpool.hub.store.Materializer;
-import dev.carpool.hub.store.Materializer.ColumnRange;
 import dev.carpool.hub.store.ReadContext;
 import dev.carpool.hub.store.RetainedSite;
 import dev.carpool.hub.store.SiteState;
 import dev.carpool.hub.store.SiteStore;
 import dev.carpool.hub.store.StoreClock;
+import dev.carpool.hub.store.policy.ColumnRange;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -297,12 +297,6 @@ final class SiteReader {
                                 .map(entry -> new ColumnRange(
                                         entry.getKey().table(), entry.getKey().columns(), entry.getValue()))
                                 .toList(),
-                        sharedAggregate.sharedAggregate().estimatedBytes()
-                                / sharedAggregate
-                                        .sharedAggregate()
-                                        .slice()
-                                        .sites()
-                                        .getSize(),
                         context);
     }
 

@@ -260,14 +260,14 @@ final class ColumnFetcher {
         long byteCount = ChunkCodec.getByteCount(transfer.chunks());
         long estimatedBytes =
                 ranges.stream().mapToLong(RequestedDates::estimatedBytes).sum();
-        context.recordTransfer(site.siteId, byteCount, true);
-        site.policy.recordMaterialization(estimatedBytes, byteCount);
+        context.recordTransfer(site.siteId, byteCount);
+        site.updateAccount(account -> account.addCopy(request.table(), byteCount + Materializer.REQUEST_BYTES));
         estimator.recordTransfer(request.table(), estimatedBytes, byteCount);
         Metrics.counter("carpool.store.updates", "route", "Columns").increment();
         site.observeIncarnation(transfer.incarnation());
         if (transfer.incarnation() == state.incarnation()) {
             LOG.info(
-                    "Materialized columns: site_id={}, table={}, columns={}, dates={}, row_count={}, bytes={}, estimated_bytes={}, query_count={}, budget_bytes={}",
+                    "Materialized columns: site_id={}, table={}, columns={}, dates={}, row_count={}, bytes={}, estimated_bytes={}, query_count={}",
                     site.siteId,
                     request.table(),
                     request.addedColumns(),
@@ -275,8 +275,7 @@ final class ColumnFetcher {
                     addSegments(state, request, ranges, transfer),
                     byteCount,
                     estimatedBytes,
-                    context.getQueryIds(site.siteId).size(),
-                    Math.round(site.policy.getHistory().budgetBytes()));
+                    context.getQueryIds(site.siteId).size());
         }
         return byteCount;
     }

@@ -4,9 +4,14 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.Catalog;
+import dev.carpool.engine.table.DateHistogram;
 import dev.carpool.hub.store.StoreSettings.Materialization;
 import dev.carpool.hub.store.policy.ColumnPartition;
+import dev.carpool.hub.store.policy.ColumnRange;
+import dev.carpool.hub.store.policy.LinkAccount;
 import dev.carpool.hub.store.policy.MaterializationPolicy;
+import dev.carpool.hub.store.policy.MissHistory;
+import dev.carpool.hub.store.policy.PolicySite;
 import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,45 +20,46 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Predicate;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Reports one site's misses to its {@link MaterializationPolicy}, and transfers the columns that it selects. */
-public final class Materializer {
+/** Reports one site's misses to its shard's {@link MaterializationPolicy}, and transfers the columns that it selects. */
+public final class Materializer implements PolicySite {
     /** The request and the framing of one transfer. */
     public static final int REQUEST_BYTES = 40;
 
     private static final Logger LOG = LoggerFactory.getLogger(Materializer.class);
 
-    /** Below this estimate a site computes the aggregate, which costs it little, and the decision uses the real size. */
-    private static final long MIN_ESTIMATED_BYTES = 32 << 10;
-
     /** After a failed transfer of columns, aggregates serve the site for this long. */
     private static final Duration FAILURE_BACKOFF = Duration.ofSeconds(30);
+
+    /** The other sites of a shard wait this long for a site's selected columns, so that all hold the same. */
+    private static final Duration MAX_SELECTION_WAIT = Duration.ofMinutes(3);
 
     private final Catalog catalog;
     private final StoreSettings settings;
     private final StoreClock clock;
     private final ColumnEstimator estimator;
     private final DiskBudget diskBudget;
+    private final ShardPolicies policies;
     private final SiteStore site;
     private final ColumnFetcher fetcher;
-    private final Queue<Runnable> pendingMisses = new ConcurrentLinkedQueue<>();
-    private final AtomicBoolean hasNewMiss = new AtomicBoolean();
+    private final AtomicBoolean hasActivity = new AtomicBoolean();
+    private final Queue<ColumnPartition> pendingPartitions = new ConcurrentLinkedQueue<>();
+    private volatile Map<String, TableSizes> sizesByTable = Map.of();
+    private volatile long selectedNanos;
     private volatile OptionalLong failureNanos = OptionalLong.empty();
     private volatile boolean isReadByOtherHub;
     private volatile CompletableFuture<Boolean> backgroundAbandoned = new CompletableFuture<>();
-
-    /** Columns of a table on some dates. */
-    public record ColumnRange(String table, Set<String> columnNames, IntRanges dates) {}
 
     Materializer(
             Catalog catalog,
@@ -62,42 +68,37 @@ public final class Materializer {
             ColumnEstimator estimator,
             ColumnFetcher fetcher,
             DiskBudget diskBudget,
+            ShardPolicies policies,
             SiteStore site) {
         this.catalog = catalog;
         this.settings = settings;
         this.clock = clock;
         this.estimator = estimator;
         this.diskBudget = diskBudget;
+        this.policies = policies;
         this.site = site;
         this.fetcher = fetcher;
     }
 
     /** Describes an aggregate transfer that the given columns would avoid. */
-    public Miss createMiss(Collection<ColumnRange> columns, long estimatedBytes, ReadContext context) {
-        return new Miss(
-                settings.materialization() == Materialization.NEVER ? List.of() : columns, estimatedBytes, context);
+    public Miss createMiss(Collection<ColumnRange> columns, ReadContext context) {
+        return new Miss(settings.materialization() == Materialization.NEVER ? List.of() : columns, context);
     }
 
     /** One aggregate transfer. Its methods may wait for the site. */
     public final class Miss {
         private final Collection<ColumnRange> columns;
-        private final long estimatedBytes;
         private final ReadContext context;
-        private final AtomicBoolean isRecorded = new AtomicBoolean();
 
-        private Miss(Collection<ColumnRange> columns, long estimatedBytes, ReadContext context) {
+        private Miss(Collection<ColumnRange> columns, ReadContext context) {
             this.columns = columns;
-            this.estimatedBytes = estimatedBytes;
             this.context = context;
         }
 
-        /** Transfers the columns if the estimate is reason enough, and returns whether it did. */
+        /** Transfers the columns if every miss is to be replaced, and returns whether it did. */
         public boolean materializeBeforeScan(CompletableFuture<?> abandoned) {
-            boolean isAlways = settings.materialization() == Materialization.ALWAYS;
-            boolean isReplaced = (isAlways || estimatedBytes >= MIN_ESTIMATED_BYTES)
-                    && decide(
-                            isAlways ? Long.MAX_VALUE : 0,
-                            partitions -> isAlways || site.policy.replaceEstimatedMiss(partitions, estimatedBytes));
+            boolean isReplaced =
+                    settings.materialization() == Materialization.ALWAYS && decide(Long.MAX_VALUE, _ -> true);
             if (isReplaced) {
                 materializeColumns(abandoned);
             }
@@ -106,19 +107,16 @@ public final class Materializer {
 
         /** Returns false if the columns are to replace an aggregate of the size that the site has announced. */
         public boolean shouldDownload(long byteCount) {
-            return !decide(
-                    byteCount,
-                    partitions -> !isRecorded.getAndSet(true)
-                            && site.policy.replaceOrRecordMiss(partitions, byteCount, context.version()));
+            return !decide(byteCount, columnBytes -> policies.shouldReplace(site.siteId, byteCount, columnBytes));
         }
 
-        /** Records the finished transfer, without delaying its readers. */
-        public void recordTransfer(long byteCount) {
-            if (!columns.isEmpty() && !isRecorded.getAndSet(true)) {
-                pendingMisses.add(() -> site.policy.recordMiss(
-                        findMissingPartitions(columns), byteCount + REQUEST_BYTES, context.version()));
+        /** Records the finished transfer. */
+        public void recordTransfer(long byteCount, boolean isDiff) {
+            if (!columns.isEmpty()) {
+                site.updateAccount(account -> account.addMiss(byteCount + REQUEST_BYTES, isDiff, context.version()));
+                site.misses.recordMiss(columns, byteCount + REQUEST_BYTES);
+                hasActivity.set(true);
             }
-            hasNewMiss.set(true);
         }
 
         /** Blocks until the columns are readable, are cancelled, or have failed in a way that an aggregate may not. */
@@ -128,20 +126,98 @@ public final class Materializer {
 
         /**
          * A busy site gives a background transfer a tenth of its time. So a query waits for one only if its aggregate
-         * is known to be larger than the columns; {@code knownBytes} is 0 for an estimate.
+         * is larger than the columns, whose size shouldReplace tests.
          */
-        private boolean decide(long knownBytes, Predicate<List<ColumnPartition>> shouldReplace) {
+        private boolean decide(long aggregateBytes, LongPredicate shouldReplace) {
             if (columns.isEmpty() || isSuspended()) {
                 return false;
             }
             List<ColumnPartition> partitions = new ArrayList<>();
             runWithBackoff(() -> partitions.addAll(findMissingPartitions(columns)));
+            long columnBytes = ColumnPartition.sumBytes(partitions);
             return !partitions.isEmpty()
-                    && diskBudget.hasSpaceForColumns(ColumnPartition.sumBytes(partitions))
-                    && (knownBytes >= ColumnPartition.sumBytes(partitions)
-                            || !fetcher.overlapsBackgroundTransfer(partitions))
-                    && shouldReplace.test(partitions);
+                    && diskBudget.hasSpaceForColumns(columnBytes)
+                    && (aggregateBytes >= columnBytes || !fetcher.overlapsBackgroundTransfer(partitions))
+                    && shouldReplace.test(columnBytes);
         }
+    }
+
+    @Override
+    public LinkAccount getAccount() {
+        return site.getAccount();
+    }
+
+    @Override
+    public MissHistory getMisses() {
+        return site.misses;
+    }
+
+    @Override
+    public long getPendingBytes() {
+        return ColumnPartition.sumBytes(pendingPartitions);
+    }
+
+    @Override
+    public DateHistogram getHistogram(String table) {
+        return getSizes(table).getHistogram();
+    }
+
+    @Override
+    public IntRanges getHeldDates(String table, Set<String> columnNames) {
+        return site.getState().getTable(table).getHeldDates(columnNames);
+    }
+
+    @Override
+    public double estimateRowBits(String table, Set<String> columnNames) {
+        return getSizes(table).estimateRowBits(columnNames);
+    }
+
+    @Override
+    public List<List<ColumnPartition>> findMissingPartitions(
+            String table, Set<String> columnNames, List<IntRanges> ranges) {
+        return getSizes(table).findMissingPartitions(site.getState().getTable(table), columnNames, ranges);
+    }
+
+    @Override
+    public void schedulePartitions(List<ColumnPartition> partitions) {
+        selectedNanos = clock.getNanos();
+        pendingPartitions.addAll(partitions);
+    }
+
+    /**
+     * Prepares the estimates of the missed tables, and returns those tables. It returns none if the site cannot start a
+     * transfer of columns now.
+     */
+    Set<String> prepareEstimates() {
+        SiteState state = site.getState();
+        if (isSuspended() || isReadByOtherHub || state.headVersion() == 0 || !pendingPartitions.isEmpty()) {
+            return Set.of();
+        }
+        site.misses.retainColumns(catalog::isCurrent);
+        site.misses.removeRanges(
+                range -> getHeldDates(range.table(), range.columnNames()).containsAll(range.dates()));
+        Map<String, TableSizes> sizes = new HashMap<>();
+        runWithBackoff(() -> site.misses
+                .getOpenRanges()
+                .forEach(range -> sizes.put(
+                        range.table(), estimator.getSizes(site.siteId, state, range.table(), range.columnNames()))));
+        sizesByTable = sizes;
+        return sizes.keySet();
+    }
+
+    void addReads(long count, long savedBytes) {
+        site.updateAccount(account -> account.addReads(count, savedBytes));
+        hasActivity.set(true);
+    }
+
+    /** Returns whether there was a read or a miss since the last call. */
+    boolean pollActivity() {
+        return hasActivity.getAndSet(false);
+    }
+
+    /** Returns whether the shard's next selection should wait for this site's transfers. */
+    boolean delaysSelection() {
+        return !pendingPartitions.isEmpty() && !clock.hasElapsed(selectedNanos, MAX_SELECTION_WAIT);
     }
 
     /** Every heartbeat calls it, so the next call cancels a transfer that starts during this one. */
@@ -152,48 +228,36 @@ public final class Materializer {
         }
     }
 
-    /** Passes the recent misses to the policy, and blocks while it transfers the columns that have become due. */
+    /** Blocks while it transfers the selected columns. The policy selects again those that do not arrive. */
     void materializeDueColumns() {
-        if (!hasNewMiss.getAndSet(false)) {
+        policies.selectColumnsIfDue(site.siteId);
+        List<ColumnPartition> partitions = List.copyOf(pendingPartitions);
+        if (partitions.isEmpty()) {
             return;
         }
-        for (Runnable miss = pendingMisses.poll(); miss != null; miss = pendingMisses.poll()) {
-            runWithBackoff(miss);
-        }
-        SiteState state = site.getState();
-        if (isSuspended() || isReadByOtherHub || state.headVersion() == 0) {
-            return;
-        }
-        List<ColumnPartition> duePartitions = new ArrayList<>();
-        List<ColumnPartition> missedPartitions =
-                site.policy.retainPartitions(partition -> catalog.isCurrent(partition.table(), partition.column())
-                        && !state.getTable(partition.table())
-                                .getHeldDates(Set.of(partition.column()))
-                                .containsAll(partition.dates()));
-        runWithBackoff(() -> {
-            duePartitions.addAll(site.policy.selectDuePartitions(estimateTogether(state, missedPartitions)));
-            List<ColumnPartition> partitions = estimateTogether(state, duePartitions);
-            if (diskBudget.hasSpaceForColumns(ColumnPartition.sumBytes(partitions))) {
-                backgroundAbandoned = new CompletableFuture<>();
-                fetcher.fetchPartitions(
-                        partitions, new ReadContext(state.headVersion(), List.of()), backgroundAbandoned);
-            } else {
-                site.policy.forgetPartitions(duePartitions);
+        try {
+            backgroundAbandoned = new CompletableFuture<>();
+            long version = site.getState().headVersion();
+            if (!isReadByOtherHub && version != 0) {
+                runWithBackoff(() ->
+                        fetcher.fetchPartitions(partitions, new ReadContext(version, List.of()), backgroundAbandoned));
             }
-        });
-        if (isSuspended()) {
-            site.policy.forgetPartitions(duePartitions);
+        } finally {
+            partitions.forEach(_ -> pendingPartitions.remove());
         }
     }
 
+    private TableSizes getSizes(String table) {
+        return Objects.requireNonNull(sizesByTable.get(table), table);
+    }
+
+    /** Columns that different fragments miss cost more together than apart, since their rows must be paired. */
     private List<ColumnPartition> findMissingPartitions(Collection<ColumnRange> columns) {
         SiteState state = site.getState();
         List<ColumnPartition> partitions = estimatePartitions(state, columns.stream());
-        return columns.size() == 1 ? partitions : estimateTogether(state, partitions);
-    }
-
-    /** Columns that were missed by different queries cost more together than apart, since their rows must be paired. */
-    private List<ColumnPartition> estimateTogether(SiteState state, List<ColumnPartition> partitions) {
+        if (columns.size() == 1) {
+            return partitions;
+        }
         Map<Map.Entry<String, IntRanges>, Set<String>> namesByRange = new HashMap<>();
         for (ColumnPartition partition : partitions) {
             Set<String> names =
@@ -215,8 +279,9 @@ public final class Materializer {
         return state.headVersion() == 0
                 ? List.of()
                 : columns.flatMap(range -> estimator
+                                .getSizes(site.siteId, state, range.table(), range.columnNames())
                                 .findMissingPartitions(
-                                        site.siteId, state, range.table(), range.columnNames(), range.dates())
+                                        state.getTable(range.table()), range.columnNames(), range.dates())
                                 .stream())
                         .distinct()
                         .toList();

@@ -6,8 +6,10 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.engine.compute.WorkerPool;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 
@@ -17,22 +19,23 @@ public final class ReadContext {
     private final IntFunction<List<Long>> queryIdsBySite;
     private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
 
+    /** One query's share of the transferred bytes. */
     @GuardedBy("this")
-    private final Map<Integer, SiteBytes> bytesBySite = new HashMap<>();
+    private final Map<Integer, Long> chargedBytesBySite = new HashMap<>();
 
     @GuardedBy("this")
     private long transferredBytes;
 
-    private static final class SiteBytes {
-        /** The size of the aggregate rows that were fetched whole. */
-        private long fetchedBytes;
+    /** The sites whose aggregate rows were fetched whole, and the size of those. */
+    @GuardedBy("this")
+    private final Set<Integer> fetchedSites = new HashSet<>();
 
-        /** The transferred bytes that no read's savings have been reduced by yet. */
-        private long undeductedBytes;
+    @GuardedBy("this")
+    private long fetchedBytes;
 
-        /** One query's share of the transferred bytes. */
-        private long chargedBytes;
-    }
+    /** The bytes of aggregate rows that no read's savings have been reduced by yet. */
+    @GuardedBy("this")
+    private long undeductedBytes;
 
     public ReadContext(long version, List<Long> queryIds) {
         this(version, _ -> queryIds);
@@ -80,35 +83,41 @@ public final class ReadContext {
     }
 
     public synchronized long getChargedBytes(IntRanges sites) {
-        return bytesBySite.entrySet().stream()
+        return chargedBytesBySite.entrySet().stream()
                 .filter(entry -> sites.contains(entry.getKey()))
-                .mapToLong(entry -> entry.getValue().chargedBytes)
+                .mapToLong(Map.Entry::getValue)
                 .sum();
     }
 
-    /** Records a transfer of all of a read's aggregate rows or columns, or else of a diff. */
-    public synchronized void recordTransfer(int siteId, long byteCount, boolean isWhole) {
+    /** Records a transfer of all of a read's aggregate rows, or else of a diff. */
+    public synchronized void recordAggregateRows(int siteId, long byteCount, boolean isWhole) {
+        recordTransfer(siteId, byteCount);
+        undeductedBytes += byteCount + Materializer.REQUEST_BYTES;
+        if (isWhole) {
+            fetchedSites.add(siteId);
+            fetchedBytes += byteCount + Materializer.REQUEST_BYTES;
+        }
+    }
+
+    synchronized void recordTransfer(int siteId, long byteCount) {
         transferredBytes += byteCount;
-        SiteBytes bytes = bytesBySite.computeIfAbsent(siteId, _ -> new SiteBytes());
-        bytes.chargedBytes +=
-                Math.ceilDiv(byteCount, Math.max(1, getQueryIds(siteId).size()));
-        bytes.undeductedBytes += byteCount + Materializer.REQUEST_BYTES;
-        bytes.fetchedBytes += isWhole ? byteCount + Materializer.REQUEST_BYTES : 0;
+        chargedBytesBySite.merge(
+                siteId, Math.ceilDiv(byteCount, Math.max(1, getQueryIds(siteId).size())), Long::sum);
     }
 
     /**
-     * Returns the bytes that a fragment has saved at a site. Its own transfer is at most as large as its cover, so a
-     * fragment that shared nothing has saved nothing, however wrong the estimate is.
+     * Returns the bytes that some reads of a fragment have saved, where each is one query at one site. A fragment's own
+     * transfer is at most as large as its cover, so one that shared nothing has saved nothing, however wrong the estimate
+     * is.
+     *
+     * @param readsColumns whether columns supplied some dates, which the cover's transfer then lacks
      */
-    public synchronized long computeSavings(int siteId, long estimatedBytes, int queryCount) {
-        SiteBytes bytes = bytesBySite.get(siteId);
-        if (bytes == null) {
-            return estimatedBytes * queryCount;
-        }
-        long unsharedBytes =
-                (bytes.fetchedBytes > 0 ? Math.min(estimatedBytes, bytes.fetchedBytes) : estimatedBytes) * queryCount;
-        long deductedBytes = Math.min(unsharedBytes, bytes.undeductedBytes);
-        bytes.undeductedBytes -= deductedBytes;
+    public synchronized long computeSavings(long estimatedBytes, long readCount, boolean readsColumns) {
+        long unsharedBytes = fetchedSites.isEmpty() || readsColumns
+                ? estimatedBytes * readCount
+                : Math.min(estimatedBytes * readCount, fetchedBytes * readCount / fetchedSites.size());
+        long deductedBytes = Math.min(unsharedBytes, undeductedBytes);
+        undeductedBytes -= deductedBytes;
         return unsharedBytes - deductedBytes;
     }
 }

@@ -112,7 +112,7 @@ final class SiteFiles {
         long nowNanos = clock.getNanos();
         long downtimeNanos = Math.max(MIN_DOWNTIME.toNanos(), manifest.computeAgeNanos(clock));
         site.importState(manifest.createState(content.segments(), nowNanos, downtimeNanos, true), _ -> true);
-        site.policy.restoreHistory(manifest.policy());
+        site.updateAccount(_ -> manifest.account());
         manifest.importAggregates(content.segments(), site.getState(), clock.getNanos());
         site.getState()
                 .aggregates()

@@ -148,7 +148,7 @@ public final class SiteMaintenance {
         }
         boolean isTrimDue = clock.hasElapsed(trimmedNanos, TRIM_INTERVAL);
         if (isTrimDue) {
-            site.policy.advanceTime(Duration.ofNanos(clock.getNanos() - trimmedNanos));
+            site.misses.advanceTime(Duration.ofNanos(clock.getNanos() - trimmedNanos));
             trimmedNanos = clock.getNanos();
             removeObsoleteAggregates(site.getState());
         }

@@ -1,5 +1,6 @@
 package dev.carpool.hub.store;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.MergeIntervals;
 import dev.carpool.core.MonotonicClock;
@@ -12,7 +13,7 @@ import dev.carpool.hub.aggregate.MaterializedAggregate;
 import dev.carpool.hub.aggregate.SiteAggregates;
 import dev.carpool.hub.link.Freshness;
 import dev.carpool.hub.store.SiteState.SiteConfirmation;
-import dev.carpool.hub.store.policy.MaterializationPolicy;
+import dev.carpool.hub.store.policy.LinkAccount;
 import dev.carpool.storage.segment.Segment;
 import java.util.HashMap;
 import java.util.List;
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  * @param bootId that of the writer's machine; null in earlier releases
  * @param aggregates the segment ids of each revision, in the order of {@link AggregateRevision#streamSegments}
  */
+@JsonIgnoreProperties("policy")
 record SiteManifest(
         int formatVersion,
         int siteId,
@@ -48,9 +50,9 @@ record SiteManifest(
         Map<String, TableEntry> tables,
         ChangedDates changedDates,
         List<List<Long>> aggregates,
-        MaterializationPolicy.History policy) {
-    /** The earlier versions have no merges. */
-    static final int FORMAT_VERSION = 4;
+        LinkAccount account) {
+    /** Version 4 has a policy in place of the account, and the earlier ones also have no merges. */
+    static final int FORMAT_VERSION = 5;
 
     /** The releases that wrote earlier versions could derive wrong data. */
     static final int FIRST_FORMAT_VERSION = 3;
@@ -70,6 +72,7 @@ record SiteManifest(
 
     SiteManifest {
         merges = Objects.requireNonNullElse(merges, MergeIntervals.EMPTY);
+        account = Objects.requireNonNullElse(account, LinkAccount.EMPTY);
     }
 
     static SiteManifest describeState(
@@ -97,7 +100,7 @@ record SiteManifest(
                         .map(revision ->
                                 revision.streamSegments().map(Segment::getId).toList())
                         .toList(),
-                site.policy.getHistory());
+                site.getAccount());
     }
 
     /** Returns the ids of the logs' chunks, which are replaced soonest, and then those of the column segments. */

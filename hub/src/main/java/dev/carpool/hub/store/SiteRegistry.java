@@ -23,12 +23,14 @@ public final class SiteRegistry {
     private final Path directory;
     private final DiskBudget diskBudget;
     private final ColumnEstimator estimator;
+    private final ShardPolicies policies;
     private final Map<Integer, RetainedSite> sites = new ConcurrentHashMap<>();
 
     SiteRegistry(StoreServices services, Path directory, DiskBudget diskBudget) {
         this.services = services;
         this.directory = directory;
         this.diskBudget = diskBudget;
+        this.policies = new ShardPolicies(services.settings(), services.clock(), diskBudget);
         this.estimator = new ColumnEstimator(
                 services.catalog(),
                 services.settings(),
@@ -51,6 +53,10 @@ public final class SiteRegistry {
     public RetainedSite getSite(int siteId) {
         RetainedSite site = sites.get(siteId);
         return site != null ? site : sites.computeIfAbsent(siteId, this::createSite);
+    }
+
+    public ShardPolicies getPolicies() {
+        return policies;
     }
 
     Collection<RetainedSite> getSites() {
@@ -113,16 +119,19 @@ public final class SiteRegistry {
                 services.clock(),
                 estimator,
                 store);
+        Materializer materializer = new Materializer(
+                services.catalog(),
+                services.settings(),
+                services.clock(),
+                estimator,
+                fetcher,
+                diskBudget,
+                policies,
+                store);
+        policies.addSite(siteId, materializer);
         return new RetainedSite(
                 store,
-                new Materializer(
-                        services.catalog(),
-                        services.settings(),
-                        services.clock(),
-                        estimator,
-                        fetcher,
-                        diskBudget,
-                        store),
+                materializer,
                 new SiteMaintenance(
                         services.catalog(),
                         services.settings(),

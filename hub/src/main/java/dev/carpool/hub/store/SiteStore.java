@@ -13,7 +13,8 @@ import dev.carpool.hub.link.Freshness;
 import dev.carpool.hub.link.SiteGateway;
 import dev.carpool.hub.link.SiteGateway.SiteAdvance;
 import dev.carpool.hub.link.SiteGateway.TableChanges;
-import dev.carpool.hub.store.policy.MaterializationPolicy;
+import dev.carpool.hub.store.policy.LinkAccount;
+import dev.carpool.hub.store.policy.MissHistory;
 import dev.carpool.storage.EvaluationErrors;
 import dev.carpool.storage.segment.Segment;
 import dev.carpool.transport.codec.ChunkCodec;
@@ -22,12 +23,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -55,7 +58,7 @@ public final class SiteStore {
     private static final Duration READ_VERSION_TIMEOUT = Duration.ofSeconds(30);
 
     public final int siteId;
-    public final MaterializationPolicy policy = new MaterializationPolicy();
+    final MissHistory misses = new MissHistory();
 
     private final Catalog catalog;
     private final StoreSettings settings;
@@ -66,6 +69,7 @@ public final class SiteStore {
     private final LogSubscriptions subscriptions;
     private final Map<Long, CompletableFuture<SiteState>> confirmationRequests = new ConcurrentHashMap<>();
     private final AtomicLong updateCount = new AtomicLong();
+    private final AtomicReference<LinkAccount> account = new AtomicReference<>(LinkAccount.EMPTY);
     private volatile SiteState state = SiteState.createEmpty(Long.MIN_VALUE);
     private volatile VersionRead oldestRead = new VersionRead(Long.MAX_VALUE, 0);
     private volatile boolean isFollowingSite;
@@ -94,6 +98,14 @@ public final class SiteStore {
 
     public LogSubscriptions getSubscriptions() {
         return subscriptions;
+    }
+
+    LinkAccount getAccount() {
+        return Objects.requireNonNull(account.get());
+    }
+
+    void updateAccount(UnaryOperator<LinkAccount> function) {
+        account.updateAndGet(function);
     }
 
     /** Returns a number that changes with the state and with its aggregates. */

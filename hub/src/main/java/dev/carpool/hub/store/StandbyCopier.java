@@ -105,7 +105,7 @@ final class StandbyCopier {
             SiteState copied = manifest.createState(segments, requestedAtNanos, 0, false);
             SiteManifest copiedManifest = SiteManifest.describeState(site.store(), copied, List.of(), clock);
             site.store().importState(copied, copiedManifest::isPreferredTo);
-            site.store().policy.restoreHistory(manifest.policy());
+            site.store().updateAccount(_ -> manifest.account());
         }
         Set<List<Long>> listed = listedAggregates.getOrDefault(manifest.siteId(), Set.of());
         List<Long> ids = manifest.aggregates().stream()

@@ -25,6 +25,7 @@ import dev.carpool.hub.link.SitesUnavailableException;
 import dev.carpool.hub.store.StoreSettings.Materialization;
 import dev.carpool.hub.store.TestingGateway.Fetch;
 import dev.carpool.hub.store.policy.ColumnPartition;
+import dev.carpool.hub.store.policy.ColumnRange;
 import dev.carpool.storage.segment.ColumnBatches;
 import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.ColumnBatch;
@@ -205,7 +206,7 @@ class HubStoreTest {
         startHub(TestingHub.ADAPTIVE);
         hub.verifyRead(new Slice(TestingDefinitions.TOTAL, SITES, IntRanges.ALL), 1);
         RetainedSite site = hub.store.getSites().getSite(1);
-        createMiss().recordTransfer(1_000_000);
+        selectColumns();
         hub.store.setBurstRunning(true);
         hub.store.materializeDueColumns(site);
         assertThat(hub.gateway.columnRequests).isEmpty();
@@ -221,14 +222,13 @@ class HubStoreTest {
     void queryWaitsForABackgroundTransferOnlyIfItsAggregateIsLarger() throws InterruptedException {
         startHub(TestingHub.ADAPTIVE);
         hub.verifyRead(new Slice(TestingDefinitions.TOTAL, SITES, IntRanges.ALL), 1);
-        createMiss().recordTransfer(1_000_000);
+        selectColumns();
         hub.gateway.columnGate = new CompletableFuture<>();
         Thread background =
                 Thread.startVirtualThread(hub.store.getSites().getSite(1).materializer()::materializeDueColumns);
         var _ = hub.gateway.firstColumnTransfer.join();
 
-        assertThat(createMiss().materializeBeforeScan(new CompletableFuture<>()))
-                .isFalse();
+        assertThat(createMiss().shouldDownload(40)).isTrue();
         assertThat(createMiss().shouldDownload(1_000_000)).isFalse();
         hub.gateway.columnGate.complete(true);
         background.join();
@@ -241,7 +241,7 @@ class HubStoreTest {
         hub.verifyRead(new Slice(TestingDefinitions.TOTAL, SITES, IntRanges.ALL), 1);
         Materializer materializer = hub.store.getSites().getSite(1).materializer();
         Runnable copyColumns = () -> {
-            createMiss().recordTransfer(1_000_000);
+            selectColumns();
             materializer.materializeDueColumns();
         };
         hub.gateway.columnGate = new CompletableFuture<>();
@@ -306,14 +306,35 @@ class HubStoreTest {
         assertThat(hub.gateway.columnRequests).hasSize(3);
     }
 
+    @Test
+    void copiesTheSameColumnsFromTheSitesOfOneShardOnly() {
+        startHub(TestingHub.ADAPTIVE);
+        hub.store.getSites().getPolicies().setShards(List.of(IntRanges.of(1, 2), IntRanges.of(3)));
+        hub.verifyRead(new Slice(TestingDefinitions.TOTAL, SITES, IntRanges.ALL), 1);
+        hub.store.getSites().getPolicies().recordReads(IntRanges.of(1), 1, 1_000_000);
+        createMiss().recordTransfer(100_000, false);
+
+        hub.copyDueColumns();
+
+        assertThat(hub.store.getHeldColumns()).singleElement().satisfies(held -> {
+            assertThat(held.sites()).isEqualTo(IntRanges.of(1, 2));
+            assertThat(held.columns()).contains("day", "amount");
+        });
+    }
+
+    private void selectColumns() {
+        hub.store.getSites().getPolicies().setShards(List.of(IntRanges.of(1)));
+        createMiss().recordTransfer(1_000_000, false);
+        hub.store.getSites().getPolicies().selectColumns(1);
+    }
+
     private Materializer.Miss createMiss() {
         return hub.store
                 .getSites()
                 .getSite(1)
                 .materializer()
                 .createMiss(
-                        List.of(new Materializer.ColumnRange("sales", Set.of("day"), IntRanges.ALL)),
-                        1_000_000,
+                        List.of(new ColumnRange("sales", Set.of("day"), IntRanges.ALL)),
                         new ReadContext(1, List.of(2L)));
     }
 

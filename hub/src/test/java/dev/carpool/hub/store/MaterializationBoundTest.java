@@ -127,7 +127,7 @@ class MaterializationBoundTest {
                     WorkerPool.await(lease.read(
                             new WindowPlan.FragmentPlan(fragment, 0, 1, estimatedBytes.get(byteCounts.size()))));
                 }
-                hub.store.getSites().getSite(1).materializer().materializeDueColumns();
+                hub.copyDueColumns();
                 byteCounts.add(hub.gateway.byteCount.getAndSet(0));
             }
         }

@@ -107,12 +107,18 @@ final class TestingHub implements AutoCloseable {
                 .getFirst();
     }
 
+    /** Runs the policy, and transfers what it selects from the connected sites. */
+    void copyDueColumns() {
+        SITES.stream().forEach(store.getSites().getPolicies()::selectColumns);
+        store.getSites().getSites().stream()
+                .filter(site -> gateway.connectedSites.contains(site.store().siteId))
+                .forEach(site -> site.materializer().materializeDueColumns());
+    }
+
     /** Runs each background task once. */
     void runMaintenance() {
+        copyDueColumns();
         for (RetainedSite site : store.getSites().getSites()) {
-            if (gateway.connectedSites.contains(site.store().siteId)) {
-                site.materializer().materializeDueColumns();
-            }
             store.maintainSite(site);
             site.files().saveState();
         }
