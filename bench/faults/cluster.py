@@ -42,7 +42,7 @@ class Cluster(ClusterDriver):
 
     def get_primary_hub(self, site_id: int) -> str:
         config = json.loads((self.directory / "nodes" / f"site-{site_id}" / "node.json").read_text())
-        return str(config["topology"]["sites"][0]["hubs"][0])
+        return str(config["topology"]["shards"][0]["replicas"][0])
 
     @contextmanager
     def shape_link(self, site_id: int, profile: str) -> Iterator[None]:

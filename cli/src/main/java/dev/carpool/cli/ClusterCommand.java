@@ -52,6 +52,12 @@ final class ClusterCommand {
             @Option(names = "--hubs", paramLabel = "N", description = "Default: one for 32 sites, from 2 to 8.")
                     @Nullable
                     Integer hubCount,
+            @Option(
+                            names = "--zones",
+                            paramLabel = "N",
+                            description = "Assigns N zones in turn to the coordinators and to the hubs.")
+                    @Nullable
+                    Integer zoneCount,
             @Option(names = "--wan", paramLabel = "PROFILE", description = LinkProfile.SYNTAX) @Nullable
                     String wanProfile,
             @Option(names = "--set", paramLabel = "KEY=VALUE") @Nullable Map<String, String> settings)
@@ -62,6 +68,7 @@ final class ClusterCommand {
                 dataDirectory,
                 coordinatorCount,
                 hubCount,
+                zoneCount,
                 wanProfile,
                 settings == null ? Map.of() : settings));
         cluster.start();

@@ -239,11 +239,13 @@ final class CoordinatorRestoreTest {
 
     private static TestingCoordinators.Response sendConfirmation(
             TestingCoordinators cluster, String token, int... siteIds) {
-        Topology topology = cluster.getConfig(0)
-                .topology()
-                .withSites(IntStream.of(siteIds)
-                        .mapToObj(siteId -> new SiteLink(siteId, "main", 100, 0, List.of()))
-                        .toList());
+        Topology topology = new Topology(
+                cluster.getConfig(0).topology().coordinators(),
+                List.of(),
+                IntStream.of(siteIds)
+                        .mapToObj(siteId -> new SiteLink(siteId, "main", 100, 0))
+                        .toList(),
+                1000);
         return cluster.send(
                 0,
                 token,

@@ -2,6 +2,8 @@ package dev.carpool.planner;
 
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.Slice;
+import dev.carpool.core.config.NodeAddress;
+import dev.carpool.core.config.Shard;
 import dev.carpool.core.config.SiteLink;
 import dev.carpool.core.config.Topology;
 import java.util.ArrayList;
@@ -44,19 +46,23 @@ public final class Placement {
     public static Map<String, IntRanges> assignSites(Topology topology, Map<String, IntRanges> connectedSites) {
         TreeMap<String, IntStream.Builder> sitesByHub = new TreeMap<>();
         connectedSites.keySet().forEach(hub -> sitesByHub.put(hub, IntStream.builder()));
-        for (SiteLink site : topology.sites()) {
-            if (site.siteId() != SiteLink.REFERENCE_SITE_ID) {
-                String hub = site.hubs().stream()
-                        .filter(name -> connectedSites
-                                .getOrDefault(name, IntRanges.EMPTY)
-                                .contains(site.siteId()))
-                        .findFirst()
-                        .or(() -> site.hubs().stream()
-                                .filter(sitesByHub::containsKey)
-                                .findFirst())
-                        .orElseGet(sitesByHub::firstKey);
-                Objects.requireNonNull(sitesByHub.get(hub)).add(site.siteId());
-            }
+        for (Shard shard : topology.shards()) {
+            List<String> hubs = topology.getHubsOfShard(shard).stream()
+                    .map(NodeAddress::name)
+                    .filter(sitesByHub::containsKey)
+                    .toList();
+            shard.sites().stream()
+                    .filter(siteId -> siteId != SiteLink.REFERENCE_SITE_ID)
+                    .forEach(siteId -> {
+                        String hub = hubs.stream()
+                                .filter(name -> connectedSites
+                                        .getOrDefault(name, IntRanges.EMPTY)
+                                        .contains(siteId))
+                                .findFirst()
+                                .or(() -> hubs.stream().findFirst())
+                                .orElseGet(sitesByHub::firstKey);
+                        Objects.requireNonNull(sitesByHub.get(hub)).add(siteId);
+                    });
         }
         Map<String, IntRanges> assignment = new TreeMap<>();
         sitesByHub.forEach((hub, sites) -> assignment.put(hub, IntRanges.from(sites.build())));

@@ -121,7 +121,7 @@ public final class WarmUp {
         Map<String, TableStatistics> parts =
                 catalog.tables().stream().collect(Collectors.toMap(TableSchema::name, _ -> part));
         List<SiteLink> links = SITES.stream()
-                .mapToObj(siteId -> new SiteLink(siteId, "", 100, 0, List.of(HUB_NAME)))
+                .mapToObj(siteId -> new SiteLink(siteId, "", 100, 0))
                 .toList();
         return new ClusterView(
                 new Topology(List.of(), List.of(new NodeAddress(HUB_NAME, "", 0, 0, "")), links, 1000),

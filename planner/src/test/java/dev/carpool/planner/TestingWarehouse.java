@@ -21,7 +21,6 @@ import dev.carpool.core.expression.Expression.Lookup;
 import dev.carpool.core.statistics.TableStatistics;
 import dev.carpool.core.statistics.TableStatistics.ColumnStatistics;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -65,10 +64,7 @@ final class TestingWarehouse {
         List<SiteLink> links = new ArrayList<>();
         Map<Integer, Map<String, TableStatistics>> statistics = new HashMap<>();
         for (int siteId = 1; siteId <= siteCount; siteId++) {
-            List<String> preference =
-                    new ArrayList<>(hubs.stream().map(NodeAddress::name).toList());
-            Collections.rotate(preference, -siteId);
-            links.add(new SiteLink(siteId, "region", linkMbit, 40, preference));
+            links.add(new SiteLink(siteId, "region", linkMbit, 40));
             statistics.put(
                     siteId,
                     Map.of(

@@ -72,8 +72,7 @@ class SiteNodeTest {
         Files.writeString(importDirectory.resolve("stock.csv"), "site_id,product_id,on_hand\n7,1,5\n");
         TlsFiles tls = CertificateAuthority.loadOrCreate(directory.resolve("ca"))
                 .issue("site-7", List.of("127.0.0.1"), directory.resolve("tls"));
-        Topology topology =
-                new Topology(List.of(), List.of(), List.of(new SiteLink(7, "north", 20, 10, List.of())), 1000);
+        Topology topology = new Topology(List.of(), List.of(), List.of(new SiteLink(7, "north", 20, 10)), 1000);
         config = new NodeConfig(
                 "site-7",
                 Role.SITE,

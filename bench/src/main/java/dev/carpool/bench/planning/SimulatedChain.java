@@ -5,6 +5,7 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.SqlText;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.Settings;
 import dev.carpool.core.config.SiteLink;
 import dev.carpool.core.config.Topology;
@@ -28,6 +29,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** The planner's inputs for a generated chain, without a cluster. Sites beyond the generated ones copy their statistics. */
 public final class SimulatedChain implements AutoCloseable {
@@ -67,12 +69,14 @@ public final class SimulatedChain implements AutoCloseable {
                 FROM range(%d, %d) r(i) JOIN sites s ON s.site_id = 1 + i %% %d""".formatted(generatedCount + 1, sites.getEnd(0), generatedCount));
 
         List<SiteLink> links = sites.stream()
-                .mapToObj(siteId ->
-                        new SiteLink(siteId, "default", linkMbit, 0, List.of("hub-" + siteId / SITES_PER_HUB)))
+                .mapToObj(siteId -> new SiteLink(siteId, "default", linkMbit, 0))
+                .toList();
+        List<NodeAddress> hubs = IntStream.range(0, Math.ceilDiv(links.size(), SITES_PER_HUB))
+                .mapToObj(index -> new NodeAddress("hub-" + index, "", 0, 0, "default"))
                 .toList();
         Map<String, IntRanges> connectedSites = new HashMap<>();
-        links.forEach(link -> connectedSites.put(link.hubs().getFirst(), IntRanges.range(0, sites.getEnd(0))));
-        view = new ClusterView(new Topology(List.of(), List.of(), links, 10_000), connectedSites, statistics);
+        hubs.forEach(hub -> connectedSites.put(hub.name(), IntRanges.range(0, sites.getEnd(0))));
+        view = new ClusterView(new Topology(List.of(), hubs, links, 10_000), connectedSites, statistics);
     }
 
     Catalog getCatalog() {

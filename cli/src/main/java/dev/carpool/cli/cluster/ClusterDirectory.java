@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.carpool.cli.cluster.ClusterSpec.Machine;
 import dev.carpool.cli.cluster.ClusterSpec.Site;
 import dev.carpool.core.DurableFiles;
+import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.catalog.SchemaChange;
@@ -36,6 +37,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A cluster's files: cluster.json, users.json, the certificate authority, and one directory for each node. */
@@ -205,6 +207,7 @@ public final class ClusterDirectory {
             writer.write(topology.hubs().get(index).name(), Role.HUB, machine.host(), machine.port(), null, topology);
         }
         for (Site site : spec.sites()) {
+            Topology ownPart = topology.selectSites(IntRanges.of(site.siteId()));
             Topology siteView = new Topology(
                     topology.coordinators(),
                     topology.hubs().stream()
@@ -213,10 +216,13 @@ public final class ClusterDirectory {
                                     getDialedHost.apply(site.siteId(), hub.host()),
                                     hub.rpcPort(),
                                     0,
-                                    hub.region()))
+                                    hub.region(),
+                                    hub.zone()))
                             .toList(),
-                    topology.getSiteView(site.siteId()).sites(),
-                    topology.backboneMbit());
+                    ownPart.sites(),
+                    ownPart.shards(),
+                    topology.backboneMbit(),
+                    Map.of());
             writer.write(SiteLink.getNodeName(site.siteId()), Role.SITE, site.host(), site.port(), site, siteView);
         }
         ClusterFile cluster = new ClusterFile(writer.operator.token(), writer.httpsCaFile, writer.nodes);
@@ -285,6 +291,11 @@ public final class ClusterDirectory {
                     name,
                     role.name().toLowerCase(Locale.ROOT),
                     site == null ? null : site.siteId(),
+                    Stream.concat(topology.coordinators().stream(), topology.hubs().stream())
+                            .filter(node -> node.name().equals(name))
+                            .map(NodeAddress::zone)
+                            .findFirst()
+                            .orElse(null),
                     null,
                     nodeDirectory.resolve("data"),
                     "%s://%s:%d".formatted(isLoopback ? "http" : "https", host, port),

@@ -21,17 +21,18 @@ public record ClusterFile(String token, @Nullable Path caFile, List<Node> nodes)
             String name,
             String role,
             @Nullable Integer siteId,
+            @Nullable String zone,
             @Nullable Long pid,
             Path dataDirectory,
             String httpUrl,
             @Nullable String postgresUrl) {
         Node withPassword(String password) {
             String url = postgresUrl == null ? null : postgresUrl.replaceFirst(":[^:@]*@", ":" + password + "@");
-            return new Node(name, role, siteId, pid, dataDirectory, httpUrl, url);
+            return new Node(name, role, siteId, zone, pid, dataDirectory, httpUrl, url);
         }
 
         Node withPid(long newPid) {
-            return new Node(name, role, siteId, newPid, dataDirectory, httpUrl, postgresUrl);
+            return new Node(name, role, siteId, zone, newPid, dataDirectory, httpUrl, postgresUrl);
         }
     }
 

@@ -48,7 +48,7 @@ public final class ClusterRestore {
             RestoreRoutes.Preview preview =
                     client.postSigned(authority, RestoreRoutes.PREVIEW_PATH, "", RestoreRoutes.Preview.class);
             Topology restored = preview.status().topology();
-            Topology planned = TopologyBuilder.rebuild(spec, restored);
+            Topology planned = TopologyBuilder.build(spec).planShards(restored);
             WanNamespace wan = new WanNamespace(directory);
             ClusterSpec.require(
                     !wan.isConfigured() || planned.getNodeNames().equals(restored.getNodeNames()),

@@ -6,6 +6,7 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.Privileges;
 import dev.carpool.core.config.Role;
 import dev.carpool.core.config.Settings;
@@ -60,14 +61,17 @@ public record ClusterSpec(
      * PostgreSQL.
      *
      * @param name defaults to the role and the position in the list, such as hub-2
+     * @param zone the failure domain
      */
-    public record Machine(@Nullable String name, String host, int port, String region) {
+    public record Machine(@Nullable String name, String host, int port, String region, String zone) {
         public Machine {
             require(host != null, "a coordinator or hub has no host");
             require(
                     name == null || name.matches("(hub|coordinator)-[a-z0-9-]+"),
                     "name=" + name + " does not start with hub- or coordinator-");
             port = port > 0 ? port : 7400;
+            zone = Objects.requireNonNullElse(zone, NodeAddress.DEFAULT_ZONE);
+            require(!zone.isBlank(), "the zone of host=" + host + " is blank");
             region = Objects.requireNonNullElse(region, DEFAULT_REGION);
         }
     }
@@ -206,7 +210,7 @@ public record ClusterSpec(
         for (Machine machine : machines) {
             String name = Objects.requireNonNullElse(machine.name(), getDefaultName(role, named.size() + 1));
             require(named.stream().noneMatch(other -> name.equals(other.name())), "name=" + name + " occurs twice");
-            named.add(new Machine(name, machine.host(), machine.port(), machine.region()));
+            named.add(new Machine(name, machine.host(), machine.port(), machine.region(), machine.zone()));
         }
         return List.copyOf(named);
     }

@@ -38,7 +38,7 @@ public final class ClusterUpdate {
 
         try (ClusterClient client = new ClusterClient(directory.readClusterFile())) {
             Topology current = client.getMembership().membership().topology();
-            return computeDifference(current, TopologyBuilder.rebuild(spec, current));
+            return computeDifference(current, TopologyBuilder.build(spec));
         }
     }
 
@@ -81,11 +81,13 @@ public final class ClusterUpdate {
         try (ClusterClient client = new ClusterClient(directory.readClusterFile())) {
             CatalogSnapshot catalog = client.getCatalog();
             Membership current = client.getMembership().membership();
-            Topology planned = TopologyBuilder.rebuild(spec, current.topology());
+            Topology planned = TopologyBuilder.build(spec);
             Difference difference = computeDifference(current.topology(), planned);
             checkDifference.accept(difference);
-            Topology topology = AddedCertificates.issueCertificates(directory, spec, current.topology(), planned);
-            MembershipStatus status = client.changeTopology(current.version(), topology);
+            MembershipStatus status = client.changeTopology(
+                    current.version(),
+                    AddedCertificates.issueCertificates(directory, spec, current.topology(), planned));
+            Topology topology = status.membership().topology();
             for (String name : Topology.getNames(topology.coordinators())) {
                 Path marker = directory.getNodeDirectory(name).resolve(ClusterDirectory.BOOTSTRAP_MARKER);
                 if (!status.voters().contains(name) && !Files.exists(marker)) {

@@ -31,6 +31,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A cluster whose nodes are processes on this machine, listening on loopback. */
@@ -72,6 +73,9 @@ public final class LocalCluster {
         Path schemaFile = options.schemaFile();
         ClusterSpec.require(
                 schemaFile == null || Files.isRegularFile(schemaFile), "--schema=" + schemaFile + " is not a file");
+        ClusterSpec.require(
+                options.zoneCount() == null || options.zoneCount() >= 1,
+                "--zones=" + options.zoneCount() + " is below 1");
         ClusterSpec spec;
         boolean hasStarted = Files.exists(specFile) && hasStarted();
         if (hasStarted || (Files.exists(specFile) && schemaFile == null)) {
@@ -331,6 +335,11 @@ public final class LocalCluster {
                 && Objects.requireNonNullElse(
                                 options.hubCount(), existing.hubs().size())
                         == existing.hubs().size()
+                && (options.zoneCount() == null
+                        || Stream.of(existing.coordinators(), existing.hubs())
+                                .allMatch(machines -> IntStream.range(0, machines.size())
+                                        .allMatch(index ->
+                                                machines.get(index).zone().equals(options.getZone(index)))))
                 && (options.wanProfile() == null || wan.isConfigured())
                 && options.settings().entrySet().stream()
                         .filter(setting -> setting.getKey().matches(FIXED_SETTINGS))

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -108,7 +109,12 @@ public final class LocalMembership {
                     .filter(candidate -> !Files.exists(directory.getNodeDirectory(candidate)))
                     .findFirst()
                     .orElseThrow();
-            Machine machine = new Machine(name, ClusterDirectory.LOOPBACK, reservePorts(4), ClusterSpec.DEFAULT_REGION);
+            Machine machine = new Machine(
+                    name,
+                    ClusterDirectory.LOOPBACK,
+                    reservePorts(4),
+                    ClusterSpec.DEFAULT_REGION,
+                    chooseZone(spec, role));
             return addNode(
                     name,
                     spec,
@@ -116,6 +122,16 @@ public final class LocalMembership {
                             ? spec.withNodes(spec.coordinators(), append(spec.hubs(), machine), spec.sites())
                             : spec.withNodes(append(spec.coordinators(), machine), spec.hubs(), spec.sites()));
         }
+    }
+
+    /** Returns the cluster's zone with the fewest nodes of a role. */
+    private static String chooseZone(ClusterSpec spec, Role role) {
+        List<Machine> peers = role == Role.HUB ? spec.hubs() : spec.coordinators();
+        return Stream.concat(spec.coordinators().stream(), spec.hubs().stream())
+                .map(Machine::zone)
+                .min(Comparator.comparingLong(zone ->
+                        peers.stream().filter(peer -> peer.zone().equals(zone)).count()))
+                .orElseThrow();
     }
 
     /** Removes a node, running or not, and stops it. Its directory stays. */

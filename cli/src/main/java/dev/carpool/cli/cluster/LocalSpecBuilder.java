@@ -63,11 +63,17 @@ final class LocalSpecBuilder {
         int port = PortAllocator.reserve(4 * coordinatorCount + 2 * hubCount + siteIds.size(), ownerFile);
         List<Machine> coordinators = new ArrayList<>();
         for (; coordinators.size() < coordinatorCount; port += 4) {
-            coordinators.add(new Machine(null, ClusterDirectory.LOOPBACK, port, ClusterSpec.DEFAULT_REGION));
+            coordinators.add(new Machine(
+                    null,
+                    ClusterDirectory.LOOPBACK,
+                    port,
+                    ClusterSpec.DEFAULT_REGION,
+                    options.getZone(coordinators.size())));
         }
         List<Machine> hubs = new ArrayList<>();
         for (; hubs.size() < hubCount; port += 2) {
-            hubs.add(new Machine(null, ClusterDirectory.LOOPBACK, port, ClusterSpec.DEFAULT_REGION));
+            hubs.add(new Machine(
+                    null, ClusterDirectory.LOOPBACK, port, ClusterSpec.DEFAULT_REGION, options.getZone(hubs.size())));
         }
         List<Site> sites = new ArrayList<>();
         for (int siteId : siteIds) {

@@ -12,7 +12,8 @@ import java.util.Set;
 
 /** node.json: a {@link NodeConfig} and a format version. Relative paths start at the file's directory. */
 public final class NodeFile {
-    private static final int FORMAT_VERSION = 1;
+    /** Version 2 added the shards and zones of the topology. The same reader decodes version 1. */
+    private static final int FORMAT_VERSION = 2;
 
     private NodeFile() {}
 
@@ -28,7 +29,8 @@ public final class NodeFile {
 
     public static NodeConfig read(Path file) throws IOException {
         ObjectNode fields = JsonFiles.read(file, ObjectNode.class);
-        JsonFiles.checkFormatVersion(fields.path("format_version").asInt(), FORMAT_VERSION);
+        int version = fields.path("format_version").asInt();
+        JsonFiles.checkFormatVersion(version, Math.clamp(version, 1, FORMAT_VERSION));
         fields.remove("format_version");
         NodeConfig config = Json.MAPPER.treeToValue(fields, NodeConfig.class);
         // A file that predates date keys gets those that its names show. All nodes choose the same ones.

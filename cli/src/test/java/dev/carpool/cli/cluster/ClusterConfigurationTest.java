@@ -10,6 +10,7 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.config.LiveTopology;
+import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.TlsFiles;
 import dev.carpool.core.config.Topology;
 import dev.carpool.transport.security.TlsContexts;
@@ -99,31 +100,21 @@ class ClusterConfigurationTest {
     }
 
     @Test
-    void hubsGetConsecutiveSitesAndSpreadTheirStandbys() throws IOException {
-        Topology topology = TopologyBuilder.build(createSpec(4, 0, "a.example"));
+    void zonesReachTheClusterFileAndTheSites() throws IOException {
+        Path data = directory.resolve("data");
+        Files.createDirectories(data.resolve("site_1"));
+        LocalCluster cluster = new LocalCluster(directory.resolve("cluster"), _ -> {});
 
-        assertThat(topology.sites())
-                .allSatisfy(site -> assertThat(site.hubs()).hasSize(4).startsWith("hub-" + (site.siteId() / 5 + 1)));
-        assertThat(topology.sites().subList(5, 10))
-                .extracting(site -> site.hubs().get(1))
-                .containsExactly("hub-3", "hub-3", "hub-4", "hub-4", "hub-1");
-    }
+        cluster.configure(new LocalClusterOptions(writeSchema(), data, 3, 4, 3, null, Map.of()));
 
-    @Test
-    void siteKeepsAHubThatHoldsItsAggregates() throws IOException {
-        Topology initial = TopologyBuilder.build(createSpec(4, 0, "a.example"));
-
-        Topology withoutSite = TopologyBuilder.rebuild(createSpec(4, 1, "a.example"), initial);
-        Topology withHub = TopologyBuilder.rebuild(createSpec(5, 0, "a.example"), initial);
-
-        assertThat(initial.sites()).containsAll(withoutSite.sites());
-        assertThat(withHub.sites())
-                .filteredOn(site -> site.hubs().getFirst().equals("hub-5"))
-                .hasSize(4);
-        assertThat(withHub.sites())
-                .allSatisfy(site -> assertThat(site.hubs().subList(0, 2))
-                        .contains(
-                                initial.getHubsOfSite(site.siteId()).getFirst().name()));
+        assertThat(cluster.readClusterFile().nodes())
+                .extracting(ClusterFile.Node::zone)
+                .containsExactly("zone-1", "zone-2", "zone-3", "zone-1", "zone-2", "zone-3", "zone-1", null, null);
+        assertThat(NodeFile.read(directory.resolve("cluster/nodes/site-1/node.json"))
+                        .topology()
+                        .getHubsOfSite(1))
+                .extracting(NodeAddress::zone)
+                .containsExactly("zone-2", "zone-3", "zone-1", "zone-1");
     }
 
     @Test
@@ -212,7 +203,7 @@ class ClusterConfigurationTest {
 
     /** Returns sites 0 to 19, without those from 1 to lastRemovedSiteId. */
     private ClusterSpec createSpec(int hubCount, int lastRemovedSiteId, String host) throws IOException {
-        Machine machine = new Machine(null, host, 0, "north");
+        Machine machine = new Machine(null, host, 0, "north", "east");
         List<Site> sites = IntStream.range(0, 20)
                 .filter(siteId -> siteId == 0 || siteId > lastRemovedSiteId)
                 .mapToObj(siteId -> new Site(siteId, host, 0, "north", 0, 0, null))

@@ -1,7 +1,8 @@
 package dev.carpool.coordinator.cluster;
 
 import dev.carpool.coordinator.loop.EventLoop;
-import dev.carpool.core.config.SiteLink;
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.config.Shard;
 import dev.carpool.core.config.Topology;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -70,12 +71,13 @@ final class HubSelector {
         List<HubState> others = candidates.stream()
                 .filter(other -> !other.equals(hub) && !(hub.isLive && scheduler.isReplacedInOpenWindow(other.name)))
                 .toList();
-        return topology.sites().stream()
-                .filter(site -> hub.reportedSites.contains(site.siteId()))
-                .allMatch(site -> others.stream()
-                        .anyMatch(other -> other.reportedSites.contains(site.siteId())
-                                && (site.siteId() == SiteLink.REFERENCE_SITE_ID
-                                        || site.findRetainingHubs().contains(other.name))));
+        return topology.shards().stream()
+                .allMatch(shard -> others.stream()
+                        .filter(other -> shard.id() == Shard.REFERENCE_ID
+                                || shard.replicas().contains(other.name))
+                        .map(other -> other.reportedSites)
+                        .reduce(IntRanges.EMPTY, IntRanges::union)
+                        .containsAll(shard.sites().intersect(hub.reportedSites)));
     }
 
     /**

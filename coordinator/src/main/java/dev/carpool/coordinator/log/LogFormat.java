@@ -16,9 +16,9 @@ import java.util.List;
 
 /** The stored form of log entries and snapshots: a version byte, then a sequence of CBOR values. */
 final class LogFormat {
-    private static final int VERSION = 2;
+    private static final int VERSION = 3;
 
-    /** Version 1 has a subset of the commands and fields, so the same reader decodes it. */
+    /** Earlier versions lack some commands and fields, such as the shards. The same reader decodes them. */
     private static final int MIN_VERSION = 1;
 
     private static final ObjectMapper MAPPER = Json.configure(new CBORMapper())

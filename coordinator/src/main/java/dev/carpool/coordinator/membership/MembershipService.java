@@ -12,6 +12,7 @@ import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.Membership;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
+import dev.carpool.core.config.Shard;
 import dev.carpool.core.config.Topology;
 import dev.carpool.protocol.CommitIndexStore;
 import dev.carpool.protocol.HubCaller;
@@ -105,11 +106,12 @@ public final class MembershipService implements AutoCloseable {
     }
 
     /**
-     * Commits a topology. Removed sites leave the snapshots at once. It throws OBJECT_NOT_IN_PREREQUISITE_STATE unless
+     * Commits the nodes of a topology, and plans their shards. Removed sites leave the snapshots at once. It throws OBJECT_NOT_IN_PREREQUISITE_STATE unless
      * the membership is at expectedVersion or already has that topology.
      */
-    public MembershipStatus changeTopology(long expectedVersion, Topology requested) {
+    public MembershipStatus changeTopology(long expectedVersion, Topology nodes) {
         Membership current = getStatus().membership();
+        Topology requested = nodes.planShards(current.topology());
         log.checkNotRestored();
         if (current.version() == expectedVersion && !current.topology().equals(requested)) {
             TopologyChecks.checkChange(current.getConnectedTopology(), requested);
@@ -230,10 +232,16 @@ public final class MembershipService implements AutoCloseable {
         List<NodeAddress> leaving = current.leavingCoordinators().stream()
                 .filter(node -> voters.contains(node.name()) || !pendingVoterChange.isDone())
                 .toList();
-        return readySites.isEmpty() && leaving.equals(current.leavingCoordinators())
+        // The hub lists of an earlier release give several small shards for each primary.
+        Topology planned = current.topology().shards().stream().anyMatch(shard -> shard.epoch() == Shard.DERIVED_EPOCH)
+                ? current.topology().planShards(current.topology())
+                : current.topology();
+        return readySites.isEmpty()
+                        && leaving.equals(current.leavingCoordinators())
+                        && planned.equals(current.topology())
                 ? Optional.empty()
                 : Optional.of(createChange(
-                        current, current.topology(), leaving, current.getSites().union(readySites)));
+                        current, planned, leaving, current.getSites().union(readySites)));
     }
 
     private void changeVoters(Membership current, Set<String> voters) {

@@ -85,7 +85,7 @@ public final class RestoreService {
                 Math.max(ChronoUnit.MICROS.between(Instant.EPOCH, clock.instant()), evidence.getNewestVersion() + 1);
         startEpoch(
                 version,
-                requested,
+                requested.planShards(status.topology()),
                 requested.getSiteIds(),
                 true,
                 status.listKnownSites().subtract(requested.getSiteIds()));

@@ -21,15 +21,7 @@ final class TopologyChecks {
         require(requested.getSiteIds().getSize() == requested.sites().size(), "A site_id occurs twice");
         checkNodes("coordinator", current.coordinators(), requested.coordinators());
         checkNodes("hub", current.hubs(), requested.hubs());
-        Set<String> hubNames = Topology.getNames(requested.hubs());
-        for (SiteLink site : requested.sites()) {
-            require(
-                    site.siteId() >= 0
-                            && site.hubs().size() == hubNames.size()
-                            && site.hubs().containsAll(hubNames),
-                    "site_id=%d needs an id of at least 0 and an order of all hubs, but has hubs=%s"
-                            .formatted(site.siteId(), site.hubs()));
-        }
+        requested.sites().forEach(site -> require(site.siteId() >= 0, "site_id=" + site.siteId() + " is negative"));
     }
 
     private static void checkNodes(String role, List<NodeAddress> current, List<NodeAddress> requested) {

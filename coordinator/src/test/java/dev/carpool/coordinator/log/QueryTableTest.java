@@ -161,9 +161,9 @@ class QueryTableTest {
     }
 
     @Test
-    void entriesAreWrittenInFormat2AndAlsoReadInFormat1() throws IOException {
+    void entriesAreWrittenInFormat3AndAlsoReadInFormat1() throws IOException {
         byte[] entry = LogFormat.encodeEntry(List.of(LogFormat.encodeCommand(new Command.Cancel(7, 1))));
-        assertThat(entry[0]).isEqualTo((byte) 2);
+        assertThat(entry[0]).isEqualTo((byte) 3);
 
         entry[0] = 1;
         assertThat(LogFormat.decodeEntry(new ByteArrayInputStream(entry))).containsExactly(new Command.Cancel(7, 1));
@@ -223,7 +223,7 @@ class QueryTableTest {
 
     private static Command createChange(long expectedVersion, int... siteIds) {
         List<SiteLink> sites = IntStream.of(siteIds)
-                .mapToObj(siteId -> new SiteLink(siteId, "north", 20, 10, List.of()))
+                .mapToObj(siteId -> new SiteLink(siteId, "north", 20, 10))
                 .toList();
         return new Command.ChangeMembership(
                 expectedVersion, 0, new Topology(List.of(), List.of(), sites, 1000), List.of(), IntRanges.of(siteIds));

@@ -49,7 +49,7 @@ final class RestoreStateTest {
 
     private Command.ChangeMembership createChange(long version, IntRanges sites) {
         List<SiteLink> links = sites.stream()
-                .mapToObj(siteId -> new SiteLink(siteId, "main", 100, 0, List.of()))
+                .mapToObj(siteId -> new SiteLink(siteId, "main", 100, 0))
                 .toList();
         return new Command.ChangeMembership(
                 table.findMembership().map(Membership::version).orElse(0L),

@@ -56,7 +56,7 @@ class MembershipServiceTest {
         return new Topology(
                 createNodes("coordinator-1"),
                 List.of(new NodeAddress(hubName, hubHost, 7401, 0, "north")),
-                List.of(new SiteLink(siteId, "north", 20, 10, List.of(hubName))),
+                List.of(new SiteLink(siteId, "north", 20, 10)),
                 1000);
     }
 

@@ -30,7 +30,7 @@ class LargeDefinitionTest {
             new Topology(
                     List.of(),
                     List.of(new NodeAddress("hub-1", "localhost", 0, 0, "region")),
-                    List.of(new SiteLink(1, "region", 50, 20, List.of("hub-1"))),
+                    List.of(new SiteLink(1, "region", 50, 20)),
                     1000),
             Map.of("hub-1", IntRanges.of(1)),
             Map.of(),

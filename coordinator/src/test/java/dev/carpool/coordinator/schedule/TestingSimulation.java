@@ -19,6 +19,7 @@ import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.config.Membership;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.Settings;
+import dev.carpool.core.config.Shard;
 import dev.carpool.core.config.SiteLink;
 import dev.carpool.core.config.Topology;
 import dev.carpool.core.expression.Expression;
@@ -110,18 +111,25 @@ final class TestingSimulation {
                 .mapToObj(index -> "hub-" + index)
                 .toList();
         List<SiteLink> sites = new ArrayList<>();
+        List<Shard> shards = new ArrayList<>();
         for (int siteId = 0; siteId <= TestingHubs.SITE_COUNT; siteId++) {
             List<String> preference = new ArrayList<>(names);
             Collections.rotate(preference, siteId);
-            sites.add(new SiteLink(siteId, "region", 50, 20, preference));
+            sites.add(new SiteLink(siteId, "region", 50, 20));
+            shards.add(new Shard(
+                    siteId,
+                    1,
+                    IntRanges.of(siteId),
+                    preference.stream().limit(2).toList()));
         }
         topology = new Topology(
-                List.of(),
-                names.stream()
-                        .map(name -> new NodeAddress(name, "localhost", 0, 0, "region"))
-                        .toList(),
-                sites,
-                1000);
+                        List.of(),
+                        names.stream()
+                                .map(name -> new NodeAddress(name, "localhost", 0, 0, "region"))
+                                .toList(),
+                        sites,
+                        1000)
+                .withShards(shards);
         Map<String, String> allSettings = new HashMap<>(settings);
         // The planner's deadline is on the real clock, and reaching it would make a run depend on the machine.
         allSettings.put("window.planning_budget_ms", "600000");
@@ -187,14 +195,15 @@ final class TestingSimulation {
     /** Commits a membership that lacks some of the initial sites and hubs. */
     void changeMembership(IntRanges absentSites, Set<String> absentHubs) {
         Topology next = new Topology(
-                List.of(),
-                topology.hubs().stream()
-                        .filter(hub -> !absentHubs.contains(hub.name()))
-                        .toList(),
-                topology.sites().stream()
-                        .filter(site -> !absentSites.contains(site.siteId()))
-                        .toList(),
-                topology.backboneMbit());
+                        List.of(),
+                        topology.hubs().stream()
+                                .filter(hub -> !absentHubs.contains(hub.name()))
+                                .toList(),
+                        topology.sites().stream()
+                                .filter(site -> !absentSites.contains(site.siteId()))
+                                .toList(),
+                        topology.backboneMbit())
+                .planShards(topology);
         membership = membership.change(membership.version() + 1, next, List.of(), next.getSiteIds(), answeredVersion);
         scheduler.updateMembership(membership);
     }

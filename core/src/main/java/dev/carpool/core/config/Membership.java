@@ -92,9 +92,7 @@ public record Membership(
 
     /** Returns the topology without the joining sites. */
     public Topology getPlannedTopology() {
-        return topology.withSites(topology.sites().stream()
-                .filter(site -> getSites().contains(site.siteId()))
-                .toList());
+        return topology.selectSites(getSites());
     }
 
     /** Returns the topology with the leaving coordinators: every node whose connections are accepted. */

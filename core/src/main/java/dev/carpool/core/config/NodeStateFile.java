@@ -19,7 +19,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class NodeStateFile<T> {
     private static final Logger LOG = LoggerFactory.getLogger(NodeStateFile.class);
-    private static final int FORMAT_VERSION = 1;
+    /** Version 2 added the shards and zones of a topology. The same reader decodes version 1. */
+    private static final int FORMAT_VERSION = 2;
 
     private final Path file;
     private final Class<T> type;
@@ -37,7 +38,8 @@ public final class NodeStateFile<T> {
         }
         try {
             ObjectNode fields = ChecksummedJson.decode(Files.readAllBytes(file), ObjectNode.class);
-            DurableFiles.checkFormatVersion(fields.path("format_version").asInt(), FORMAT_VERSION);
+            int version = fields.path("format_version").asInt();
+            DurableFiles.checkFormatVersion(version, Math.clamp(version, 1, FORMAT_VERSION));
             return Optional.of(Json.MAPPER.treeToValue(fields.without("format_version"), type));
         } catch (IOException e) {
             throw new CarpoolException(

@@ -3,19 +3,20 @@ package dev.carpool.hub.link;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.config.LiveTopology;
-import dev.carpool.core.config.SiteLink;
+import dev.carpool.core.config.NodeAddress;
+import dev.carpool.core.config.Shard;
+import dev.carpool.core.config.Topology;
 import dev.carpool.transport.protocol.LinkProtocol.HighWaterMark;
 import dev.carpool.transport.rpc.MethodId;
 import dev.carpool.transport.rpc.Priority;
 import dev.carpool.transport.rpc.RpcCaller;
 import dev.carpool.transport.rpc.RpcMethod;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
@@ -39,6 +40,9 @@ final class HighWaterMarkExchange {
     private final HighWaterMarks marks;
     private final TimeoutClock clock;
     private final Function<String, ? extends RpcCaller> hubByName;
+
+    /** By hub, the sites whose marks this hub has copied from it. An earlier replica of a site may be any hub. */
+    private final Map<String, IntRanges> copiedSitesByHub = new ConcurrentHashMap<>();
 
     record MarkRequest(IntRanges sites) {}
 
@@ -68,9 +72,14 @@ final class HighWaterMarkExchange {
     Evidence collectEvidence(int siteId) {
         MarkRequest request = new MarkRequest(IntRanges.of(siteId));
         MarkList own = getMarks(request);
-        List<CompletableFuture<Optional<MarkList>>> calls = topology.get().sites().stream()
-                .filter(site -> site.siteId() == siteId)
-                .flatMap(site -> site.hubs().stream().limit(MAX_ASKED_HUB_COUNT))
+        List<String> hubs = topology.get().getHubsOfSite(siteId).stream()
+                .map(NodeAddress::name)
+                .toList();
+        Stream<String> uncopiedHubs = hubs.stream()
+                .skip(MAX_ASKED_HUB_COUNT)
+                .filter(hub -> !getCopiedSites(hub).contains(siteId));
+        List<CompletableFuture<Optional<MarkList>>> calls = Stream.concat(
+                        hubs.stream().limit(MAX_ASKED_HUB_COUNT), uncopiedHubs)
                 .map(hub -> hub.equals(hubName) ? CompletableFuture.completedFuture(own) : requestMarks(hub, request))
                 .map(call -> call.handle((list, _) -> Optional.ofNullable(list)))
                 .toList();
@@ -86,34 +95,38 @@ final class HighWaterMarkExchange {
     }
 
     /**
-     * Copies the marks of the sites that this hub shares with another as primary and standby. It passes onResponsible
-     * each site whose mark this hub must keep current: as its primary, or because the primary does not reply.
+     * Copies the marks of this hub's shards: each time from their other replicas, and once from every other hub. It
+     * passes onResponsible each site whose mark this hub must keep current: as its primary, or because the primary does
+     * not reply.
      */
     void copyPeerMarks(IntConsumer onResponsible) {
-        Map<String, List<Integer>> sitesByPeer = new HashMap<>();
-        for (SiteLink site : topology.get().sites()) {
-            int index = site.hubs().indexOf(hubName);
-            if (index == 0) {
-                onResponsible.accept(site.siteId());
-            }
-            if ((index == 0 || index == 1) && site.hubs().size() > 1) {
-                sitesByPeer
-                        .computeIfAbsent(site.hubs().get(1 - index), _ -> new ArrayList<>())
-                        .add(site.siteId());
+        Topology current = topology.get();
+        List<Shard> shards = current.shards().stream()
+                .filter(shard -> shard.replicas().contains(hubName))
+                .toList();
+        Shard.getSites(shards.stream().filter(shard -> shard.hasPrimary(hubName))).stream()
+                .forEach(onResponsible);
+        IntRanges ownSites = Shard.getSites(shards.stream());
+        copiedSitesByHub.replaceAll((_, sites) -> sites.intersect(ownSites));
+        for (String peer : Topology.getNames(current.hubs())) {
+            IntRanges sharedSites = Shard.getSites(
+                    shards.stream().filter(shard -> shard.replicas().contains(peer)));
+            IntRanges sites = ownSites.subtract(getCopiedSites(peer)).union(sharedSites);
+            if (!peer.equals(hubName) && !sites.isEmpty()) {
+                var _ = requestMarks(peer, new MarkRequest(sites)).whenComplete((list, error) -> {
+                    if (error == null) {
+                        marks.mergeMarks(list.marksByHub());
+                        copiedSitesByHub.merge(peer, sites, IntRanges::union);
+                    } else {
+                        sharedSites.stream().forEach(onResponsible);
+                    }
+                });
             }
         }
-        sitesByPeer.forEach((peer, siteIds) -> {
-            var _ = requestMarks(
-                            peer,
-                            new MarkRequest(IntRanges.from(siteIds.stream().mapToInt(Integer::intValue))))
-                    .whenComplete((list, error) -> {
-                        if (error == null) {
-                            marks.mergeMarks(list.marksByHub());
-                        } else {
-                            siteIds.forEach(onResponsible::accept);
-                        }
-                    });
-        });
+    }
+
+    private IntRanges getCopiedSites(String hub) {
+        return copiedSitesByHub.getOrDefault(hub, IntRanges.EMPTY);
     }
 
     private CompletableFuture<MarkList> requestMarks(String hub, MarkRequest request) {

@@ -8,6 +8,7 @@ import dev.carpool.core.aggregate.HeldColumns;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeConfig;
+import dev.carpool.core.config.Shard;
 import dev.carpool.core.config.SiteLink;
 import dev.carpool.core.config.Topology;
 import dev.carpool.engine.compute.FragmentEvaluator;
@@ -265,18 +266,14 @@ public final class HubStore implements AggregateStore, AutoCloseable {
     }
 
     private void applyTopology(String hubName, Topology topology, Function<String, RpcCaller> peerHubs) {
-        List<SiteLink> ownSites = topology.sites().stream()
-                .filter(site -> site.siteId() != SiteLink.REFERENCE_SITE_ID
-                        && site.findRetainingHubs().contains(hubName))
+        List<Shard> shards = topology.shards().stream()
+                .filter(shard ->
+                        shard.id() != Shard.REFERENCE_ID && shard.replicas().contains(hubName))
                 .toList();
         setRoles(new SiteRoles(
-                IntRanges.from(ownSites.stream()
-                        .filter(site -> site.hubs().getFirst().equals(hubName))
-                        .mapToInt(SiteLink::siteId)),
-                IntRanges.from(ownSites.stream().mapToInt(SiteLink::siteId)),
-                ownSites.stream()
-                        .flatMap(site -> site.findRetainingHubs().stream())
-                        .collect(Collectors.toSet())));
+                Shard.getSites(shards.stream().filter(shard -> shard.hasPrimary(hubName))),
+                Shard.getSites(shards.stream()),
+                shards.stream().flatMap(shard -> shard.replicas().stream()).collect(Collectors.toSet())));
         Set<String> peers = new HashSet<>(Topology.getNames(topology.hubs()));
         peers.remove(hubName);
         copiers.keySet().retainAll(peers);

@@ -477,7 +477,7 @@ class HubExecutorTest {
                 List.of(toAddress.apply("coordinator-1")),
                 hubNames.stream().map(toAddress).toList(),
                 IntStream.rangeClosed(0, 3)
-                        .mapToObj(siteId -> new SiteLink(siteId, "", 1, 1, List.of()))
+                        .mapToObj(siteId -> new SiteLink(siteId, "", 1, 1))
                         .toList(),
                 1);
         Path nodeDirectory = directory.resolve(name);

@@ -1,12 +1,14 @@
 package dev.carpool.hub.link;
 
 import dev.carpool.core.AdmittedCopy;
+import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.Role;
 import dev.carpool.core.config.Settings;
+import dev.carpool.core.config.Shard;
 import dev.carpool.core.config.SiteLink;
 import dev.carpool.core.config.Topology;
 import dev.carpool.core.expression.Expression.Column;
@@ -286,7 +288,7 @@ final class TestingLinkCluster implements AutoCloseable {
                         0,
                         ""))
                 .toList();
-        List<SiteLink> links = List.of(new SiteLink(0, "", 20, 80, HUB_NAMES), new SiteLink(1, "", 20, 80, HUB_NAMES));
+        List<SiteLink> links = List.of(new SiteLink(0, "", 20, 80), new SiteLink(1, "", 20, 80));
         return new NodeConfig(
                 name,
                 role,
@@ -300,7 +302,10 @@ final class TestingLinkCluster implements AutoCloseable {
                 authority.issue(name, List.of("127.0.0.1"), directory.resolve(name + "-tls")),
                 List.of(),
                 CATALOG,
-                new Topology(List.of(), addresses, links, 1000),
+                new Topology(List.of(), addresses, links, 1000)
+                        .withShards(List.of(
+                                new Shard(0, 1, IntRanges.of(0), HUB_NAMES),
+                                new Shard(1, 1, IntRanges.of(1), HUB_NAMES))),
                 settings);
     }
 
