@@ -9,6 +9,7 @@ import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.planner.ClusterView;
 import dev.carpool.planner.Planner;
 import dev.carpool.planner.WarmUp;
+import dev.carpool.protocol.ClockReading;
 import dev.carpool.protocol.ExitCause;
 import dev.carpool.protocol.GetInventory;
 import dev.carpool.protocol.Heartbeat;
@@ -85,6 +86,8 @@ final class SchedulerWarmUp implements HubCaller {
                         TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()),
                         0,
                         IntRanges.EMPTY,
+                        new ClockReading(1, 0),
+                        Map.of(),
                         heartbeat.announcedVersion(),
                         List.of(),
                         0,

@@ -61,6 +61,7 @@ final class WindowScheduler implements QueryScheduler {
     private final ExecutionRecovery executionRecovery;
     private final VersionAnnouncer announcer;
     private final SliceResolver resolver;
+    private final OfflineVersions offlineVersions;
     private final Catalog catalog;
     private final Planners planners;
 
@@ -138,6 +139,7 @@ final class WindowScheduler implements QueryScheduler {
                 copyBarriers,
                 environment.metrics);
         resolver = new SliceResolver(loop, calls, cluster, versions, tracker::getMembership, this::recordHubLoss);
+        offlineVersions = new OfflineVersions(cluster);
         announcer = new VersionAnnouncer(loop, options, versions, cluster, resolver);
 
         dispatchContext =
@@ -317,7 +319,24 @@ final class WindowScheduler implements QueryScheduler {
                 .sum();
     }
 
+    /** Records what an attempt reads, and ends it if an offline site has not reached its version. */
+    private void checkSites(Attempt attempt) {
+        attempt.hasReferenceLookup = attempt.hasReferenceLookup
+                || attempt.slices.stream()
+                        .filter(Attempt::readsData)
+                        .flatMap(slice -> slice.definition().getReadColumns().keySet().stream())
+                        .anyMatch(table -> catalog.getTable(table).isReference());
+        IntRanges sites = attempt.getSites();
+        attempt.members.forEach(query -> query.requiredSites = sites);
+        if (attempt.key.explainMode() != ExplainMode.PLAN) {
+            offlineVersions
+                    .findFailure(attempt.getSourceSites(), attempt.key.version())
+                    .ifPresent(failure -> tracker.applyDecision(attempt, new PlanDecision.Refuse(failure)));
+        }
+    }
+
     private void planWindow(Window resolved) {
+        resolved.attempts().forEach(this::checkSites);
         Window window = resolved.withAttempts(resolved.attempts().stream()
                 .filter(attempt -> !attempt.isFinished)
                 .toList());
@@ -335,17 +354,7 @@ final class WindowScheduler implements QueryScheduler {
             return;
         }
         Map<Attempt, QueryDemand> demands = new LinkedHashMap<>();
-        for (Attempt attempt : window.attempts()) {
-            demands.put(attempt, attempt.toDemand());
-            attempt.hasReferenceLookup = attempt.hasReferenceLookup
-                    || attempt.slices.stream()
-                            .filter(Attempt::readsData)
-                            .flatMap(slice -> slice.definition().getReadColumns().keySet().stream())
-                            .anyMatch(table -> catalog.getTable(table).isReference());
-
-            IntRanges sites = attempt.getSites();
-            attempt.members.forEach(query -> query.requiredSites = sites);
-        }
+        window.attempts().forEach(attempt -> demands.put(attempt, attempt.toDemand()));
         planners.getPlanner(window.kind())
                 .plan(
                         demands,
@@ -475,6 +484,7 @@ final class WindowScheduler implements QueryScheduler {
 
         @Override
         public void onHeartbeatReply(String hub, Heartbeat.Reply reply) {
+            offlineVersions.setHeadVersions(hub, reply.headVersions());
             copyBarriers.setReportedCopies(hub, reply.newCopyIds());
             versions.observeCommit(reply.latestCommitVersion());
             reply.futureCommitVersions().values().forEach(versions::observeCommit);

@@ -13,6 +13,7 @@ import dev.carpool.core.expression.Expression;
 import dev.carpool.core.query.WindowPlan;
 import dev.carpool.core.statistics.TableStatistics;
 import dev.carpool.protocol.AwaitRun;
+import dev.carpool.protocol.ClockReading;
 import dev.carpool.protocol.Confirmation;
 import dev.carpool.protocol.ExitCause;
 import dev.carpool.protocol.Failure;
@@ -353,6 +354,10 @@ final class TestingHubs implements HubCaller {
                                                 .minus(siteClockOffsets.getOrDefault(siteId, Duration.ZERO))
                                                 .toMinutes()
                                         <= 10)),
+                        new ClockReading(hub.processId, loop.getNanos()),
+                        heartbeat.outageNanosBySite().keySet().stream()
+                                .filter(closedVersions::containsKey)
+                                .collect(Collectors.toMap(siteId -> siteId, closedVersions::get)),
                         hub.reachedVersion,
                         hub.unreachableHubs,
                         hub.isBusy ? 2 * hub.linkDelay.toNanos() : 0,

@@ -3,6 +3,7 @@ package dev.carpool.hub.execute;
 import com.sun.management.OperatingSystemMXBean;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.config.LiveTopology;
+import dev.carpool.core.config.SiteLink;
 import dev.carpool.hub.link.ReferenceStore;
 import dev.carpool.hub.store.AggregateStore;
 import dev.carpool.protocol.ExitCause;
@@ -15,7 +16,9 @@ import dev.carpool.transport.rpc.RpcHandlers;
 import java.lang.management.ManagementFactory;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +38,7 @@ final class HeartbeatHandler {
 
     private final WindowRegistry windows;
     private final ObservedSiteGateway gateway;
+    private final ReferenceStore references;
     private final AggregateStore store;
     private final HubCaller peers;
     private final BooleanSupplier isDiskStalled;
@@ -50,6 +54,7 @@ final class HeartbeatHandler {
             LongSupplier nanoClock) {
         this.windows = windows;
         this.gateway = gateway;
+        this.references = references;
         this.store = store;
         this.peers = peers;
         this.isDiskStalled = isDiskStalled;
@@ -89,6 +94,8 @@ final class HeartbeatHandler {
                 gateway.getSiteClockMicros(IntRanges.from(
                         request.outageNanosBySite().keySet().stream().mapToInt(Integer::intValue))),
                 gateway.getSitesConfirmingClock(),
+                windows.readClock(),
+                getHeadVersions(request.outageNanosBySite().keySet()),
                 versions.getReachedVersion(),
                 peers.getUnreachableHubs(),
                 call.getElapsedNanos(),
@@ -96,6 +103,18 @@ final class HeartbeatHandler {
                 isDiskStalled.getAsBoolean(),
                 previous == null ? Map.of() : previous.heartbeat().extendOutages(nowNanos - previous.receivedAtNanos()),
                 gateway.admitCopies(request.term(), request.admittedCopies()));
+    }
+
+    private Map<Integer, Long> getHeadVersions(Set<Integer> siteIds) {
+        Map<Integer, Long> headVersions = new HashMap<>();
+        for (int siteId : siteIds) {
+            long version =
+                    siteId == SiteLink.REFERENCE_SITE_ID ? references.getHeadVersion() : store.getHeadVersion(siteId);
+            if (version != 0) {
+                headVersions.put(siteId, version);
+            }
+        }
+        return headVersions;
     }
 
     private record ReceivedHeartbeat(Heartbeat heartbeat, long receivedAtNanos, long processCpuNanos) {

@@ -79,11 +79,19 @@ public final class ObservedSiteGateway implements SiteGateway {
 
     /** Returns a store that also records the confirmations of site 0, which do not pass through this gateway. */
     public ReferenceStore observeReferences(ReferenceStore references) {
-        return version -> {
-            CompletableFuture<ReferenceStore.ReferenceSnapshot> future = references.open(version);
-            var _ = future.thenAccept(snapshot -> recordConfirmation(
-                    SiteLink.REFERENCE_SITE_ID, snapshot.getFreshness().completeAtNanos()));
-            return future;
+        return new ReferenceStore() {
+            @Override
+            public CompletableFuture<ReferenceSnapshot> open(long version) {
+                CompletableFuture<ReferenceSnapshot> future = references.open(version);
+                var _ = future.thenAccept(snapshot -> recordConfirmation(
+                        SiteLink.REFERENCE_SITE_ID, snapshot.getFreshness().completeAtNanos()));
+                return future;
+            }
+
+            @Override
+            public long getHeadVersion() {
+                return references.getHeadVersion();
+            }
         };
     }
 

@@ -3,6 +3,7 @@ package dev.carpool.hub.execute;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.protocol.ClockReading;
 import dev.carpool.protocol.Heartbeat;
 import java.time.Duration;
 import java.util.HashMap;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
@@ -24,6 +26,7 @@ final class WindowRegistry {
     private static final Duration TAKEOVER_DELAY = Duration.ofSeconds(5);
 
     private final LongSupplier nanoClock;
+    private final long processId = ThreadLocalRandom.current().nextLong();
 
     @GuardedBy("this")
     private final Map<Key, HubWindow> windows = new HashMap<>();
@@ -42,6 +45,10 @@ final class WindowRegistry {
     WindowRegistry(LongSupplier nanoClock) {
         this.nanoClock = nanoClock;
         heardAtNanos = nanoClock.getAsLong();
+    }
+
+    ClockReading readClock() {
+        return new ClockReading(processId, nanoClock.getAsLong());
     }
 
     /** Throws CANNOT_CONNECT_NOW if a newer leader exists. */

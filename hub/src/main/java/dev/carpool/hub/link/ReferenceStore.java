@@ -13,6 +13,11 @@ public interface ReferenceStore {
      */
     CompletableFuture<ReferenceSnapshot> open(long version);
 
+    /** Returns the newest version of the copy, or 0. */
+    default long getHeadVersion() {
+        return 0;
+    }
+
     /** The reference tables at one version. */
     interface ReferenceSnapshot extends LookupTables {
         /** Returns site 0's confirmation of this version. */

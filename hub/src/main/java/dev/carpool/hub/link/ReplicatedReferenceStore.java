@@ -111,6 +111,11 @@ final class ReplicatedReferenceStore implements ReferenceStore {
         });
     }
 
+    @Override
+    public long getHeadVersion() {
+        return local.getToVersion();
+    }
+
     /** Returns the stamp of a transfer that reads some projections, up to a version. */
     CompletableFuture<ReferenceStamp> createStamp(List<ReferenceProjection> projections, long version) {
         return openSnapshot(version, false)

@@ -19,6 +19,11 @@ public interface AggregateStore extends ShardReader {
     /** Closes a version at those sites of which the hub holds data, and copies their changes. It never fails. */
     CompletableFuture<?> advanceSites(IntRanges sites, long version);
 
+    /** Returns the newest version up to which the hub has a site's changes, or 0. */
+    default long getHeadVersion(int siteId) {
+        return 0;
+    }
+
     /** Returns the retained columns, for the planner. */
     List<HeldColumns> getHeldColumns();
 

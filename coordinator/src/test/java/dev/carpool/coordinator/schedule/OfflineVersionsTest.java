@@ -1,0 +1,64 @@
+package dev.carpool.coordinator.schedule;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.carpool.coordinator.schedule.QueryScheduler.ExplainMode;
+import dev.carpool.coordinator.schedule.QueryScheduler.QueryOutcome;
+import dev.carpool.coordinator.schedule.TestingSimulation.Sites;
+import dev.carpool.coordinator.schedule.TestingSimulation.Submission;
+import dev.carpool.core.IntRanges;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class OfflineVersionsTest {
+    private static final Duration SECOND = Duration.ofSeconds(1);
+
+    private final TestingSimulation simulation = new TestingSimulation(1, 3, Map.of());
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void runsAQueryOnceAtTheVersionOfTheLongestOutage(boolean hasNewLeader) {
+        long version = runQuery("SELECT 1", 0).outcome.resultNow().snapshotVersion();
+        simulation.hubs.setSiteOffline(4, true);
+        simulation.runFor(Duration.ofSeconds(30));
+        simulation.hubs.setSiteOffline(5, true);
+        simulation.runFor(Duration.ofSeconds(60));
+        if (hasNewLeader) {
+            simulation.replaceLeader();
+            simulation.runFor(SECOND);
+        }
+        simulation.hubs.runCount = 0;
+
+        QueryOutcome outcome = runQuery("SELECT 2", 0).outcome.resultNow();
+
+        assertThat(outcome.snapshotVersion()).isEqualTo(version);
+        assertThat(outcome.laggingSites()).isEqualTo(IntRanges.of(4, 5));
+        assertThat(simulation.hubs.runCount).isEqualTo(1);
+    }
+
+    @Test
+    void runsAQueryWithALaterMinVersionOnlyOnceItsSiteHasReturned() {
+        long version = runQuery("SELECT 1", 0).outcome.resultNow().snapshotVersion();
+        simulation.hubs.setSiteOffline(4, true);
+        simulation.runFor(Duration.ofSeconds(90));
+        simulation.hubs.runCount = 0;
+
+        Submission query = runQuery("SELECT 2", version + 1);
+        simulation.runFor(Duration.ofSeconds(30));
+        simulation.hubs.setSiteOffline(4, false);
+        simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(query.outcome.resultNow().laggingSites()).isEqualTo(IntRanges.EMPTY);
+        assertThat(simulation.hubs.runCount).isEqualTo(1);
+    }
+
+    private Submission runQuery(String residualSql, long minVersion) {
+        Submission query = simulation.submit(
+                TestingSimulation.createQuery(residualSql, Sites.ALL, "a"), ExplainMode.NONE, minVersion);
+        simulation.runFor(SECOND);
+        return query;
+    }
+}
