@@ -7,6 +7,7 @@ import dev.carpool.core.Node;
 import dev.carpool.core.catalog.LiveCatalog;
 import dev.carpool.core.config.HubComputeSettings;
 import dev.carpool.core.config.HubStoreSettings;
+import dev.carpool.core.config.LiveShards;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
@@ -94,6 +95,8 @@ public final class HubNode implements Node {
                 databaseMemory.parallelMib(),
                 config.dataDirectory().resolve("parallel-spill"));
         LiveTopology topology = new LiveTopology(config);
+        LiveShards shards = new LiveShards(config.name());
+        topology.subscribe(current -> shards.update(current.shards()));
         RpcHandlers handlers = new RpcHandlers();
         components.push(new CommitIndexStore(config, topology, handlers));
         HubConnections peers = components.push(new HubConnections(config, topology));
@@ -109,6 +112,7 @@ public final class HubNode implements Node {
         HubStore store = components.push(HubStore.start(
                 config,
                 topology,
+                shards,
                 new HubStore.Dependencies(database, gateway, references, workers, evaluator),
                 handlers,
                 peers::getClient));

@@ -6,15 +6,19 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.config.ClusterStateSettings;
+import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.Settings;
 import dev.carpool.core.config.Topology;
 import dev.carpool.planner.ClusterView;
 import dev.carpool.protocol.ExitCause;
 import dev.carpool.protocol.GetInventory;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.random.RandomGenerator;
 
 /** Maintains the {@link ClusterState} of one leader term. It creates the pollers, and answers from their results. */
 public final class ClusterMonitor implements ClusterState {
@@ -128,6 +132,14 @@ public final class ClusterMonitor implements ClusterState {
         return hubs.streamLiveHubs()
                 .min(Comparator.comparing(hub -> !hub.connectedSites.contains(siteId)))
                 .map(hub -> hub.name);
+    }
+
+    @Override
+    public List<String> getResultReplicas(String mergeHub, RandomGenerator random) {
+        List<NodeAddress> candidates = new ArrayList<>(hubs.getTopology().hubs());
+        candidates.removeIf(hub -> !hub.name().equals(mergeHub) && !isLive(hub.name()));
+        Collections.shuffle(candidates, random);
+        return NodeAddress.sortOtherZonesFirst(candidates, mergeHub);
     }
 
     @Override

@@ -7,6 +7,7 @@ import dev.carpool.planner.ClusterView;
 import dev.carpool.protocol.ExitCause;
 import java.util.List;
 import java.util.Optional;
+import java.util.random.RandomGenerator;
 
 /**
  * What the leader of one term knows about the hubs and sites. The scheduler reads the hubs' liveness, connections and
@@ -47,6 +48,9 @@ public interface ClusterState {
 
     /** Returns a live hub, preferably one to which the site is connected. */
     Optional<String> findHub(int siteId);
+
+    /** Returns the live hubs that may store the second copy of a result: in random order, those of other zones first. */
+    List<String> getResultReplicas(String mergeHub, RandomGenerator random);
 
     /** Returns the current assignment of the sites to the live hubs. */
     ShardAssignment getShardAssignment();

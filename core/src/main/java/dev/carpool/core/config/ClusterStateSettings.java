@@ -11,6 +11,8 @@ public final class ClusterStateSettings {
 
     public static final Setting<Duration> QUERY_MAX_CLOCK_SKEW =
             GROUP.define("query.max_clock_skew_s", ofSeconds(0), "600");
+    public static final Setting<Duration> RETENTION_REPAIR_DELAY =
+            GROUP.define("retention.repair_delay_s", ofSeconds(0), "120");
     public static final Setting<Duration> SCHEDULER_HUB_TIMEOUT =
             GROUP.define("scheduler.hub_timeout_ms", ofMillis(10), "2000");
     public static final Setting<Duration> SITE_MAX_CLOCK_SKEW =

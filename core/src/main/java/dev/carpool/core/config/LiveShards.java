@@ -13,18 +13,13 @@ import java.util.function.Consumer;
 public final class LiveShards {
     private final String hubName;
     private final List<Consumer<List<Shard>>> listeners = new ArrayList<>();
+    private List<Shard> plannedShards = List.of();
+    private List<Shard> repairedShards = List.of();
     private volatile List<Shard> shards = List.of();
 
     /** Creates an instance without shards. */
     public LiveShards(String hubName) {
         this.hubName = hubName;
-    }
-
-    /** Returns an instance that follows a topology. */
-    public static LiveShards from(String hubName, LiveTopology topology) {
-        LiveShards shards = new LiveShards(hubName);
-        topology.subscribe(current -> shards.update(current.shards()));
-        return shards;
     }
 
     /** Returns the shards in order of id. Their sites are disjoint. */
@@ -37,6 +32,11 @@ public final class LiveShards {
         return shard.hasPrimary(hubName);
     }
 
+    /** Returns whether this hub holds a shard only until a lost replica returns. */
+    public boolean isTemporary(Shard shard) {
+        return shard.getTemporaryReplicas().contains(hubName);
+    }
+
     /** Calls the listener now and after each change, one call at a time. It must not block. */
     public synchronized void subscribe(Consumer<List<Shard>> listener) {
         listeners.add(listener);
@@ -45,7 +45,24 @@ public final class LiveShards {
 
     /** Selects this hub's shards from those of the cluster. */
     public synchronized void update(List<Shard> clusterShards) {
-        List<Shard> selected = clusterShards.stream()
+        plannedShards = clusterShards;
+        selectShards();
+    }
+
+    /** Sets the shards that have temporary replicas. One whose id and epoch the topology lacks has no effect. */
+    public synchronized void setRepairedShards(List<Shard> newShards) {
+        if (!newShards.equals(repairedShards)) {
+            repairedShards = newShards;
+            selectShards();
+        }
+    }
+
+    private void selectShards() {
+        List<Shard> selected = plannedShards.stream()
+                .map(planned -> repairedShards.stream()
+                        .filter(shard -> shard.id() == planned.id() && shard.epoch() == planned.epoch())
+                        .findFirst()
+                        .orElse(planned))
                 .filter(shard ->
                         shard.id() != Shard.REFERENCE_ID && shard.replicas().contains(hubName))
                 .toList();

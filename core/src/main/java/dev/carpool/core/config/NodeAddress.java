@@ -1,5 +1,7 @@
 package dev.carpool.core.config;
 
+import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
 
 /**
@@ -19,5 +21,19 @@ public record NodeAddress(String name, String host, int rpcPort, int raftPort, S
 
     public NodeAddress(String name, String host, int rpcPort, int raftPort, String region) {
         this(name, host, rpcPort, raftPort, region, DEFAULT_ZONE);
+    }
+
+    /** Returns the names of the nodes other than {@code name}: first those outside its zone, each part in the given order. */
+    public static List<String> sortOtherZonesFirst(List<NodeAddress> nodes, String name) {
+        String ownZone = nodes.stream()
+                .filter(node -> node.name.equals(name))
+                .map(NodeAddress::zone)
+                .findFirst()
+                .orElse("");
+        return nodes.stream()
+                .filter(node -> !node.name.equals(name))
+                .sorted(Comparator.comparing(node -> node.zone.equals(ownZone)))
+                .map(NodeAddress::name)
+                .toList();
     }
 }

@@ -23,4 +23,18 @@ class LiveShardsTest {
         assertThat(notifications).containsExactly(List.of(), List.of(own));
         assertThat(shards.isPrimary(own)).isFalse();
     }
+
+    @Test
+    void temporaryReplicaEndsWithItsEpoch() {
+        Shard planned = new Shard(1, 1, IntRanges.of(1), List.of("hub-1", "hub-2"));
+        Shard repaired = planned.withReplicas(List.of("hub-1", "hub-2", "hub-3"));
+        LiveShards shards = new LiveShards("hub-3");
+        shards.update(List.of(planned));
+
+        shards.setRepairedShards(List.of(repaired));
+        assertThat(shards.get()).containsExactly(repaired).allMatch(shards::isTemporary);
+
+        shards.update(List.of(new Shard(1, 2, IntRanges.of(1), List.of("hub-2", "hub-4"))));
+        assertThat(shards.get()).isEmpty();
+    }
 }

@@ -1,6 +1,7 @@
 package dev.carpool.hub.result;
 
 import dev.carpool.core.CarpoolException;
+import dev.carpool.core.config.NodeAddress;
 import dev.carpool.protocol.HubCaller;
 import dev.carpool.protocol.HubMethods;
 import dev.carpool.protocol.MissingPages;
@@ -28,7 +29,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Restores the second copy of result pages. It refills a hub that restarts without them, and copies them to a third
- * hub if that one stays unreachable. After its own restart, it first asks the other hubs which of its pages they hold.
+ * hub, preferably in another zone, if that one stays unreachable. After its own restart, it first asks the other hubs which of its pages they hold.
  */
 public final class ResultRepairer {
     public static final Duration PASS_INTERVAL = Duration.ofSeconds(5);
@@ -46,7 +47,7 @@ public final class ResultRepairer {
     private final String hubName;
     private final ResultLog log;
     private final HubCaller peers;
-    private final Supplier<List<String>> hubNames;
+    private final Supplier<List<NodeAddress>> hubAddresses;
     private final InstantSource clock;
 
     /** The pages from before this hub started, until a hub with their other copy is found. */
@@ -62,13 +63,17 @@ public final class ResultRepairer {
     private final Map<String, Integer> failedPassCounts = new HashMap<>();
 
     public ResultRepairer(
-            String hubName, ResultLog log, HubCaller peers, Supplier<List<String>> hubNames, InstantSource clock) {
+            String hubName,
+            ResultLog log,
+            HubCaller peers,
+            Supplier<List<NodeAddress>> hubAddresses,
+            InstantSource clock) {
         this.clock = clock;
         unlocatedKeys = new HashSet<>(log.getKeys());
         this.hubName = hubName;
         this.log = log;
         this.peers = peers;
-        this.hubNames = hubNames;
+        this.hubAddresses = hubAddresses;
     }
 
     /** Records the hub with the other copy of a page in the log; this hub itself if there is none. */
@@ -113,7 +118,7 @@ public final class ResultRepairer {
             return;
         }
         searchedHubs.add(hubName);
-        List<String> hubs = hubNames.get();
+        List<String> hubs = hubAddresses.get().stream().map(NodeAddress::name).toList();
         hubs.stream().filter(hub -> !searchedHubs.contains(hub)).forEach(this::searchHub);
         if (searchedHubs.containsAll(hubs) || ++searchPassCount > MAX_FAILED_PASS_COUNT) {
             unlocatedKeys.forEach(key -> recordCopy(key, hubName));
@@ -156,9 +161,11 @@ public final class ResultRepairer {
 
     private void moveCopies(String failedHub, Set<ResultPage.Key> keys) {
         List<ResultPage.Key> movedKeys = List.copyOf(keys);
-        List<String> candidates = new ArrayList<>(hubNames.get());
-        candidates.removeAll(List.of(hubName, failedHub));
-        Collections.shuffle(candidates);
+        List<NodeAddress> others = new ArrayList<>(hubAddresses.get());
+        Collections.shuffle(others);
+        List<String> candidates = NodeAddress.sortOtherZonesFirst(others, hubName).stream()
+                .filter(hub -> !hub.equals(failedHub))
+                .toList();
         for (String hub : candidates) {
             if (sendMissingPages(hub, movedKeys)) {
                 movedKeys.forEach(key -> recordCopy(key, hub));

@@ -1,7 +1,6 @@
 package dev.carpool.hub.result;
 
 import dev.carpool.core.config.LiveTopology;
-import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.QueryLogSettings;
 import dev.carpool.core.config.QuerySettings;
@@ -38,11 +37,7 @@ public final class ResultService implements AutoCloseable {
                         settings.get(QuerySettings.RESULT_DISK_MIB) << 20),
                 nanoClock);
         repairer = new ResultRepairer(
-                config.name(),
-                resultLog,
-                peers,
-                () -> topology.get().hubs().stream().map(NodeAddress::name).toList(),
-                InstantSource.system());
+                config.name(), resultLog, peers, () -> topology.get().hubs(), InstantSource.system());
         replicator = new ResultReplicator(config.name(), resultLog, peers, repairer);
         long repairIntervalMs = ResultRepairer.PASS_INTERVAL.toMillis();
         var _ = repairTimer.scheduleWithFixedDelay(

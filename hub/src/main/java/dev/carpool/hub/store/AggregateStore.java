@@ -30,6 +30,11 @@ public interface AggregateStore extends ShardReader {
     /** Returns the sites that this hub should not read yet after its start, since another hub has their data. */
     IntRanges getUnfilledSites();
 
+    /** Returns the sites that this hub has finished copying as their replica, and the other sites of which it has data. */
+    default IntRanges getFilledSites() {
+        return IntRanges.ALL;
+    }
+
     /** Returns what is retained, for the planner. Slices of one definition may overlap. */
     List<Slice> getRetained();
 }

@@ -6,6 +6,8 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.MonotonicClock;
 import dev.carpool.core.aggregate.HeldColumns;
 import dev.carpool.core.aggregate.Slice;
+import dev.carpool.core.config.HubStoreSettings;
+import dev.carpool.core.config.LiveShards;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.Shard;
@@ -30,13 +32,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -45,6 +44,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,8 +56,9 @@ public final class HubStore implements AggregateStore, AutoCloseable {
     private static final Duration USE_REPORT_INTERVAL = Duration.ofSeconds(1);
     private static final Duration SAVE_INTERVAL = Duration.ofSeconds(1);
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(5);
-    private static final Duration STANDBY_INTERVAL = Duration.ofMillis(200);
+
     private static final Duration PEER_START_TIMEOUT = Duration.ofSeconds(20);
+    private static final long BYTES_PER_MEGABIT = 125_000;
     private static final int STANDBY_PAGE_BYTES = 8 << 20;
 
     /** A longer burst is a sustained load, which the columns would relieve. */
@@ -72,8 +73,9 @@ public final class HubStore implements AggregateStore, AutoCloseable {
     private final HubUseTracker useTracker;
     private final long startNanos;
     private final boolean isRestarted;
-    private final Map<String, StandbyCopier> copiers = new ConcurrentHashMap<>();
-    private volatile SiteRoles roles = new SiteRoles(IntRanges.ALL, IntRanges.ALL, Set.of());
+
+    private @Nullable ShardReplicator replicator;
+    private volatile SiteRoles roles = new SiteRoles(IntRanges.ALL, IntRanges.ALL);
     private volatile OptionalLong burstStartNanos = OptionalLong.empty();
     private volatile IntRanges clusterSites = IntRanges.ALL;
     private volatile boolean isClosed;
@@ -81,10 +83,9 @@ public final class HubStore implements AggregateStore, AutoCloseable {
     /**
      * This hub's part of the topology.
      *
-     * @param ownSites the sites whose primary or standby it is
-     * @param pairedHubs the other hub of each of those sites
+     * @param ownSites the sites of which it is a replica
      */
-    record SiteRoles(IntRanges primarySites, IntRanges ownSites, Set<String> pairedHubs) {}
+    record SiteRoles(IntRanges primarySites, IntRanges ownSites) {}
 
     /** The parts of a hub from which its store reads and with which it computes. */
     public record Dependencies(
@@ -122,6 +123,7 @@ public final class HubStore implements AggregateStore, AutoCloseable {
     public static HubStore start(
             NodeConfig config,
             LiveTopology topology,
+            LiveShards shards,
             Dependencies dependencies,
             RpcHandlers handlers,
             Function<String, RpcCaller> peerHubs) {
@@ -141,15 +143,14 @@ public final class HubStore implements AggregateStore, AutoCloseable {
         Metrics.gauge("carpool.store.limit.bytes", store.diskBudget, DiskBudget::getLimitBytes);
         topology.subscribe(current -> store.clusterSites = current.getSiteIds());
         ValueReporter<Boolean> useReporter = ReportHubUse.createReporter(handlers);
-        store.scheduleTask(
-                () -> useReporter.reportValue(store.useTracker.isUsed()), () -> USE_REPORT_INTERVAL, () -> true);
+        store.scheduleTask(() -> useReporter.reportValue(store.useTracker.isUsed()), USE_REPORT_INTERVAL, () -> true);
         if (services.settings().isRetaining()) {
             store.createStandbyService(STANDBY_PAGE_BYTES).registerMethods(handlers.restrictTo(topology::isHub));
-            topology.subscribe(current -> store.applyTopology(config.name(), current, peerHubs));
+            store.startReplication(config, topology, shards, peerHubs);
             store.scheduleForEachSite(store::materializeDueColumns, MATERIALIZATION_INTERVAL);
             store.scheduleForEachSite(site -> site.files().saveState(), SAVE_INTERVAL);
             store.scheduleForEachSite(store::maintainSite, MAINTENANCE_INTERVAL);
-            store.scheduleTask(store::evictSegments, () -> MAINTENANCE_INTERVAL, () -> true);
+            store.scheduleTask(store::evictSegments, MAINTENANCE_INTERVAL, () -> true);
         }
         return store;
     }
@@ -201,11 +202,18 @@ public final class HubStore implements AggregateStore, AutoCloseable {
 
     @Override
     public IntRanges getUnfilledSites() {
-        return copiers.values().stream()
-                .map(StandbyCopier::getUnfilledSites)
-                .reduce(IntRanges.EMPTY, IntRanges::union)
-                .intersect(roles.ownSites())
-                .union(getDeferredSites());
+        return (replicator == null ? IntRanges.EMPTY : replicator.getStartingSites()).union(getDeferredSites());
+    }
+
+    @Override
+    public IntRanges getFilledSites() {
+        IntRanges heldSites = IntRanges.from(sites.getSites().stream()
+                .map(RetainedSite::store)
+                .filter(site -> site.getState().headVersion() != 0)
+                .mapToInt(site -> site.siteId));
+        return heldSites
+                .union(roles.ownSites())
+                .subtract(replicator == null ? IntRanges.EMPTY : replicator.getUncopiedSites());
     }
 
     @Override
@@ -265,29 +273,23 @@ public final class HubStore implements AggregateStore, AutoCloseable {
         return true;
     }
 
-    private void applyTopology(String hubName, Topology topology, Function<String, RpcCaller> peerHubs) {
-        List<Shard> shards = topology.shards().stream()
-                .filter(shard ->
-                        shard.id() != Shard.REFERENCE_ID && shard.replicas().contains(hubName))
-                .toList();
-        setRoles(new SiteRoles(
-                Shard.getSites(shards.stream().filter(shard -> shard.hasPrimary(hubName))),
-                Shard.getSites(shards.stream()),
-                shards.stream().flatMap(shard -> shard.replicas().stream()).collect(Collectors.toSet())));
-        Set<String> peers = new HashSet<>(Topology.getNames(topology.hubs()));
-        peers.remove(hubName);
-        copiers.keySet().retainAll(peers);
-        peers.removeAll(copiers.keySet());
-        for (String peer : peers) {
-            StandbyCopier copier = createCopier(() -> peerHubs.apply(peer));
-            copiers.put(peer, copier);
-            // Another hub has data of these sites only after a change of the topology, or the failure of both of
-            // theirs.
-            scheduleTask(
-                    () -> copier.copySites(roles.ownSites()),
-                    () -> roles.pairedHubs().contains(peer) ? STANDBY_INTERVAL : MAINTENANCE_INTERVAL,
-                    () -> copier.equals(copiers.get(peer)));
-        }
+    private void startReplication(
+            NodeConfig config, LiveTopology topology, LiveShards shards, Function<String, RpcCaller> peerHubs) {
+        shards.subscribe(current -> {
+            setRoles(new SiteRoles(
+                    Shard.getSites(current.stream().filter(shards::isPrimary)), Shard.getSites(current.stream())));
+            sites.getPolicies().setShards(current.stream().map(Shard::sites).toList());
+        });
+        ShardReplicator started = new ShardReplicator(
+                shards,
+                services.clock(),
+                config.settings().get(HubStoreSettings.RETENTION_REPAIR_MBIT) * BYTES_PER_MEGABIT,
+                peer -> createCopier(() -> peerHubs.apply(peer)),
+                this::scheduleTask);
+        replicator = started;
+        topology.subscribe(current -> started.setPeers(Topology.getNames(current.hubs()).stream()
+                .filter(name -> !name.equals(config.name()))
+                .collect(Collectors.toSet())));
     }
 
     /** Runs a task for each site on its own thread, so that a slow site delays no other. Runs for one site never overlap. */
@@ -300,16 +302,16 @@ public final class HubStore implements AggregateStore, AutoCloseable {
                                 (_, thread) -> thread != null && thread.isAlive()
                                         ? thread
                                         : Thread.startVirtualThread(() -> runLogged(() -> task.accept(site))))),
-                () -> interval,
+                interval,
                 () -> true);
     }
 
     /** The threads are never interrupted, since an interrupt would close a file that they write. */
-    private void scheduleTask(Runnable task, Supplier<Duration> getInterval, BooleanSupplier isActive) {
+    private void scheduleTask(Runnable task, Duration interval, BooleanSupplier isActive) {
         Thread.ofVirtual().name("store-background").start(() -> {
             while (!isClosed && isActive.getAsBoolean()) {
                 runLogged(task);
-                LockSupport.parkNanos(getInterval.get().toNanos());
+                LockSupport.parkNanos(interval.toNanos());
             }
         });
     }

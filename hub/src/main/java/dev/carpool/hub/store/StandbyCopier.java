@@ -16,6 +16,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +46,8 @@ final class StandbyCopier {
 
     private long fullListingNanos;
     private volatile IntRanges unfilledSites = IntRanges.ALL;
+    private volatile IntRanges copiedSites = IntRanges.EMPTY;
+    private long fillBytesPerSecond;
 
     StandbyCopier(StoreClock clock, SiteRegistry sites, DiskBudget diskBudget, Supplier<RpcCaller> peer) {
         this.clock = clock;
@@ -58,8 +62,25 @@ final class StandbyCopier {
         return unfilledSites;
     }
 
-    /** Copies what has changed at the peer. An unreachable peer has nothing. */
+    /** Returns the sites of the last call that were copied whole, or that the peer could not list. Any thread may call it. */
+    IntRanges getCopiedSites() {
+        return copiedSites;
+    }
+
     void copySites(IntRanges siteIds) {
+        copySites(siteIds, Long.MAX_VALUE);
+    }
+
+    /** Copies what has changed at the peer. An unreachable peer has nothing. The rate limits each site's first copy. */
+    void copySites(IntRanges siteIds, long bytesPerSecond) {
+        fillBytesPerSecond = bytesPerSecond;
+        copiedSites = copiedSites.intersect(siteIds);
+        if (siteIds.isEmpty()) {
+            unfilledSites = IntRanges.EMPTY;
+            return;
+        }
+        boolean isListed = false;
+        IntRanges completedSites = siteIds;
         if (clock.hasElapsed(fullListingNanos, FULL_LISTING_INTERVAL)) {
             fullListingNanos = clock.getNanos();
             stamps.clear();
@@ -73,6 +94,7 @@ final class StandbyCopier {
                                     new ManifestRequest(siteIds, Map.copyOf(stamps)),
                                     LIST_TIMEOUT))
                     .manifests();
+            isListed = true;
             IntRanges pendingSites = unfilledSites.intersect(IntRanges.from(
                     manifests.stream().mapToInt(entry -> entry.manifest().siteId())));
             for (StampedManifest entry : manifests) {
@@ -87,7 +109,9 @@ final class StandbyCopier {
                 throw e;
             }
             LOG.debug("Cannot copy from a peer hub: {}", e.getMessage());
+            completedSites = isListed ? copiedSites : siteIds;
         } finally {
+            copiedSites = completedSites;
             unfilledSites = IntRanges.EMPTY;
         }
     }
@@ -137,6 +161,12 @@ final class StandbyCopier {
                     .map(Segment::open)
                     .toList();
             copied.forEach(segment -> segments.put(segment.getId(), segment));
+            if (!copiedSites.contains(site.store().siteId)) {
+                long byteCount = page.segments().stream()
+                        .mapToLong(bytes -> bytes.length)
+                        .sum();
+                LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(byteCount) / fillBytesPerSecond);
+            }
             remainingIds = remainingIds.subList(page.idCount(), remainingIds.size());
             if (!remainingIds.isEmpty()) {
                 site.files().writeSegments(copied);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.config.NodeAddress;
 import dev.carpool.protocol.HubCaller;
 import dev.carpool.protocol.PageKeys;
 import dev.carpool.protocol.ResultPage;
@@ -208,7 +209,18 @@ class ResultRepairerTest {
         ResultLog log = ResultLog.open(
                 new ResultLog.Options(Objects.requireNonNull(directoriesByHub.get(name)), Duration.ofHours(1), 1 << 20),
                 () -> 0);
-        liveHubs.put(name, new Hub(log, new ResultRepairer(name, log, new DirectCaller(), () -> HUB_NAMES, () -> now)));
+        liveHubs.put(
+                name,
+                new Hub(
+                        log,
+                        new ResultRepairer(
+                                name,
+                                log,
+                                new DirectCaller(),
+                                () -> HUB_NAMES.stream()
+                                        .map(hub -> new NodeAddress(hub, "", 0, 0, ""))
+                                        .toList(),
+                                () -> now)));
     }
 
     private final class DirectCaller implements HubCaller {

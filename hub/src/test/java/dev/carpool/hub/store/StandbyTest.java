@@ -19,7 +19,6 @@ import dev.carpool.transport.security.CertificateAuthority;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -145,7 +144,7 @@ class StandbyTest {
             readWhileCommitting(hub, 0);
         }
         try (TestingHub hub = createHub("restarted")) {
-            hub.store.setRoles(new HubStore.SiteRoles(IntRanges.of(1), IntRanges.of(1, 2), Set.of()));
+            hub.store.setRoles(new HubStore.SiteRoles(IntRanges.of(1), IntRanges.of(1, 2)));
 
             assertThat(hub.store.getUnfilledSites().intersect(IntRanges.range(0, 4)))
                     .isEqualTo(IntRanges.of(3));
