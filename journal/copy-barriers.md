@@ -24,4 +24,4 @@ A first sketch logged the leader's whole state on each change, about 300 kB with
 - A site that was offline at a barrier is unreadable from there up to its latest commit at its return. If a second site failed in between, queries on both wait for the second. The commit times could narrow the range, but after a reboot they rest on the wall clock.
 - Copies that an earlier release has served have no id and get no barrier. Otherwise a store that is offline during the upgrade could not be read together with any PostgreSQL site. One that no hub has read [gets an id](bugs/copy_during_upgrade_has_no_barrier.md).
 - A site that has copied [returns no version](bugs/unread_copy_breaks_transitive_order.md) until it knows its barrier.
-- After the loss of the query log, new barriers [hide an offline site](bugs/lost_query_log_hides_offline_site.md).
+- The hubs [store the order too](bugs/lost_query_log_hides_offline_site.md), so each change is sent whole to every hub.

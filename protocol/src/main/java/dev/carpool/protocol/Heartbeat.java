@@ -1,6 +1,5 @@
 package dev.carpool.protocol;
 
-import dev.carpool.core.AdmittedCopy;
 import dev.carpool.core.IntRanges;
 import java.time.Duration;
 import java.util.List;
@@ -14,7 +13,7 @@ import java.util.stream.Collectors;
  * @param announcedVersion the version that queries will use next, or 0. The hub advances {@code sites} to it.
  * @param sitesOfOtherHubs the sites that new windows read at other hubs
  * @param outageNanosBySite how long each unavailable site has been so. The hub keeps it for the next leader.
- * @param admittedCopies by site id, those of the hub's {@link Reply#newCopyIds} whose barrier is in the query log
+ * @param copyOrderRevision that of the order which the leader expects the hub to have stored
  */
 public record Heartbeat(
         long term,
@@ -24,7 +23,7 @@ public record Heartbeat(
         IntRanges sites,
         IntRanges sitesOfOtherHubs,
         Map<Integer, Long> outageNanosBySite,
-        Map<Integer, AdmittedCopy> admittedCopies) {
+        CopyOrder.Revision copyOrderRevision) {
     /** After a longer time without a heartbeat, a site may have returned and failed again. */
     private static final Duration MAX_OUTAGE_REPORT_AGE = Duration.ofSeconds(10);
 
@@ -52,7 +51,6 @@ public record Heartbeat(
      * @param handlingNanos the time from the arrival of the request until this reply
      * @param isBusy whether the hub has used most of its cores since the previous heartbeat
      * @param outageNanosBySite those of the previous heartbeat, {@linkplain #extendOutages extended} until now
-     * @param newCopyIds by site id, the copies of sources that this leader has not admitted yet
      */
     public record Reply(
             IntRanges connectedSites,
@@ -70,5 +68,5 @@ public record Heartbeat(
             boolean isBusy,
             boolean isDiskStalled,
             Map<Integer, Long> outageNanosBySite,
-            Map<Integer, Long> newCopyIds) {}
+            CopyReport copies) {}
 }

@@ -44,5 +44,9 @@ public final class HubMethods {
     public static final RpcMethod<ProbeSite, ProbeSite.Reply> PROBE_SITE =
             new RpcMethod<>(MethodId.PROBE_SITE, ProbeSite.class, ProbeSite.Reply.class, Priority.CONTROL);
 
+    /** The hub replaces its order durably if this one covers it, and then admits the copies that have a barrier. */
+    public static final RpcMethod<CopyOrder, Empty> STORE_COPY_ORDER =
+            new RpcMethod<>(MethodId.STORE_COPY_ORDER, CopyOrder.class, Empty.class, Priority.DELTA);
+
     private HubMethods() {}
 }

@@ -2,7 +2,6 @@ package dev.carpool.coordinator.log;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import dev.carpool.coordinator.schedule.CopyOrder;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.config.ChangeId;
@@ -12,6 +11,7 @@ import dev.carpool.core.config.Topology;
 import dev.carpool.core.config.User;
 import dev.carpool.core.config.UserList;
 import dev.carpool.core.query.View;
+import dev.carpool.protocol.CopyOrder;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Command.ReportSites.class),
     @JsonSubTypes.Type(Command.AddCopyBarrier.class),
     @JsonSubTypes.Type(Command.AddLatestCommits.class),
+    @JsonSubTypes.Type(Command.MergeCopyOrder.class),
     @JsonSubTypes.Type(Command.Barrier.class)
 })
 public sealed interface Command {
@@ -140,6 +141,9 @@ public sealed interface Command {
 
     /** See {@link CopyOrder#addLatestCommits}. */
     record AddLatestCommits(List<CopyOrder.LatestCommit> commits) implements Command {}
+
+    /** See {@link CopyOrder#mergeOrder}. */
+    record MergeCopyOrder(CopyOrder order) implements Command {}
 
     /** Changes nothing. A node that has applied it has applied everything that was acknowledged before it. */
     record Barrier() implements Command {}

@@ -2,13 +2,13 @@ package dev.carpool.coordinator.log;
 
 import dev.carpool.coordinator.log.QueryRecord.Active;
 import dev.carpool.coordinator.log.QueryRecord.Finished;
-import dev.carpool.coordinator.schedule.CopyOrder;
 import dev.carpool.coordinator.schedule.ResultHandle;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.config.ChangeId;
 import dev.carpool.core.config.Membership;
 import dev.carpool.core.config.User;
+import dev.carpool.protocol.CopyOrder;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -120,6 +120,10 @@ public final class QueryTable {
             }
             case Command.AddLatestCommits replies -> {
                 copyOrder = copyOrder.addLatestCommits(replies.commits());
+                yield Optional.empty();
+            }
+            case Command.MergeCopyOrder merge -> {
+                copyOrder = copyOrder.mergeOrder(merge.order());
                 yield Optional.empty();
             }
             case Command.Barrier _ -> Optional.empty();

@@ -2,9 +2,9 @@ package dev.carpool.coordinator.query;
 
 import dev.carpool.coordinator.log.Command;
 import dev.carpool.coordinator.log.QueryLog;
-import dev.carpool.coordinator.schedule.CopyOrder;
 import dev.carpool.coordinator.schedule.CopyOrderLog;
 import dev.carpool.core.IntRanges;
+import dev.carpool.protocol.CopyOrder;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -24,5 +24,10 @@ record ReplicatedCopyOrder(QueryLog log) implements CopyOrderLog {
     @Override
     public CompletableFuture<?> addLatestCommits(List<CopyOrder.LatestCommit> commits) {
         return log.append(new Command.AddLatestCommits(commits));
+    }
+
+    @Override
+    public CompletableFuture<?> mergeOrder(CopyOrder other) {
+        return log.append(new Command.MergeCopyOrder(other));
     }
 }

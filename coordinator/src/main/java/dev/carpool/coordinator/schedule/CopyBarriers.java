@@ -3,14 +3,14 @@ package dev.carpool.coordinator.schedule;
 import dev.carpool.coordinator.cluster.ClusterState;
 import dev.carpool.coordinator.loop.EventLoop;
 import dev.carpool.coordinator.loop.HubCalls;
-import dev.carpool.core.AdmittedCopy;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
+import dev.carpool.protocol.CopyOrder;
+import dev.carpool.protocol.CopyReport;
 import dev.carpool.protocol.Failure;
 import dev.carpool.protocol.HubMethods;
 import dev.carpool.protocol.ProbeSite;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +19,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
-/** Maintains the {@link CopyOrder} for one leader: logs barriers for new copies, and asks the pending sites. */
+/** Maintains the {@link CopyOrder} for one leader: logs barriers for new copies and those that only a hub has, and asks the pending sites. */
 final class CopyBarriers {
     /** Each barrier costs one request to every site, so copies within this interval share one. */
     private static final Duration BARRIER_INTERVAL = Duration.ofSeconds(1);
@@ -32,6 +32,7 @@ final class CopyBarriers {
     private final ClusterState cluster;
     private final VersionSequence versions;
     private final CopyOrderLog log;
+    private final CopyOrderReplicas replicas;
     private final Map<String, Map<Integer, Long>> reportedCopyIdsByHub = new TreeMap<>();
     private final Set<Integer> probedSites = new HashSet<>();
     private final Map<Integer, CopyOrder.LatestCommit> unloggedCommits = new TreeMap<>();
@@ -47,27 +48,29 @@ final class CopyBarriers {
         this.cluster = cluster;
         this.versions = versions;
         this.log = log;
+        replicas = new CopyOrderReplicas(loop, calls, log);
         nextBarrierNanos = loop.getNanos();
     }
 
-    void setReportedCopies(String hub, Map<Integer, Long> copyIdsBySite) {
-        reportedCopyIdsByHub.put(hub, copyIdsBySite);
+    /** Returns the revision for a hub's next heartbeat. */
+    CopyOrder.Revision getExpectedRevision(String hub) {
+        return replicas.getExpectedRevision(hub);
     }
 
-    /** Returns by site id the copies that a hub has reported, and that have a barrier. */
-    Map<Integer, AdmittedCopy> getAdmittedCopies(String hub) {
-        CopyOrder order = log.getOrder();
-        Map<Integer, AdmittedCopy> copies = new HashMap<>();
-        reportedCopyIdsByHub.getOrDefault(hub, Map.of()).forEach((siteId, copyId) -> {
-            if (order.hasBarrier(siteId, copyId)) {
-                copies.put(siteId, new AdmittedCopy(copyId, order.getBarrierVersion(siteId)));
-            }
-        });
-        return copies;
+    void handleReport(String hub, CopyReport report) {
+        reportedCopyIdsByHub.put(hub, report.newCopyIds());
+        if (report.storedOrder() != null) {
+            replicas.setStoredOrder(hub, report.storedOrder());
+        }
+        replicas.updateHub(hub);
     }
 
     /** The owner calls it periodically, with the sites of the topology. */
     void runStep(IntRanges siteIds) {
+        // It comes first, so that a copy gets no second barrier while a hub's order has one.
+        if (!isAppending) {
+            replicas.findUnloggedOrder().ifPresent(order -> awaitAppend(log.mergeOrder(order), () -> {}));
+        }
         if (!cluster.isReady()) {
             return;
         }
@@ -81,6 +84,7 @@ final class CopyBarriers {
     Optional<Failure> findFailure(IntRanges siteIds, long version) {
         CopyOrder order = log.getOrder();
         IntRanges pendingSites = version >= unloggedBarrierVersion
+                        || replicas.findUnloggedOrder().isPresent()
                 ? siteIds
                 : order.getPendingSites(version).intersect(siteIds);
         IntRanges unreadableSites = pendingSites.isEmpty()

@@ -1,6 +1,7 @@
 package dev.carpool.coordinator.schedule;
 
 import dev.carpool.core.IntRanges;
+import dev.carpool.protocol.CopyOrder;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -13,6 +14,8 @@ public interface CopyOrderLog {
     CompletableFuture<?> addBarrier(Map<Integer, Long> copyIdsBySite, long version, IntRanges siteIds);
 
     CompletableFuture<?> addLatestCommits(List<CopyOrder.LatestCommit> commits);
+
+    CompletableFuture<?> mergeOrder(CopyOrder other);
 
     /** The log of a scheduler whose hubs are simulated. Only its event loop may use it. */
     final class InMemory implements CopyOrderLog {
@@ -32,6 +35,12 @@ public interface CopyOrderLog {
         @Override
         public CompletableFuture<?> addLatestCommits(List<CopyOrder.LatestCommit> commits) {
             order = order.addLatestCommits(commits);
+            return CompletableFuture.completedFuture(order);
+        }
+
+        @Override
+        public CompletableFuture<?> mergeOrder(CopyOrder other) {
+            order = order.mergeOrder(other);
             return CompletableFuture.completedFuture(order);
         }
     }

@@ -10,6 +10,7 @@ import dev.carpool.planner.ClusterView;
 import dev.carpool.planner.Planner;
 import dev.carpool.planner.WarmUp;
 import dev.carpool.protocol.ClockReading;
+import dev.carpool.protocol.CopyReport;
 import dev.carpool.protocol.ExitCause;
 import dev.carpool.protocol.GetInventory;
 import dev.carpool.protocol.Heartbeat;
@@ -94,7 +95,7 @@ final class SchedulerWarmUp implements HubCaller {
                         false,
                         false,
                         Map.of(),
-                        Map.of());
+                        CopyReport.EMPTY);
             case GetInventory _ ->
                 new GetInventory.Reply(
                         1,

@@ -469,7 +469,7 @@ final class WindowScheduler implements QueryScheduler {
                     // A new leader's assignment is incomplete until the hubs have replied.
                     cluster.isReady() ? cluster.getShardAssignment().getSitesNotAssignedTo(hub) : IntRanges.EMPTY,
                     cluster.getOutages().getNanosBySite(loop.getNanos()),
-                    copyBarriers.getAdmittedCopies(hub));
+                    copyBarriers.getExpectedRevision(hub));
         }
 
         @Override
@@ -485,7 +485,7 @@ final class WindowScheduler implements QueryScheduler {
         @Override
         public void onHeartbeatReply(String hub, Heartbeat.Reply reply) {
             offlineVersions.setHeadVersions(hub, reply.headVersions());
-            copyBarriers.setReportedCopies(hub, reply.newCopyIds());
+            copyBarriers.handleReport(hub, reply.copies());
             versions.observeCommit(reply.latestCommitVersion());
             reply.futureCommitVersions().values().forEach(versions::observeCommit);
         }

@@ -3,7 +3,6 @@ package dev.carpool.coordinator.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.carpool.coordinator.schedule.CopyOrder;
 import dev.carpool.coordinator.schedule.QueryScheduler.ExplainMode;
 import dev.carpool.coordinator.schedule.QueryScheduler.QueryOutcome;
 import dev.carpool.coordinator.schedule.ResultHandle;
@@ -18,6 +17,7 @@ import dev.carpool.core.config.Topology;
 import dev.carpool.core.config.User;
 import dev.carpool.core.query.QueryContext;
 import dev.carpool.core.query.ResultColumn;
+import dev.carpool.protocol.CopyOrder;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

@@ -7,13 +7,15 @@ import dev.carpool.coordinator.schedule.TestingSimulation.Sites;
 import dev.carpool.coordinator.schedule.TestingSimulation.Submission;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
+import dev.carpool.protocol.CopyOrder;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Snapshots after a site's copy of its source, on virtual time. No hub knows the sites' clocks. */
 class CopyBarriersTest {
@@ -102,18 +104,63 @@ class CopyBarriersTest {
     }
 
     @Test
-    @ExpectedToFail(value = "lost_query_log_hides_offline_site", withExceptions = AssertionError.class)
     void offlineSiteIsServedAfterTheQueryLogHasLostItsBarrier() {
-        runQuery(Sites.ALL, 0);
+        copySource(COPIED_SITE_ID);
+        long version = getVersion(runQuery(Sites.ALL, 0));
         hubs.setSiteOffline(COPIED_SITE_ID, true);
-        // The hub reports the copy that it has read to a log without its barrier.
-        hubs.newCopyIds.put(COPIED_SITE_ID, nextCopyId);
+        loseQueryLog();
+        // A hub without a stored order reports the copy that the others have read.
+        hubs.hubs.get("hub-1").copyOrder = CopyOrder.INITIAL;
+        hubs.newCopyIds.put(COPIED_SITE_ID, nextCopyId - 1);
         simulation.runFor(Duration.ofSeconds(30));
+
+        assertThat(getVersion(runQuery(Sites.ALL, 0))).isEqualTo(version);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void pendingSiteStaysUnreadableAfterTheQueryLogIsLost(boolean restartsHubs) {
+        runQuery(Sites.ALL, 0);
+        hubs.setSiteOffline(OTHER_SITE_ID, true);
+        hubs.siteClockOffsets.put(OTHER_SITE_ID, Duration.ofMinutes(2));
+        long namedVersion = hubs.getSiteClockMicros(OTHER_SITE_ID);
+        copySource(COPIED_SITE_ID);
+        if (restartsHubs) {
+            List.copyOf(hubs.hubs.keySet()).forEach(hub -> {
+                hubs.crashHub(hub);
+                hubs.recoverHub(hub);
+            });
+        }
+        loseQueryLog();
+        // No answer may pass while the hubs' order is being logged.
+        simulation.copyLog.appendDelay = Duration.ofSeconds(40);
 
         Submission submission = runQuery(Sites.ALL, 0);
-        simulation.runFor(Duration.ofSeconds(30));
+        simulation.runFor(Duration.ofSeconds(90));
+        assertThat(submission.outcome).isNotDone();
 
-        assertThat(submission.outcome).isCompleted();
+        simulation.copyLog.appendDelay = Duration.ZERO;
+        hubs.setSiteOffline(OTHER_SITE_ID, false);
+        simulation.runFor(Duration.ofSeconds(3));
+        assertThat(getVersion(submission)).isGreaterThanOrEqualTo(namedVersion);
+    }
+
+    @Test
+    void hubThatReturnsAfterTheQueryLogIsLostAddsItsBarriers() {
+        copySource(COPIED_SITE_ID);
+        hubs.crashHub("hub-1");
+        hubs.hubs.get("hub-2").copyOrder = CopyOrder.INITIAL;
+        hubs.hubs.get("hub-3").copyOrder = CopyOrder.INITIAL;
+        loseQueryLog();
+        simulation.runFor(Duration.ofSeconds(10));
+        copySource(OTHER_SITE_ID);
+
+        hubs.recoverHub("hub-1");
+        simulation.runFor(Duration.ofSeconds(10));
+
+        CopyOrder order = simulation.copyLog.getOrder();
+        assertThat(order.sites()).containsKeys(COPIED_SITE_ID, OTHER_SITE_ID);
+        assertThat(hubs.hubs.values()).allMatch(hub -> hub.copyOrder.equals(order));
     }
 
     @Test
@@ -167,12 +214,15 @@ class CopyBarriersTest {
         IntStream.rangeClosed(0, TestingHubs.SITE_COUNT).forEach(siteId -> hubs.newCopyIds.put(siteId, 1L));
         simulation.runFor(Duration.ofSeconds(2));
         int probeCount = hubs.probeCount;
+        int storeCount = hubs.copyOrderStoreCount;
+        simulation.replaceLeader();
         simulation.runFor(Duration.ofMinutes(1));
 
         assertThat(simulation.copyLog.getOrder().barrierCount()).isOne();
         assertThat(simulation.copyLog.getOrder().getPendingSites(Long.MAX_VALUE))
                 .isEqualTo(IntRanges.EMPTY);
         assertThat(hubs.probeCount).isEqualTo(probeCount);
+        assertThat(hubs.copyOrderStoreCount).isEqualTo(storeCount);
     }
 
     @Test
@@ -185,6 +235,12 @@ class CopyBarriersTest {
         simulation.runFor(Duration.ofSeconds(10));
 
         assertThat(submission.outcome).isCompleted();
+    }
+
+    private void loseQueryLog() {
+        simulation.scheduler.close();
+        simulation.copyLog = new TestingCopyOrderLog(simulation.loop);
+        simulation.replaceLeader();
     }
 
     private void copySource(int siteId) {

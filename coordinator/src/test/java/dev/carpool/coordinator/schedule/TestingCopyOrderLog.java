@@ -2,6 +2,7 @@ package dev.carpool.coordinator.schedule;
 
 import dev.carpool.coordinator.loop.EventLoop;
 import dev.carpool.core.IntRanges;
+import dev.carpool.protocol.CopyOrder;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,11 @@ final class TestingCopyOrderLog implements CopyOrderLog {
     @Override
     public CompletableFuture<?> addLatestCommits(List<CopyOrder.LatestCommit> commits) {
         return scheduleAppend(() -> delegate.addLatestCommits(commits));
+    }
+
+    @Override
+    public CompletableFuture<?> mergeOrder(CopyOrder other) {
+        return scheduleAppend(() -> delegate.mergeOrder(other));
     }
 
     private CompletableFuture<?> scheduleAppend(Runnable append) {

@@ -15,6 +15,8 @@ import dev.carpool.core.statistics.TableStatistics;
 import dev.carpool.protocol.AwaitRun;
 import dev.carpool.protocol.ClockReading;
 import dev.carpool.protocol.Confirmation;
+import dev.carpool.protocol.CopyOrder;
+import dev.carpool.protocol.CopyReport;
 import dev.carpool.protocol.ExitCause;
 import dev.carpool.protocol.Failure;
 import dev.carpool.protocol.GetInventory;
@@ -118,6 +120,7 @@ final class TestingHubs implements HubCaller {
     ExitCause fatalExitCause = ExitCause.FAULT;
     int recoveryCount;
     int probeCount;
+    int copyOrderStoreCount;
     /** By site id, the copies that the leader has not admitted. Their sites are not connected. */
     final Map<Integer, Long> newCopyIds = new HashMap<>();
 
@@ -186,6 +189,9 @@ final class TestingHubs implements HubCaller {
         /** The sites whose loss the hub notices only by a probe. */
         IntRanges idleSites = IntRanges.EMPTY;
 
+        /** It is on the hub's disk, and so outlasts a crash. */
+        CopyOrder copyOrder = CopyOrder.INITIAL;
+
         List<String> unreachableHubs = List.of();
         long processId = 1;
         ExitCause previousExit = ExitCause.EXTERNAL;
@@ -247,6 +253,7 @@ final class TestingHubs implements HubCaller {
         old.isDown = true;
         hubs.get(name).isDown = true;
         hubs.get(name).processId = old.processId + 1;
+        hubs.get(name).copyOrder = old.copyOrder;
         List.copyOf(old.calls.values()).forEach(call -> call.completeExceptionally(createConnectionFailure()));
     }
 
@@ -318,6 +325,15 @@ final class TestingHubs implements HubCaller {
                 });
     }
 
+    private void admitCopies(CopyOrder order) {
+        Map.copyOf(newCopyIds).forEach((siteId, copyId) -> {
+            if (order.hasBarrier(siteId, copyId)) {
+                newCopyIds.remove(siteId);
+                barrierVersions.put(siteId, order.getBarrierVersion(siteId));
+            }
+        });
+    }
+
     private void handleRequest(String name, Object request, Consumer<Object> reply) {
         Hub hub = hubs.get(name);
         switch (request) {
@@ -331,10 +347,7 @@ final class TestingHubs implements HubCaller {
                                         : loop.getNanos() - hub.termStartNanos
                                                 > Duration.ofSeconds(5).toNanos()));
                 announceVersion(hub, heartbeat);
-                heartbeat.admittedCopies().forEach((siteId, copy) -> {
-                    newCopyIds.remove(siteId, copy.copyId());
-                    barrierVersions.put(siteId, copy.barrierVersion());
-                });
+                admitCopies(hub.copyOrder);
                 hub.leaderTimeout.cancel();
                 hub.leaderTimeout = loop.schedule(Duration.ofSeconds(20), hub.windows::clear);
                 reply.accept(new Heartbeat.Reply(
@@ -366,9 +379,21 @@ final class TestingHubs implements HubCaller {
                         hub.lastHeartbeat == null
                                 ? Map.of()
                                 : hub.lastHeartbeat.extendOutages(loop.getNanos() - hub.lastHeartbeatNanos),
-                        Map.copyOf(newCopyIds)));
+                        new CopyReport(
+                                Map.copyOf(newCopyIds),
+                                hub.copyOrder.getRevision().equals(heartbeat.copyOrderRevision())
+                                        ? null
+                                        : hub.copyOrder)));
                 hub.lastHeartbeat = heartbeat;
                 hub.lastHeartbeatNanos = loop.getNanos();
+            }
+            case CopyOrder order -> {
+                copyOrderStoreCount++;
+                if (order.covers(hub.copyOrder.getRevision())) {
+                    hub.copyOrder = order;
+                    admitCopies(order);
+                }
+                reply.accept(Empty.INSTANCE);
             }
             case ProbeSite probe ->
                 loop.schedule(Duration.ofSeconds(offlineSites.contains(probe.siteId()) ? 10 : 0), () -> {

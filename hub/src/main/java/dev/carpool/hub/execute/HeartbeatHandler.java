@@ -102,7 +102,7 @@ final class HeartbeatHandler {
                 previous != null && previous.isBusyUntil(current),
                 isDiskStalled.getAsBoolean(),
                 previous == null ? Map.of() : previous.heartbeat().extendOutages(nowNanos - previous.receivedAtNanos()),
-                gateway.admitCopies(request.term(), request.admittedCopies()));
+                gateway.reportCopies(request.copyOrderRevision()));
     }
 
     private Map<Integer, Long> getHeadVersions(Set<Integer> siteIds) {

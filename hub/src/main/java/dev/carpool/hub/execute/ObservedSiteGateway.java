@@ -1,6 +1,5 @@
 package dev.carpool.hub.execute;
 
-import dev.carpool.core.AdmittedCopy;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.SourceHealth;
 import dev.carpool.core.aggregate.AggregateDefinition;
@@ -8,6 +7,8 @@ import dev.carpool.core.config.SiteLink;
 import dev.carpool.core.statistics.TableStatistics;
 import dev.carpool.hub.link.ReferenceStore;
 import dev.carpool.hub.link.SiteGateway;
+import dev.carpool.protocol.CopyOrder;
+import dev.carpool.protocol.CopyReport;
 import dev.carpool.transport.protocol.ColumnCosts;
 import dev.carpool.transport.protocol.ColumnRequest;
 import java.util.HashMap;
@@ -126,8 +127,8 @@ public final class ObservedSiteGateway implements SiteGateway {
     }
 
     @Override
-    public Map<Integer, Long> admitCopies(long leaderTerm, Map<Integer, AdmittedCopy> admittedCopies) {
-        return delegate.admitCopies(leaderTerm, admittedCopies);
+    public CopyReport reportCopies(CopyOrder.Revision expectedRevision) {
+        return delegate.reportCopies(expectedRevision);
     }
 
     @Override

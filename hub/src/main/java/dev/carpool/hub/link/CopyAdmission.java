@@ -1,48 +1,90 @@
 package dev.carpool.hub.link;
 
-import dev.carpool.core.AdmittedCopy;
+import dev.carpool.core.DurableFiles;
+import dev.carpool.protocol.CopyOrder;
+import dev.carpool.protocol.CopyReport;
+import dev.carpool.transport.protocol.LinkProtocol.AdmittedCopy;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Delays the use of a site's copy of its source until the leader has logged a barrier for it. Thus the query log knows
- * every copy from which a hub holds data. It is thread-safe.
+ * Stores the leader's {@link CopyOrder}, and delays the use of a site's copy of its source until that has a barrier for it.
+ * Thus a hub that holds data of a copy can restore its barrier after a loss of the query log. It is thread-safe.
  */
 final class CopyAdmission {
-    private final Map<Integer, Copy> copiesBySite = new HashMap<>();
-    private final Map<Integer, Long> reportedCopyIds = new HashMap<>();
-    private long term;
+    private static final int FORMAT_VERSION = 1;
 
-    private record Copy(long id, CompletableFuture<AdmittedCopy> admission) {}
+    private final Path path;
+    private final RecoverableFile<Content> file;
+
+    /** Serializes the writes, so that a slow disk does not block {@link #createReport}. */
+    private final Object writeLock = new Object();
+
+    private final Map<Integer, PendingCopy> pendingCopiesBySite = new HashMap<>();
+    private volatile CopyOrder order;
+
+    record Content(int formatVersion, CopyOrder order) {}
+
+    private record PendingCopy(long id, CompletableFuture<AdmittedCopy> admission) {}
+
+    CopyAdmission(Path directory) {
+        path = directory.resolve("copy-order.json");
+        file = new RecoverableFile<>(path, Content.class);
+        order = file.readContent().map(Content::order).orElse(CopyOrder.INITIAL);
+    }
 
     /** Returns a future that succeeds once the hub may read the copy. It is cancelled if the site reports another copy first. */
     synchronized CompletableFuture<AdmittedCopy> requestAdmission(int siteId, long copyId) {
-        Copy previous = copiesBySite.get(siteId);
-        if (previous != null && previous.id() == copyId) {
-            return previous.admission();
+        PendingCopy copy = pendingCopiesBySite.get(siteId);
+        if (copy == null || copy.id() != copyId) {
+            if (copy != null) {
+                copy.admission().cancel(false);
+            }
+            copy = new PendingCopy(copyId, new CompletableFuture<>());
+            pendingCopiesBySite.put(siteId, copy);
         }
-        if (previous != null) {
-            previous.admission().cancel(false);
+        if (tryAdmit(siteId, copy)) {
+            pendingCopiesBySite.remove(siteId);
         }
-        Copy copy = new Copy(copyId, new CompletableFuture<>());
-        copiesBySite.put(siteId, copy);
-        reportedCopyIds.put(siteId, copyId);
         return copy.admission();
     }
 
-    /** See {@link SiteGateway#admitCopies}. Each term learns of all copies again, since its log may have been restored. */
-    synchronized Map<Integer, Long> admitCopies(long leaderTerm, Map<Integer, AdmittedCopy> admittedCopies) {
-        if (leaderTerm != term) {
-            term = leaderTerm;
-            copiesBySite.forEach((siteId, copy) -> reportedCopyIds.put(siteId, copy.id()));
-        }
-        admittedCopies.forEach((siteId, admitted) -> {
-            Copy copy = copiesBySite.get(siteId);
-            if (copy != null && reportedCopyIds.remove(siteId, admitted.copyId())) {
-                copy.admission().complete(admitted);
+    /** See {@link SiteGateway#reportCopies}. */
+    synchronized CopyReport createReport(CopyOrder.Revision expectedRevision) {
+        Map<Integer, Long> newCopyIds = new HashMap<>();
+        pendingCopiesBySite.forEach((siteId, copy) -> newCopyIds.put(siteId, copy.id()));
+        return new CopyReport(newCopyIds, order.getRevision().equals(expectedRevision) ? null : order);
+    }
+
+    /** Ignores an order that does not cover the stored one. The leader then gets that with the next report. */
+    void storeOrder(CopyOrder newOrder) {
+        synchronized (writeLock) {
+            if (!newOrder.covers(order.getRevision())) {
+                return;
             }
-        });
-        return Map.copyOf(reportedCopyIds);
+            try {
+                file.markDirty();
+                file.writeIfDirty(() -> new Content(FORMAT_VERSION, newOrder));
+            } catch (IOException e) {
+                throw DurableFiles.translate(e, path);
+            }
+            applyOrder(newOrder);
+        }
+    }
+
+    private synchronized void applyOrder(CopyOrder newOrder) {
+        order = newOrder;
+        pendingCopiesBySite.entrySet().removeIf(entry -> tryAdmit(entry.getKey(), entry.getValue()));
+    }
+
+    private boolean tryAdmit(int siteId, PendingCopy copy) {
+        if (!order.hasBarrier(siteId, copy.id())) {
+            return false;
+        }
+        copy.admission().complete(new AdmittedCopy(copy.id(), order.getBarrierVersion(siteId)));
+        return true;
     }
 }

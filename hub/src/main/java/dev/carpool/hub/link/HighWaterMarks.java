@@ -22,7 +22,7 @@ final class HighWaterMarks {
     private static final HighWaterMark UNSEEN = new HighWaterMark(0, 0, 0, 0);
 
     private final String hubName;
-    private final HighWaterMarkFile<MarkContent> markFile;
+    private final RecoverableFile<MarkContent> markFile;
     private final Map<String, Map<Integer, HighWaterMark>> marksByHub = new ConcurrentHashMap<>();
 
     /** {@code sites} has this hub's marks, and {@code copies} those of the others, by hub name. */
@@ -33,7 +33,7 @@ final class HighWaterMarks {
 
     HighWaterMarks(String hubName, Path directory) {
         this.hubName = hubName;
-        markFile = new HighWaterMarkFile<>(directory.resolve("high-water-marks.json"), MarkContent.class);
+        markFile = new RecoverableFile<>(directory.resolve("high-water-marks.json"), MarkContent.class);
         markFile.readContent().ifPresent(content -> {
             mergeMarks(Map.of(hubName, content.sites()));
             mergeMarks(content.copies());

@@ -1,6 +1,5 @@
 package dev.carpool.hub.link;
 
-import dev.carpool.core.AdmittedCopy;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.SourceHealth;
 import dev.carpool.core.aggregate.AggregateDefinition;
@@ -9,6 +8,8 @@ import dev.carpool.core.config.ClusterStateSettings;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.statistics.TableStatistics;
+import dev.carpool.protocol.CopyOrder;
+import dev.carpool.protocol.CopyReport;
 import dev.carpool.transport.protocol.ChangeReport.TableReport;
 import dev.carpool.transport.protocol.ColumnCosts;
 import dev.carpool.transport.protocol.ColumnRequest;
@@ -103,8 +104,8 @@ final class RemoteSiteGateway implements SiteGateway {
     }
 
     @Override
-    public Map<Integer, Long> admitCopies(long leaderTerm, Map<Integer, AdmittedCopy> admittedCopies) {
-        return sites.getCopyAdmission().admitCopies(leaderTerm, admittedCopies);
+    public CopyReport reportCopies(CopyOrder.Revision expectedRevision) {
+        return sites.getCopyAdmission().createReport(expectedRevision);
     }
 
     @Override

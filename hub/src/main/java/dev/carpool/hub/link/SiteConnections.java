@@ -70,7 +70,7 @@ final class SiteConnections implements ConnectionListener {
     private final LiveTopology topology;
     private final TlsFiles tls;
     private final SourceHealthReports sourceHealth = new SourceHealthReports();
-    private final CopyAdmission copyAdmission = new CopyAdmission();
+    private final CopyAdmission copyAdmission;
     private final SiteClocks clocks = new SiteClocks(System::nanoTime);
     private final IntFunction<SiteChannel> createChannel;
     private final Map<Integer, StatisticsRequest> statisticsRequests = new ConcurrentHashMap<>();
@@ -90,6 +90,7 @@ final class SiteConnections implements ConnectionListener {
         this.createChannel = createChannel;
         this.catalog = config.catalog();
         tls = config.tls();
+        copyAdmission = new CopyAdmission(config.dataDirectory());
         this.highWaterMarks = highWaterMarks;
         this.markExchange = markExchange;
         markIntervalNanos =

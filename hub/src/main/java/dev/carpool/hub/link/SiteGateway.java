@@ -1,11 +1,12 @@
 package dev.carpool.hub.link;
 
-import dev.carpool.core.AdmittedCopy;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.MergeIntervals;
 import dev.carpool.core.SourceHealth;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.statistics.TableStatistics;
+import dev.carpool.protocol.CopyOrder;
+import dev.carpool.protocol.CopyReport;
 import dev.carpool.transport.protocol.ColumnCosts;
 import dev.carpool.transport.protocol.ColumnRequest;
 import java.util.List;
@@ -31,12 +32,9 @@ public interface SiteGateway {
         return 0;
     }
 
-    /**
-     * Connects the sites whose copies of their sources the leader has admitted, and returns by site id the copies that it
-     * has yet to admit.
-     */
-    default Map<Integer, Long> admitCopies(long leaderTerm, Map<Integer, AdmittedCopy> admittedCopies) {
-        return Map.of();
+    /** Returns the copies that wait for a barrier, and the stored order unless it has {@code expectedRevision}. */
+    default CopyReport reportCopies(CopyOrder.Revision expectedRevision) {
+        return CopyReport.EMPTY;
     }
 
     /** Returns the statistics that connected sites have reported, by site id and table name. */

@@ -4,9 +4,11 @@ import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.SiteLink;
 import dev.carpool.engine.memory.MemoryPool;
+import dev.carpool.protocol.HubMethods;
 import dev.carpool.storage.Database;
 import dev.carpool.transport.protocol.LinkProtocol;
 import dev.carpool.transport.protocol.ListSiteMarks;
+import dev.carpool.transport.rpc.Empty;
 import dev.carpool.transport.rpc.RpcCaller;
 import dev.carpool.transport.rpc.RpcHandlers;
 import java.io.IOException;
@@ -82,7 +84,11 @@ public final class SiteLinks implements AutoCloseable {
         handlers.restrictTo(topology::isCoordinator)
                 .register(
                         ListSiteMarks.METHOD,
-                        (request, _) -> new ListSiteMarks.Reply(highWaterMarks.selectMarks(request.siteIds())));
+                        (request, _) -> new ListSiteMarks.Reply(highWaterMarks.selectMarks(request.siteIds())))
+                .register(HubMethods.STORE_COPY_ORDER, (order, _) -> {
+                    getCopyAdmission().storeOrder(order);
+                    return Empty.INSTANCE;
+                });
         handlers.addListener(sites);
         var _ = timer.scheduleWithFixedDelay(sites::checkTimeouts, 0, TIMEOUT_CHECK_INTERVAL_MS, TimeUnit.MILLISECONDS);
         var _ = timer.scheduleWithFixedDelay(localReferences::storeCopy, 1, 1, TimeUnit.SECONDS);
@@ -102,6 +108,10 @@ public final class SiteLinks implements AutoCloseable {
 
     public SiteGateway getGateway() {
         return gateway;
+    }
+
+    CopyAdmission getCopyAdmission() {
+        return sites.getCopyAdmission();
     }
 
     public ReferenceStore getReferenceStore() {

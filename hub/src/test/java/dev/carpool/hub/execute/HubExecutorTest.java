@@ -32,6 +32,7 @@ import dev.carpool.core.query.PartitionedResidual;
 import dev.carpool.core.query.WindowPlan;
 import dev.carpool.engine.compute.WorkerPool;
 import dev.carpool.protocol.AwaitRun;
+import dev.carpool.protocol.CopyOrder;
 import dev.carpool.protocol.Failure;
 import dev.carpool.protocol.Heartbeat;
 import dev.carpool.protocol.HubCaller;
@@ -201,8 +202,8 @@ class HubExecutorTest {
 
     @Test
     void rejectsAnOlderTermAndDropsItsWindows() {
-        Heartbeat heartbeat =
-                new Heartbeat(TERM + 1, List.of(), 0, 0, IntRanges.EMPTY, IntRanges.EMPTY, Map.of(), Map.of());
+        Heartbeat heartbeat = new Heartbeat(
+                TERM + 1, List.of(), 0, 0, IntRanges.EMPTY, IntRanges.EMPTY, Map.of(), CopyOrder.Revision.INITIAL);
         call("hub-2", HubMethods.HEARTBEAT, heartbeat);
         hubs.get("hub-2").clockOffsetNanos = TimeUnit.SECONDS.toNanos(6);
         call("hub-2", HubMethods.HEARTBEAT, heartbeat);
@@ -211,15 +212,23 @@ class HubExecutorTest {
         assertThatThrownBy(() -> call(
                         "hub-2",
                         HubMethods.HEARTBEAT,
-                        new Heartbeat(TERM, List.of(), 0, 0, IntRanges.EMPTY, IntRanges.EMPTY, Map.of(), Map.of())))
+                        new Heartbeat(
+                                TERM,
+                                List.of(),
+                                0,
+                                0,
+                                IntRanges.EMPTY,
+                                IntRanges.EMPTY,
+                                Map.of(),
+                                CopyOrder.Revision.INITIAL)))
                 .extracting(error -> CarpoolException.from(error).getCode())
                 .isEqualTo(ErrorCode.CANNOT_CONNECT_NOW);
     }
 
     @Test
     void heartbeatReportsTheLatestClosedVersion() {
-        Heartbeat heartbeat =
-                new Heartbeat(TERM, List.of(1L), 2, 0, IntRanges.EMPTY, IntRanges.EMPTY, Map.of(), Map.of());
+        Heartbeat heartbeat = new Heartbeat(
+                TERM, List.of(1L), 2, 0, IntRanges.EMPTY, IntRanges.EMPTY, Map.of(), CopyOrder.Revision.INITIAL);
 
         assertThat(call("hub-1", HubMethods.HEARTBEAT, heartbeat).latestCommitVersion())
                 .isEqualTo(TestingHub.CLOSED_VERSION);
@@ -331,8 +340,8 @@ class HubExecutorTest {
     void reportsAnAnnouncedVersionOnceItsSitesHaveAdvanced() throws InterruptedException {
         TestingHub hub = hubs.get("hub-1");
         hub.readGate = new CompletableFuture<>();
-        Heartbeat heartbeat =
-                new Heartbeat(TERM, List.of(1L), 2, 8, IntRanges.of(1, 2), IntRanges.EMPTY, Map.of(), Map.of());
+        Heartbeat heartbeat = new Heartbeat(
+                TERM, List.of(1L), 2, 8, IntRanges.of(1, 2), IntRanges.EMPTY, Map.of(), CopyOrder.Revision.INITIAL);
         assertThat(call("hub-1", HubMethods.HEARTBEAT, heartbeat).reachedVersion())
                 .isZero();
 

@@ -1,10 +1,10 @@
 package dev.carpool.hub.link;
 
-import static dev.carpool.hub.link.TestingLinkCluster.createAdmissions;
 import static dev.carpool.hub.link.TestingLinkCluster.upsert;
 import static dev.carpool.hub.link.TestingLinkCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.carpool.protocol.CopyOrder;
 import dev.carpool.storage.version.TableLoader;
 import dev.carpool.storage.version.VersionedStore;
 import java.io.IOException;
@@ -44,7 +44,7 @@ class CopyAdmissionTest {
         restartHub();
 
         waitUntil(this::isSiteConnected);
-        assertThat(getNewCopyIds(1)).isEmpty();
+        assertThat(getNewCopyIds()).isEmpty();
     }
 
     @ParameterizedTest
@@ -55,11 +55,25 @@ class CopyAdmissionTest {
         restartHub();
         cluster.startSite(1, options -> options.withClock(() -> Instant.now().plus(Duration.ofMinutes(offsetMinutes))));
 
-        Map<Integer, Long> copyIds = admitCopy();
+        admitCopy();
 
-        assertThat(getNewCopyIds(1)).isEmpty();
-        assertThat(getNewCopyIds(2)).isEqualTo(copyIds);
-        assertThat(isSiteConnected()).isTrue();
+        assertThat(getNewCopyIds()).isEmpty();
+    }
+
+    @Test
+    void restartedHubReportsTheBarrierOfAnOfflineSiteAndAdmitsItWithoutALeader() {
+        reloadSite();
+        long copyId = admitCopy().get(1);
+        cluster.stopSite(1);
+        restartHub();
+
+        CopyOrder order =
+                cluster.getGateway(0).reportCopies(CopyOrder.Revision.INITIAL).storedOrder();
+        assertThat(order.hasBarrier(1, copyId)).isTrue();
+        assertThat(cluster.getGateway(0).reportCopies(order.getRevision()).storedOrder())
+                .isNull();
+        cluster.startSite(1, options -> options);
+        waitUntil(this::isSiteConnected);
     }
 
     @Test
@@ -67,10 +81,10 @@ class CopyAdmissionTest {
         reloadSite();
         Map<Integer, Long> firstCopyIds = admitCopy();
         reloadSite();
-        waitUntil(() -> !getNewCopyIds(1).isEmpty());
+        waitUntil(() -> !getNewCopyIds().isEmpty());
 
-        assertThat(cluster.getGateway(0).admitCopies(1, createAdmissions(firstCopyIds, barrierVersion)))
-                .containsOnlyKeys(1);
+        cluster.addBarrier(0, firstCopyIds, barrierVersion);
+        assertThat(getNewCopyIds()).containsOnlyKeys(1);
         assertThat(admitCopy()).isNotEqualTo(firstCopyIds);
     }
 
@@ -91,16 +105,16 @@ class CopyAdmissionTest {
     }
 
     private Map<Integer, Long> admitCopy() {
-        waitUntil(() -> !getNewCopyIds(1).isEmpty());
-        Map<Integer, Long> copyIds = getNewCopyIds(1);
+        waitUntil(() -> !getNewCopyIds().isEmpty());
+        Map<Integer, Long> copyIds = getNewCopyIds();
         assertThat(isSiteConnected()).isFalse();
-        cluster.getGateway(0).admitCopies(1, createAdmissions(copyIds, barrierVersion));
+        cluster.addBarrier(0, copyIds, barrierVersion);
         waitUntil(this::isSiteConnected);
         return copyIds;
     }
 
-    private Map<Integer, Long> getNewCopyIds(long term) {
-        return cluster.getGateway(0).admitCopies(term, Map.of());
+    private Map<Integer, Long> getNewCopyIds() {
+        return cluster.getGateway(0).reportCopies(CopyOrder.Revision.INITIAL).newCopyIds();
     }
 
     private boolean isSiteConnected() {

@@ -1,6 +1,5 @@
 package dev.carpool.hub.link;
 
-import dev.carpool.core.AdmittedCopy;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.config.LiveTopology;
@@ -13,6 +12,7 @@ import dev.carpool.core.config.SiteLink;
 import dev.carpool.core.config.Topology;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.engine.memory.MemoryPool;
+import dev.carpool.protocol.CopyOrder;
 import dev.carpool.site.transfer.SiteTransfers;
 import dev.carpool.storage.ChunkScan;
 import dev.carpool.storage.Database;
@@ -48,7 +48,6 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Three hubs and the sites 0 and 1 in one process, with real stores and TLS, and a proxy on every site link. */
@@ -148,23 +147,33 @@ final class TestingLinkCluster implements AutoCloseable {
         RpcServer server = RpcServer.start("127.0.0.1", 0, RpcOptions.of(config), handlers);
         hubs.put(hubIndex, new Hub(database, links, server, useReporter, new AtomicBoolean()));
         proxies.forEach(siteProxies -> siteProxies.get(hubIndex).setHubPort(server.getPort()));
-        admitCopiesPeriodically(links.getGateway(), hubs.get(hubIndex).isStopped());
+        admitCopiesPeriodically(links.getCopyAdmission(), hubs.get(hubIndex).isStopped());
     }
 
-    static Map<Integer, AdmittedCopy> createAdmissions(Map<Integer, Long> copyIdsBySite, long barrierVersion) {
-        return copyIdsBySite.entrySet().stream()
-                .collect(
-                        Collectors.toMap(Map.Entry::getKey, copy -> new AdmittedCopy(copy.getValue(), barrierVersion)));
+    /** Gives a hub a barrier for {@code copyIdsBySite}, as the leader does. */
+    void addBarrier(int hubIndex, Map<Integer, Long> copyIdsBySite, long version) {
+        addBarrier(hubs.get(hubIndex).links().getCopyAdmission(), copyIdsBySite, version);
+    }
+
+    private static void addBarrier(CopyAdmission admission, Map<Integer, Long> copyIdsBySite, long version) {
+        CopyOrder order = Objects.requireNonNullElse(
+                admission.createReport(CopyOrder.Revision.INITIAL).storedOrder(), CopyOrder.INITIAL);
+        if (!copyIdsBySite.isEmpty()) {
+            admission.storeOrder(order.addBarrier(copyIdsBySite, version, IntRanges.EMPTY));
+        }
     }
 
     /** Stands in for the leader's heartbeats. */
-    private void admitCopiesPeriodically(SiteGateway gateway, AtomicBoolean isStopped) {
-        if (admitsCopies) {
-            gateway.admitCopies(1, createAdmissions(gateway.admitCopies(1, Map.of()), 1));
+    private void admitCopiesPeriodically(CopyAdmission admission, AtomicBoolean isStopped) {
+        if (admitsCopies && !isStopped.get()) {
+            addBarrier(
+                    admission,
+                    admission.createReport(CopyOrder.Revision.INITIAL).newCopyIds(),
+                    1);
         }
         if (!isStopped.get()) {
             CompletableFuture.delayedExecutor(10, TimeUnit.MILLISECONDS)
-                    .execute(() -> admitCopiesPeriodically(gateway, isStopped));
+                    .execute(() -> admitCopiesPeriodically(admission, isStopped));
         }
     }
 

@@ -1,7 +1,6 @@
 package dev.carpool.transport.protocol;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
-import dev.carpool.core.AdmittedCopy;
 import dev.carpool.core.SourceHealth;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.transport.rpc.Empty;
@@ -76,6 +75,9 @@ public final class LinkProtocol {
 
     /** The site's history, and the catalog version to which it has durably altered its tables. {@code copyId} identifies its latest copy of its source, or is 0. */
     public record HandshakeReply(CommitReport latestCommit, long catalogVersion, long copyId) {}
+
+    /** From {@code barrierVersion} on, each site is read only with its commits from before the copy. */
+    public record AdmittedCopy(long copyId, long barrierVersion) {}
 
     /** A history of a site, its last commit, and its wall clock in microseconds since the Unix epoch. */
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)

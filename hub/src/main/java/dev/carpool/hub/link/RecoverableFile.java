@@ -11,15 +11,15 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A file of {@link HighWaterMarks}. A damaged one is ignored, since the other hubs and the sites refill it. */
-final class HighWaterMarkFile<T> {
-    private static final Logger LOG = LoggerFactory.getLogger(HighWaterMarkFile.class);
+/** A checksummed JSON file. A damaged one is ignored, since other nodes also have its content. */
+final class RecoverableFile<T> {
+    private static final Logger LOG = LoggerFactory.getLogger(RecoverableFile.class);
 
     private final Path path;
     private final Class<T> type;
     private final AtomicBoolean isDirty = new AtomicBoolean();
 
-    HighWaterMarkFile(Path path, Class<T> type) {
+    RecoverableFile(Path path, Class<T> type) {
         this.path = path;
         this.type = type;
     }

@@ -1,10 +1,11 @@
-package dev.carpool.coordinator.schedule;
+package dev.carpool.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.carpool.coordinator.schedule.CopyOrder.LatestCommit;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.Json;
+import dev.carpool.protocol.CopyOrder.LatestCommit;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +37,42 @@ class CopyOrderTest {
 
         assertThat(order.addBarrier(Map.of(1, 7L), 300, SITES).addLatestCommits(List.of(new LatestCommit(2, 2, 350))))
                 .isEqualTo(order);
+    }
+
+    @Test
+    void mergeKeepsTheNewerOfTwoOrdersFromOneLog() {
+        CopyOrder older = CopyOrder.INITIAL.addBarrier(Map.of(1, 7L), 100, SITES);
+        CopyOrder replied = older.addLatestCommits(List.of(new LatestCommit(2, 1, 150)));
+        CopyOrder newer = replied.addBarrier(Map.of(1, 8L), 200, SITES);
+
+        assertThat(replied.mergeOrder(older)).isEqualTo(replied);
+        assertThat(newer.mergeOrder(replied)).isEqualTo(newer);
+        assertThat(older.mergeOrder(replied).getPendingSites(100)).isEqualTo(IntRanges.of(1, 3));
+        assertThat(CopyOrder.INITIAL.mergeOrder(newer).getRevision()).isEqualTo(newer.getRevision());
+    }
+
+    @Test
+    void mergeOfTwoLogsKeepsBothOrdersAndIgnoresEarlierRequests() {
+        CopyOrder lost = CopyOrder.INITIAL
+                .addBarrier(Map.of(1, 7L), 100, SITES)
+                .addLatestCommits(List.of(new LatestCommit(1, 1, 90), new LatestCommit(2, 1, 150)));
+        CopyOrder current = CopyOrder.INITIAL.addBarrier(Map.of(3, 8L), 120, SITES);
+
+        CopyOrder merged = current.mergeOrder(lost).addLatestCommits(List.of(new LatestCommit(3, 1, 1)));
+
+        assertThat(merged.getPendingSites(100)).isEqualTo(IntRanges.of(3));
+        assertThat(merged.getPendingSites(120)).isEqualTo(SITES);
+        assertThat(merged.selectSitesInGap(SITES, 99)).isEqualTo(IntRanges.of(1, 3));
+        assertThat(merged.selectSitesInGap(SITES, 149)).isEqualTo(IntRanges.of(2));
+        assertThat(merged.mergeOrder(lost).mergeOrder(current)).isEqualTo(merged);
+    }
+
+    @Test
+    void orderStoredWithoutIdsReplacesAnEmptyOne() throws IOException {
+        ObjectNode json = Json.MAPPER.valueToTree(CopyOrder.INITIAL.addBarrier(Map.of(1, 7L), 100, SITES));
+        CopyOrder stored = Json.MAPPER.treeToValue(json.without("barrier_ids"), CopyOrder.class);
+
+        assertThat(CopyOrder.INITIAL.mergeOrder(stored).hasBarrier(1, 7)).isTrue();
     }
 
     @Test
