@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** A log whose appends commit after {@link #appendDelay} of virtual time. */
 final class TestingCopyOrderLog implements CopyOrderLog {
@@ -38,7 +39,7 @@ final class TestingCopyOrderLog implements CopyOrderLog {
         return scheduleAppend(() -> delegate.mergeOrder(other));
     }
 
-    private CompletableFuture<?> scheduleAppend(Runnable append) {
-        return CompletableFuture.runAsync(append, task -> loop.schedule(appendDelay, task));
+    private CompletableFuture<?> scheduleAppend(Supplier<CompletableFuture<?>> append) {
+        return CompletableFuture.supplyAsync(() -> append.get().join(), task -> loop.schedule(appendDelay, task));
     }
 }
