@@ -7,7 +7,6 @@ import dev.carpool.core.config.SiteLink;
 import dev.carpool.core.expression.Conditions;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.query.CompiledQuery;
-import dev.carpool.core.query.Reduction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,22 +29,11 @@ final class SiteRestriction {
                 sites.union(IntRanges.of(SiteLink.REFERENCE_SITE_ID)).stream()
                         .mapToObj(siteId -> new Expression.Literal(Integer.toString(siteId), AggregateRows.SITE.type()))
                         .toList());
-        return query.withFragments(
-                query.fragments().stream()
-                        .map(fragment -> new Fragment(
-                                fragment.definition(),
-                                Stream.concat(fragment.siteFilter().stream(), Stream.of(condition))
-                                        .toList(),
-                                fragment.dates(),
-                                fragment.dateFilter()))
+        return query.mapAllFragments(fragment -> new Fragment(
+                fragment.definition(),
+                Stream.concat(fragment.siteFilter().stream(), Stream.of(condition))
                         .toList(),
-                query.reductions().stream()
-                        .map(reduction -> new Reduction(
-                                reduction.basis(),
-                                reduction.fragmentIndexes(),
-                                reduction.key(),
-                                reduction.isDateColumn(),
-                                restrictQuery(reduction.keyQuery(), sites)))
-                        .toList());
+                fragment.dates(),
+                fragment.dateFilter()));
     }
 }

@@ -9,19 +9,19 @@ import dev.carpool.core.expression.Expression;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.QueryContext;
 import dev.carpool.sql.bind.Binder;
-import dev.carpool.sql.decompose.Decomposer;
-import dev.carpool.sql.decompose.ResidualPartitioner;
+import dev.carpool.sql.decompose.ScanRestriction;
 import dev.carpool.sql.function.BindingSession;
-import dev.carpool.sql.function.TextFormat;
 import dev.carpool.sql.parser.SystemObjects;
 import dev.carpool.sql.plan.BoundQuery;
+import dev.carpool.sql.plan.ClockUse;
 import dev.carpool.sql.plan.Relation;
 import dev.carpool.sql.rewrite.AttributeOrder;
 import dev.carpool.sql.rewrite.ColumnAllocator;
 import dev.carpool.sql.rewrite.Normalizer;
 import dev.carpool.sql.rewrite.OrderedRelation;
 import dev.carpool.sql.rewrite.Predicates;
-import dev.carpool.sql.write.RelationWriter;
+import io.micrometer.core.instrument.Metrics;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -35,23 +35,15 @@ public final class SqlCompiler {
     private final Catalog catalog;
     private final Binder binder;
     private final boolean isSystemCatalog;
-    private final Cache<CacheKey, CompiledQuery> cache = Caffeine.newBuilder()
-            .maximumWeight(MAX_CACHED_CHARACTERS)
-            .weigher((CacheKey key, CompiledQuery query) ->
-                    key.getLength() + query.residualSql().length())
-            .build();
+    private final StatementCache statements = new StatementCache(MAX_CACHED_CHARACTERS);
 
-    /** The context has no timestamps unless dependsOnTime, which is set for a query that reads {@code now()}. */
-    private record CacheKey(String sql, QueryContext context, boolean dependsOnTime) {
-        int getLength() {
-            return sql.length()
-                    + Math.toIntExact(context.namespace().getLength())
-                    + context.parameters().stream()
-                            .mapToInt(parameter ->
-                                    String.valueOf(parameter.text()).length())
-                            .sum();
-        }
-    }
+    /** The decompositions of queries without their {@link ScanRestriction}. Their keys are large for their characters. */
+    private final Cache<NormalizedQuery, CompiledQuery> shapes = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumWeight(MAX_CACHED_CHARACTERS / 4)
+            .weigher((NormalizedQuery key, CompiledQuery query) ->
+                    Math.clamp(key.estimateLength() + query.residualSql().length(), 0, Integer.MAX_VALUE))
+            .build();
 
     public SqlCompiler(Catalog catalog) {
         this(catalog, null);
@@ -72,11 +64,12 @@ public final class SqlCompiler {
         }
         try {
             BoundQuery bound = binder.bind(sql, context);
-            CompiledQuery compiled = new BindingSession(context)
-                    .run(() -> SiteRestriction.restrictQuery(
-                            decompose(bound, context),
-                            context.namespace().privileges().sites()));
-            cache.put(createKey(sql, context, bound.dependsOnTime()), compiled);
+            BindingSession session = new BindingSession(context);
+            CompiledQuery compiled = SiteRestriction.restrictQuery(
+                    session.run(() -> decompose(bound, context, session)),
+                    context.namespace().privileges().sites());
+            statements.putQuery(
+                    sql, context, Collections.max(List.of(bound.clockUse(), session.getClockUse())), compiled);
             return compiled;
         } catch (StackOverflowError error) {
             throw new CarpoolException(ErrorCode.STATEMENT_TOO_COMPLEX, "the query is nested too deeply", error);
@@ -85,8 +78,7 @@ public final class SqlCompiler {
 
     /** Returns what {@link #compile} would, if that needs no work. */
     public Optional<CompiledQuery> findCached(String sql, QueryContext context) {
-        return Optional.ofNullable(cache.getIfPresent(createKey(sql, context, false)))
-                .or(() -> Optional.ofNullable(cache.getIfPresent(createKey(sql, context, true))));
+        return statements.findQuery(sql, context);
     }
 
     /** Returns the result columns and parameter types. The context may omit parameters, or their values. */
@@ -100,43 +92,44 @@ public final class SqlCompiler {
                 bound.declaredColumns().get());
     }
 
-    private static CacheKey createKey(String sql, QueryContext context, boolean dependsOnTime) {
-        return new CacheKey(sql, dependsOnTime ? context : context.withoutTimestamps(), dependsOnTime);
+    /** Like {@link #compile}, but decomposes the query with all of its conditions, and uses no cache. */
+    CompiledQuery compileWhole(String sql, QueryContext context) {
+        BoundQuery bound = binder.bind(sql, context);
+        ColumnAllocator allocator = new ColumnAllocator();
+        return new BindingSession(context)
+                .run(() -> normalize(bound, context, allocator).decompose(catalog, allocator));
     }
 
-    private CompiledQuery decompose(BoundQuery bound, QueryContext context) {
+    /** A miss decomposes the same remainder that a hit finds, so the result does not depend on the cache's content. */
+    private CompiledQuery decompose(BoundQuery bound, QueryContext context, BindingSession session) {
         ColumnAllocator allocator = new ColumnAllocator();
+        NormalizedQuery query = normalize(bound, context, allocator);
+        return ScanRestriction.find(query.relation(), catalog)
+                .flatMap(restriction -> {
+                    NormalizedQuery shape = query.withRelation(restriction.remainder());
+                    CompiledQuery compiled = shapes.getIfPresent(shape);
+                    Metrics.counter("carpool.compiler.shapes", "source", compiled == null ? "compiled" : "cache")
+                            .increment();
+                    if (compiled == null) {
+                        compiled = shape.decompose(catalog, allocator);
+                        if (session.getClockUse() == ClockUse.NONE) {
+                            shapes.put(shape, compiled);
+                        }
+                    }
+                    return restriction.restrictQuery(compiled);
+                })
+                .orElseGet(() -> query.decompose(catalog, allocator));
+    }
+
+    private NormalizedQuery normalize(BoundQuery bound, QueryContext context, ColumnAllocator allocator) {
         List<Expression.Column> output = bound.root().getOutput();
         Relation root = isSystemCatalog ? AttributeOrder.sortAttributes(bound.root()) : bound.root();
         OrderedRelation ordered = OrderedRelation.of(root, allocator);
-        Relation normalized =
-                Normalizer.normalize(ordered.relation(), Predicates.concat(output, ordered.getKeyColumns()), catalog);
-        Decomposer decomposer = new Decomposer(catalog, allocator);
-        Relation residual = decomposer.decompose(normalized);
-        RelationWriter writer = new RelationWriter(catalog);
-        List<Expression> values = output.stream()
-                .map(column -> TextFormat.toText(column, context))
-                .toList();
-        String residualSql = writer.toQuerySql(residual, values, ordered.keys());
-        return new CompiledQuery(
-                decomposer.getFragments(),
-                residualSql,
-                writer.getStoredColumns(),
+        return new NormalizedQuery(
+                Normalizer.normalize(ordered.relation(), Predicates.concat(output, ordered.getKeyColumns()), catalog),
+                output,
+                ordered.keys(),
                 bound.columns(),
-                keepsEveryRow(residual) && !bound.columns().isEmpty(),
-                decomposer.findReductions(normalized),
-                new ResidualPartitioner(catalog, allocator, decomposer.getFragments())
-                        .partitionResidual(
-                                residual,
-                                relation -> new RelationWriter(catalog).toQuerySql(relation, values, ordered.keys())));
-    }
-
-    private static boolean keepsEveryRow(Relation relation) {
-        return switch (relation) {
-            case Relation.Scan _ -> true;
-            case Relation.Project project -> keepsEveryRow(project.input());
-            case Relation.Window window -> keepsEveryRow(window.input());
-            default -> false;
-        };
+                context.getSettings());
     }
 }

@@ -191,6 +191,9 @@ public record SqlType(
     /** Equal in every JVM, unlike an enum's, because the planner chooses a query's merge hub by it. */
     @Override
     public int hashCode() {
-        return Objects.hash(kind.name(), precision, scale, String.valueOf(elementKind), encodedType);
+        return 31
+                        * (31 * (31 * (31 * (31 + kind.name().hashCode()) + precision) + scale)
+                                + String.valueOf(elementKind).hashCode())
+                + Objects.hashCode(encodedType);
     }
 }

@@ -31,7 +31,8 @@ public sealed interface Expression {
 
     /** Returns this node with each direct subexpression replaced. */
     default Expression mapChildren(UnaryOperator<Expression> mapper) {
-        List<Expression> children = getChildren().stream().map(mapper).toList();
+        List<Expression> children = new ArrayList<>(getChildren());
+        children.replaceAll(mapper);
         return switch (this) {
             case Column _, Literal _ -> this;
             case Call call -> new Call(call.name(), call.template(), children, call.type(), call.canFail());

@@ -3,6 +3,8 @@ package dev.carpool.core.query;
 import dev.carpool.core.aggregate.Fragment;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +48,27 @@ public record CompiledQuery(
     public CompiledQuery withFragments(List<Fragment> newFragments, List<Reduction> newReductions) {
         return new CompiledQuery(
                 newFragments, residualSql, referenceColumns, columns, returnsEveryRow, newReductions, partitioning);
+    }
+
+    /** Returns the fragments of this query and of its key queries. */
+    public Stream<Fragment> streamAllFragments() {
+        return Stream.concat(
+                fragments.stream(),
+                reductions.stream().flatMap(reduction -> reduction.keyQuery().streamAllFragments()));
+    }
+
+    /** Replaces each of {@link #streamAllFragments} with one that has the same columns. */
+    public CompiledQuery mapAllFragments(UnaryOperator<Fragment> mapper) {
+        return withFragments(
+                fragments.stream().map(mapper).toList(),
+                reductions.stream()
+                        .map(reduction -> new Reduction(
+                                reduction.basis(),
+                                reduction.fragmentIndexes(),
+                                reduction.key(),
+                                reduction.isDateColumn(),
+                                reduction.keyQuery().mapAllFragments(mapper)))
+                        .toList());
     }
 
     /** Returns whether generated SQL can give another result on the same rows. The current time is a literal in it. */

@@ -46,6 +46,11 @@ public record QueryContext(
         return new QueryContext(0, timeZone, parameters, namespace, literalTimeZone, 0, escapesBytea);
     }
 
+    /** Returns a context with only the session's settings. */
+    public QueryContext getSettings() {
+        return new QueryContext(0, timeZone, List.of(), Namespace.TABLES, literalTimeZone, 0, escapesBytea);
+    }
+
     /**
      * A parameter value.
      *

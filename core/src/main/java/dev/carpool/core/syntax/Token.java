@@ -1,7 +1,6 @@
 package dev.carpool.core.syntax;
 
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 
 /**
  * A lexical token.
@@ -25,6 +24,10 @@ public record Token(Type type, String text, int start, int end) {
 
     /** Truncates an identifier as PostgreSQL does. */
     public static String truncateIdentifier(String identifier) {
+        // A char takes at most three bytes.
+        if (3 * identifier.length() <= MAX_IDENTIFIER_BYTES) {
+            return identifier;
+        }
         String name = identifier.substring(0, Math.min(identifier.length(), MAX_IDENTIFIER_BYTES + 1));
         while (name.getBytes(StandardCharsets.UTF_8).length > MAX_IDENTIFIER_BYTES) {
             name = name.substring(0, name.offsetByCodePoints(name.length(), -1));
@@ -38,7 +41,12 @@ public record Token(Type type, String text, int start, int end) {
     }
 
     public boolean isAnyOf(String... expected) {
-        return Arrays.stream(expected).anyMatch(this::is);
+        for (String candidate : expected) {
+            if (is(candidate)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     public boolean isIdentifier() {

@@ -63,7 +63,7 @@ public final class Binder {
                     plan.relation(),
                     columns,
                     allowsMissingParameters ? bindContext.getParameterTypes() : List.of(),
-                    session.dependsOnTime(),
+                    session.getClockUse(),
                     () -> tables.getInputs(plan.relation(), session.getNamedValues()),
                     () -> new DeclaredTypes(plan.relation(), session).getColumns(columns));
         } catch (StackOverflowError _) {

@@ -7,6 +7,7 @@ import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Literal;
 import dev.carpool.core.query.QueryContext;
+import dev.carpool.sql.plan.ClockUse;
 import dev.carpool.sql.value.DateTimes;
 import dev.carpool.sql.value.LegacyZones;
 import dev.carpool.sql.value.TimeZones;
@@ -14,6 +15,7 @@ import dev.carpool.sql.value.Types;
 import dev.carpool.storage.value.LegacyLiterals;
 import dev.carpool.storage.value.TimeUnit;
 import java.time.Duration;
+import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -48,7 +50,7 @@ public final class BindingSession {
     private ZoneId literalZone;
     private long literalMicros;
     private boolean isInView;
-    private boolean dependsOnTime;
+    private ClockUse clockUse = ClockUse.NONE;
     private long foldedLength;
     private long foldingNanos;
 
@@ -145,8 +147,16 @@ public final class BindingSession {
     /** Returns {@code now()} in UTC, and records that the statement depends on it. */
     static LocalDateTime readNow() {
         BindingSession session = CURRENT.get();
-        session.dependsOnTime = true;
+        session.clockUse = ClockUse.INSTANT;
         return DateTimes.ofEpochMicros(session.nowMicros);
+    }
+
+    /** Returns {@code current_date}, and records that the statement depends on it. */
+    static LocalDate readCurrentDate() {
+        BindingSession session = CURRENT.get();
+        session.clockUse = session.clockUse == ClockUse.NONE ? ClockUse.DATE : session.clockUse;
+        return DateTimes.toLocal(DateTimes.ofEpochMicros(session.nowMicros), session.zone)
+                .toLocalDate();
     }
 
     /** Returns the literal {@code 'now'} in UTC. A view or a prepared statement keeps the time of its creation. */
@@ -187,7 +197,7 @@ public final class BindingSession {
         return Optional.ofNullable(inferredParameterTypes.get(number));
     }
 
-    public boolean dependsOnTime() {
-        return dependsOnTime;
+    public ClockUse getClockUse() {
+        return clockUse;
     }
 }

@@ -50,8 +50,6 @@ public final class SpecialFunctions {
             Types.TIMESTAMPTZ,
             "localtimestamp",
             SqlType.TIMESTAMP,
-            "current_date",
-            SqlType.DATE,
             "localtime",
             Types.TIME);
 
@@ -141,6 +139,7 @@ public final class SpecialFunctions {
             case "snapshot_version" -> new Call(name, SNAPSHOT_VERSION_SQL, List.of(), SqlType.BIGINT, true);
             case "snapshot_time" ->
                 new Call(name, "make_timestamp(" + SNAPSHOT_VERSION_SQL + ")", List.of(), Types.TIMESTAMPTZ, true);
+            case "current_date" -> Literals.of(BindingSession.readCurrentDate(), SqlType.DATE);
             case "current_schema" -> literal("public");
             case "current_catalog", "current_database" -> literal("carpool");
 

@@ -12,7 +12,6 @@ import java.util.function.Supplier;
  *
  * @param columns the names and types of root's output, by position
  * @param parameterTypes the declared or inferred types of {@code $1..}
- * @param dependsOnTime whether the plan contains the context's {@code now()}, so that it must not be cached
  * @param inputs computes the tables and views that the query names
  * @param declaredColumns computes the columns of a table or view that is created from the query
  */
@@ -20,6 +19,6 @@ public record BoundQuery(
         Relation root,
         List<ResultColumn> columns,
         List<SqlType> parameterTypes,
-        boolean dependsOnTime,
+        ClockUse clockUse,
         Supplier<Map<String, View.Input>> inputs,
         Supplier<List<ResultColumn>> declaredColumns) {}

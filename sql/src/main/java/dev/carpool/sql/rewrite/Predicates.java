@@ -14,13 +14,13 @@ import dev.carpool.sql.function.Literals;
 import dev.carpool.sql.value.Types;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /** Analysis of predicates in positions where NULL and false both reject a row. */
 public final class Predicates {
@@ -32,9 +32,12 @@ public final class Predicates {
     public record Equality(Expression left, Expression right, Expression conjunct) {}
 
     public static boolean usesOnly(Expression expression, Collection<Column> columns) {
-        return expression instanceof Column column
-                ? columns.contains(column)
-                : expression.getChildren().stream().allMatch(child -> usesOnly(child, columns));
+        for (Expression child : expression.getChildren()) {
+            if (!usesOnly(child, columns)) {
+                return false;
+            }
+        }
+        return !(expression instanceof Column column) || columns.contains(column);
     }
 
     public static boolean usesAny(Expression expression, Collection<Column> columns) {
@@ -152,7 +155,10 @@ public final class Predicates {
     }
 
     public static <T> List<T> concat(Collection<? extends T> first, Collection<? extends T> second) {
-        return Stream.<T>concat(first.stream(), second.stream()).toList();
+        List<T> all = new ArrayList<>(first.size() + second.size());
+        all.addAll(first);
+        all.addAll(second);
+        return Collections.unmodifiableList(all);
     }
 
     /** Removes the conjuncts that satisfy the condition from a mutable list, and returns them. */

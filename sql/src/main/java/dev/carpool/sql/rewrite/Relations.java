@@ -26,6 +26,7 @@ import dev.carpool.sql.plan.Relation.Values;
 import dev.carpool.sql.plan.Relation.Window;
 import dev.carpool.sql.plan.Relation.WindowCall;
 import dev.carpool.sql.plan.Relation.With;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -150,7 +151,14 @@ public final class Relations {
 
     /** Returns the operator and all operators below it. */
     public static Stream<Relation> streamNodes(Relation relation) {
-        return Stream.concat(Stream.of(relation), getInputs(relation).stream().flatMap(Relations::streamNodes));
+        List<Relation> nodes = new ArrayList<>();
+        collectNodes(relation, nodes);
+        return nodes.stream();
+    }
+
+    private static void collectNodes(Relation relation, List<Relation> nodes) {
+        nodes.add(relation);
+        getInputs(relation).forEach(input -> collectNodes(input, nodes));
     }
 
     /** Returns the columns of enclosing inputs that the relation refers to. */
@@ -175,9 +183,19 @@ public final class Relations {
     }
 
     public static Set<Column> getColumns(Collection<? extends Expression> expressions) {
-        return expressions.stream()
-                .flatMap(Expressions::streamColumns)
-                .collect(Collectors.toCollection(LinkedHashSet::new));
+        Set<Column> columns = new LinkedHashSet<>();
+        collectColumns(expressions, columns);
+        return columns;
+    }
+
+    private static void collectColumns(Collection<? extends Expression> expressions, Set<Column> columns) {
+        for (Expression expression : expressions) {
+            if (expression instanceof Column column) {
+                columns.add(column);
+            } else {
+                collectColumns(expression.getChildren(), columns);
+            }
+        }
     }
 
     public static Set<Column> getOutputSet(Relation relation) {

@@ -37,15 +37,15 @@ public final class EvaluationBudget {
 
     private final Duration timeout;
 
-    /** Empty during the first {@link #UNMEASURED_NANOS} after a restart. */
-    private OptionalLong startCpuNanos = OptionalLong.of(readCpuNanos());
+    /** Empty during the first {@link #UNMEASURED_NANOS} after the start or a restart. */
+    private OptionalLong startCpuNanos = OptionalLong.empty();
 
     /** The earliest wall-clock time at which the CPU time can be used up. */
     private long deadlineNanos;
 
     private EvaluationBudget(Duration timeout) {
         this.timeout = timeout;
-        this.deadlineNanos = System.nanoTime() + timeout.toNanos();
+        this.deadlineNanos = System.nanoTime() + Math.min(UNMEASURED_NANOS, timeout.toNanos());
     }
 
     /** Calls {@code body}, in which {@link #checkDeadline} fails after {@code timeout} of CPU time, so that a busy machine fails nothing. */

@@ -17,6 +17,7 @@ import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.QueryContext;
 import dev.carpool.sql.parser.SqlParser;
 import dev.carpool.sql.plan.BoundQuery;
+import dev.carpool.sql.plan.ClockUse;
 import dev.carpool.sql.plan.Relation;
 import dev.carpool.sql.plan.Relation.AggregateCall;
 import dev.carpool.sql.value.DateTimes;
@@ -133,13 +134,14 @@ final class BinderTest {
     }
 
     @Test
-    void currentDateFollowsTheTimeZoneAndPreventsCaching() {
+    void currentDateFollowsTheTimeZoneAndLimitsCaching() {
         assertThat(bindValue("current_date", new QueryContext(NOW_MICROS, "America/New_York", List.of())))
                 .isEqualTo(new Literal("2026-06-30", SqlType.DATE));
         assertThat(BINDER.bind("SELECT 1 FROM samples WHERE da = 'today'", CONTEXT)
-                        .dependsOnTime())
-                .isTrue();
-        assertThat(BINDER.bind("SELECT 'today'", CONTEXT).dependsOnTime()).isFalse();
+                        .clockUse())
+                .isEqualTo(ClockUse.INSTANT);
+        assertThat(BINDER.bind("SELECT current_date", CONTEXT).clockUse()).isEqualTo(ClockUse.DATE);
+        assertThat(BINDER.bind("SELECT 'today'", CONTEXT).clockUse()).isEqualTo(ClockUse.NONE);
     }
 
     @Test

@@ -1,0 +1,72 @@
+package dev.carpool.sql;
+
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.core.query.CompiledQuery;
+import dev.carpool.core.query.QueryContext;
+import dev.carpool.core.query.ResultColumn;
+import dev.carpool.sql.decompose.Decomposer;
+import dev.carpool.sql.decompose.ResidualPartitioner;
+import dev.carpool.sql.function.TextFormat;
+import dev.carpool.sql.plan.Relation;
+import dev.carpool.sql.plan.Relation.SortKey;
+import dev.carpool.sql.rewrite.ColumnAllocator;
+import dev.carpool.sql.rewrite.Relations;
+import dev.carpool.sql.write.RelationWriter;
+import java.util.List;
+
+/**
+ * All that the decomposition reads besides the catalog, so that equal values have equal decompositions.
+ *
+ * @param keys the order of the answer
+ * @param settings the session's context without its timestamps, parameters and namespace, which only the binder reads
+ */
+record NormalizedQuery(
+        Relation relation, List<Column> output, List<SortKey> keys, List<ResultColumn> columns, QueryContext settings) {
+    NormalizedQuery withRelation(Relation newRelation) {
+        return new NormalizedQuery(newRelation, output, keys, columns, settings);
+    }
+
+    /** Returns about as many characters as the query would have as text. */
+    long estimateLength() {
+        return Relations.streamNodes(relation)
+                .flatMap(Relations::streamExpressions)
+                .flatMap(Expression::streamNodes)
+                .mapToLong(node -> node instanceof Expression.Literal(String text, SqlType _) && text != null
+                        ? Long.BYTES + text.length()
+                        : Long.BYTES)
+                .sum();
+    }
+
+    /** Call this in a {@link BindingSession}. {@code allocator} has created the columns of relation. */
+    CompiledQuery decompose(Catalog catalog, ColumnAllocator allocator) {
+        Decomposer decomposer = new Decomposer(catalog, allocator);
+        Relation residual = decomposer.decompose(relation);
+        RelationWriter writer = new RelationWriter(catalog);
+        List<Expression> values = output.stream()
+                .map(column -> TextFormat.toText(column, settings))
+                .toList();
+        String residualSql = writer.toQuerySql(residual, values, keys);
+        return new CompiledQuery(
+                decomposer.getFragments(),
+                residualSql,
+                writer.getStoredColumns(),
+                columns,
+                keepsEveryRow(residual) && !columns.isEmpty(),
+                decomposer.findReductions(relation),
+                new ResidualPartitioner(catalog, allocator, decomposer.getFragments())
+                        .partitionResidual(
+                                residual, part -> new RelationWriter(catalog).toQuerySql(part, values, keys)));
+    }
+
+    private static boolean keepsEveryRow(Relation relation) {
+        return switch (relation) {
+            case Relation.Scan _ -> true;
+            case Relation.Project project -> keepsEveryRow(project.input());
+            case Relation.Window window -> keepsEveryRow(window.input());
+            default -> false;
+        };
+    }
+}

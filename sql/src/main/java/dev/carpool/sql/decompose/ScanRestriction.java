@@ -1,0 +1,125 @@
+package dev.carpool.sql.decompose;
+
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.Fragment;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.ColumnSchema;
+import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.core.expression.Expressions;
+import dev.carpool.core.query.CompiledQuery;
+import dev.carpool.sql.plan.Relation;
+import dev.carpool.sql.plan.Relation.Filter;
+import dev.carpool.sql.plan.Relation.Scan;
+import dev.carpool.sql.rewrite.Predicates;
+import dev.carpool.sql.rewrite.Relations;
+import dev.carpool.sql.rewrite.Substitution;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * A normalized query without the conditions that select the dates and sites of its only scan of a site table. The query
+ * equals {@code remainder} on a database in which that table has only the selected rows. Restricting every fragment gives
+ * that database, so any decomposition of remainder serves all selections.
+ */
+public record ScanRestriction(
+        Relation remainder, String table, List<Expression> siteFilter, IntRanges dates, List<Expression> dateFilter) {
+    /** Matches a relation that reads site tables only through one filtered scan. */
+    public static Optional<ScanRestriction> find(Relation relation, Catalog catalog) {
+        List<Relation> scans = new ArrayList<>();
+        collectSiteScans(relation, catalog, scans);
+        if (scans.size() != 1
+                || !(scans.getFirst() instanceof Filter(Scan scan, Expression predicate))
+                || looksUpSiteTable(relation, catalog)) {
+            return Optional.empty();
+        }
+        TableSchema table = catalog.getTable(scan.name());
+        ColumnSchema date = table.findDateColumn().orElse(null);
+        Map<Column, Expression> storedColumns = new HashMap<>();
+        // A site finishes a distinct count if the query reads no other site.
+        Stream.of(hasDistinctCall(relation) ? null : table.siteColumn(), date == null ? null : date.name())
+                .flatMap(name -> Relations.findScanColumn(scan, name).stream())
+                .forEach(column -> storedColumns.put(column, SourceBinding.toStoredColumns(column, scan, catalog)));
+        Substitution toStored = Substitution.of(storedColumns);
+
+        List<Expression> conjuncts = new ArrayList<>(Predicates.splitConjuncts(predicate));
+        Map<Expression, Expression> candidates = new LinkedHashMap<>();
+        for (Expression conjunct : conjuncts) {
+            if (storedColumns.keySet().stream()
+                    .anyMatch(column -> Predicates.dependsOnlyOn(conjunct, column, catalog))) {
+                candidates.put(conjunct, toStored.apply(conjunct));
+            }
+        }
+        List<Expression> stored = List.copyOf(candidates.values());
+        if (!Predicates.splitConjuncts(stored).equals(stored) || Predicates.isContradiction(stored)) {
+            return Optional.empty();
+        }
+        FragmentFilter filter = FragmentFilter.of(stored, List.of(), date, catalog);
+        // A null check has no literal, and the decomposition draws conclusions from it.
+        conjuncts.removeIf(conjunct -> candidates.containsKey(conjunct)
+                && !conjunct.isCall("is_not_null")
+                && !filter.predicate().contains(candidates.get(conjunct)));
+        return Optional.of(new ScanRestriction(
+                replaceNode(relation, scans.getFirst(), Relations.createFilter(scan, conjuncts)),
+                scan.name(),
+                filter.siteFilter(),
+                filter.dates(),
+                filter.dateFilter()));
+    }
+
+    /** Adds each scan of a site table, with the filter directly above it. */
+    private static void collectSiteScans(Relation relation, Catalog catalog, List<Relation> scans) {
+        if ((relation instanceof Filter filter ? filter.input() : relation) instanceof Scan scan) {
+            if (Relations.readsSiteTable(scan, catalog)) {
+                scans.add(relation);
+            }
+        } else {
+            Relations.getInputs(relation).forEach(input -> collectSiteScans(input, catalog, scans));
+        }
+    }
+
+    private static boolean hasDistinctCall(Relation relation) {
+        return Relations.streamNodes(relation)
+                .anyMatch(node -> node instanceof Relation.Aggregate aggregate
+                        && aggregate.calls().stream().anyMatch(Relation.AggregateCall::isDistinct));
+    }
+
+    private static boolean looksUpSiteTable(Relation relation, Catalog catalog) {
+        return Relations.streamNodes(relation)
+                .flatMap(Relations::streamExpressions)
+                .flatMap(Expressions::streamLookups)
+                .anyMatch(lookup -> !catalog.getTable(lookup.table()).isReference());
+    }
+
+    private static Relation replaceNode(Relation relation, Relation node, Relation replacement) {
+        return relation.equals(node)
+                ? replacement
+                : Relations.mapInputs(relation, input -> replaceNode(input, node, replacement));
+    }
+
+    /**
+     * Returns the whole query from the compiled {@link #remainder}, unless the dates do not apply to one of its fragments,
+     * or leave it empty.
+     */
+    public Optional<CompiledQuery> restrictQuery(CompiledQuery query) {
+        return query.streamAllFragments().allMatch(this::canRestrict)
+                ? Optional.of(query.mapAllFragments(fragment -> new Fragment(
+                        fragment.definition(),
+                        Predicates.concat(fragment.siteFilter(), siteFilter),
+                        fragment.dates().intersect(dates),
+                        Predicates.concat(fragment.dateFilter(), dateFilter))))
+                : Optional.empty();
+    }
+
+    private boolean canRestrict(Fragment fragment) {
+        return (dates.equals(IntRanges.ALL) && dateFilter.isEmpty())
+                || (fragment.definition().source().findDatedTable().equals(Optional.of(table))
+                        && !fragment.dates().intersect(dates).isEmpty());
+    }
+}
