@@ -278,6 +278,9 @@ class ReductionTest {
             true | SELECT date_trunc('week', day)::date, count(DISTINCT item_id) FROM sales GROUP BY 1
             true | SELECT date_trunc('month', day)::text, count(DISTINCT item_id) FROM sales GROUP BY date_trunc('month', day)
             true | SELECT family, count(DISTINCT bonus) FROM sales JOIN items USING (item_id) GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 2
+            true | SELECT day, count(DISTINCT item_id), sum(amount), count(DISTINCT bonus) FROM sales GROUP BY 1
+            true | SELECT count(DISTINCT item_id) FILTER (WHERE bonus > 0), count(DISTINCT item_id) FILTER (WHERE amount > 5) FROM sales
+            false | SELECT count(DISTINCT item_id), count(DISTINCT code) FROM sales
             false | SELECT count(DISTINCT code) FROM sales
             false | SELECT sum(DISTINCT item_id) FROM sales
             true | SELECT count(DISTINCT item_id) FILTER (WHERE bonus > 0), count(*) FROM sales

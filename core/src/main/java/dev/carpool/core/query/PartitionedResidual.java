@@ -1,7 +1,11 @@
 package dev.carpool.core.query;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.expression.Expression.Column;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * A residual whose large operators run on several hubs, each on one hash partition of the aggregate rows.
@@ -10,18 +14,51 @@ import java.util.List;
  *     fragments one more for each step, with the union of that step's results.
  */
 public record PartitionedResidual(List<Step> steps, String finalSql, List<Integer> finalFragmentIndexes) {
-    /** Returns whether the steps are faster than the whole residual even if one hub has all aggregate rows. */
+    /** Returns whether the steps are faster than the whole residual at any size, even if one hub has all aggregate rows. */
     public boolean gainsOnOneHub() {
-        return steps.stream().allMatch(Step::isDistinctCount);
+        return steps.stream().noneMatch(step -> step.operator() instanceof Operator.Sql);
     }
 
-    /**
-     * A SELECT of the given columns, which reads input {@code i} as fragment {@code i}, and reference tables.
-     *
-     * @param isDistinctCount whether it groups its only input by the other read columns than its one integer key, and returns
-     *     those columns and the number of distinct keys. A hub computes that without SQL.
-     */
-    public record Step(List<Input> inputs, String sql, List<Column> columns, boolean isDistinctCount) {}
+    /** Returns the key of a fragment of which the query needs only the distinct values for its other keys, or else -1. */
+    public int findCountedKey(int fragmentIndex, AggregateDefinition definition) {
+        List<Step> readers = steps.stream()
+                .filter(step -> step.inputs().stream().anyMatch(input -> input.fragmentIndex() == fragmentIndex))
+                .toList();
+        if (!gainsOnOneHub()
+                || finalFragmentIndexes.contains(fragmentIndex)
+                || readers.size() != 1
+                || !readers.getFirst().isDistinctCount()) {
+            return -1;
+        }
+        Input input = readers.getFirst().inputs().getFirst();
+        return input.readIndexes()
+                        .equals(IntStream.range(0, definition.keys().size())
+                                .boxed()
+                                .toList())
+                ? input.keyIndexes().getFirst()
+                : -1;
+    }
+
+    /** A SELECT of the given columns, which reads input {@code i} as fragment {@code i}, and reference tables. */
+    public record Step(List<Input> inputs, String sql, List<Column> columns, Operator operator) {
+        @JsonIgnore
+        public boolean isDistinctCount() {
+            return operator instanceof Operator.DistinctCount;
+        }
+    }
+
+    /** How a hub runs a step. The step's SQL is an equally valid way. */
+    @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "@")
+    public sealed interface Operator {
+        /** Runs the SQL. */
+        record Sql() implements Operator {}
+
+        /** Groups the only input by the other read columns than its one integer key, and counts the distinct keys. */
+        record DistinctCount() implements Operator {}
+
+        /** Keeps those rows of the only input that percentiles of its one key need. The merge hub runs it, without partitions. */
+        record RankSelection(List<Double> fractions) implements Operator {}
+    }
 
     /**
      * One fragment of the query.

@@ -20,6 +20,7 @@ import dev.carpool.storage.NativeMemoryGuard;
 import dev.carpool.storage.columnar.Aggregation;
 import dev.carpool.storage.columnar.AggregationPlan;
 import dev.carpool.storage.columnar.ColumnAggregator;
+import dev.carpool.storage.columnar.GroupedValues;
 import dev.carpool.storage.columnar.LookupTables;
 import dev.carpool.storage.columnar.UnsupportedAggregationException;
 import dev.carpool.storage.segment.ColumnBatches;
@@ -171,6 +172,26 @@ public final class FragmentEvaluator implements AutoCloseable {
                     Json.toText(request.fragment()));
         }
         return chunks;
+    }
+
+    /**
+     * Like {@link #evaluate}, for a reader that only counts the distinct values of one integer key by the other keys. Some
+     * chunks may then hold {@link GroupedValues} instead of aggregate rows.
+     */
+    public List<byte[]> evaluateDistinctValues(Request request, int valueIndex, BooleanSupplier isCancelled) {
+        List<byte[]> chunks = null;
+        try {
+            chunks = GroupedValueScan.findChunks(
+                    new ComputeContext(catalog, aggregator, caches, request.references()),
+                    request,
+                    valueIndex,
+                    new RequestTasks(workers, isCancelled, maxResultMib),
+                    sizes,
+                    maxAggregationBytes / 4);
+        } catch (UnsupportedAggregationException e) {
+            LOG.debug("A distinct count reads aggregate rows: {}", e.getMessage());
+        }
+        return chunks != null ? chunks : evaluate(request, isCancelled);
     }
 
     /**

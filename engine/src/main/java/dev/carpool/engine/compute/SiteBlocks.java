@@ -79,6 +79,10 @@ final class SiteBlocks {
         return Stream.concat(segmentsByBlockId.values().stream(), Stream.ofNullable(rows.changes()));
     }
 
+    long countRows() {
+        return rows.countRows();
+    }
+
     /** Returns the rows before the changes. */
     List<Split> getBaseSplits() {
         return getBaseSplits(IntRanges.EMPTY);

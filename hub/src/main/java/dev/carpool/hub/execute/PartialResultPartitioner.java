@@ -3,7 +3,7 @@ package dev.carpool.hub.execute;
 import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.engine.compute.WorkerPool;
-import dev.carpool.hub.residual.DistinctPartitioner;
+import dev.carpool.hub.residual.DistinctCounter;
 import dev.carpool.protocol.OpenWindow;
 import dev.carpool.protocol.PartialResult;
 import dev.carpool.protocol.RunQuery;
@@ -43,7 +43,8 @@ record PartialResultPartitioner(
                         whole,
                         partition,
                         LARGE_TASK_AGGREGATE_ROWS,
-                        chunks -> DistinctPartitioner.partitionChunks(chunks, types, partition));
+                        chunks -> DistinctCounter.of(partition.keyIndexes(), partition.readIndexes(), types)
+                                .partitionChunks(chunks, partition.count()));
             case KEY_HASHES ->
                 runTasks(
                         whole,

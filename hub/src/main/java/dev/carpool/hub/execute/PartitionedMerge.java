@@ -10,6 +10,7 @@ import dev.carpool.protocol.RunPartition;
 import dev.carpool.protocol.RunQuery;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -24,6 +25,9 @@ final class PartitionedMerge {
     private static final long PARTITION_AGGREGATE_ROWS = 1_000_000;
 
     private static final int MAX_PARTITIONS_PER_HUB = 8;
+
+    /** A row of a distinct count's input stands for several pairs of a value and a group. */
+    private static final int DISTINCT_ROW_WEIGHT = 4;
 
     private final String hubName;
     private final HubCaller peers;
@@ -59,6 +63,24 @@ final class PartitionedMerge {
         // An aggregate without keys returns a row even if it has no input.
         List<String> hubs = sourceHubs.isEmpty() ? List.of(hubName) : sourceHubs;
         long aggregateRowCount = countPartitionedAggregateRows(step, announced);
+        if (runsWhole(step, aggregateRowCount, hubs.size(), Objects.requireNonNull(request.partitioning()))) {
+            List<List<PartialResult>> partialResults = step.inputs().stream()
+                    .map(input -> announced.get(input.fragmentIndex()).stream()
+                            .map(PartialResultData::partialResult)
+                            .toList())
+                    .toList();
+            return callPartition(
+                    window,
+                    hubName,
+                    new RunPartition(
+                            request.term(),
+                            request.windowId(),
+                            step,
+                            inputs,
+                            request.getReferenceTables(),
+                            partialResults),
+                    query);
+        }
 
         PartialResult.Format format =
                 step.isDistinctCount() ? PartialResult.Format.DISTINCT_VALUES : PartialResult.Format.AGGREGATE_ROWS;
@@ -118,6 +140,18 @@ final class PartitionedMerge {
             }
         });
         return task.result;
+    }
+
+    /** Returns whether the merge hub runs a step on its whole inputs, since partitions would cost more than they save. */
+    private static boolean runsWhole(
+            PartitionedResidual.Step step, long aggregateRowCount, int hubCount, RunQuery.Partitioning partitioning) {
+        return switch (step.operator()) {
+            case PartitionedResidual.Operator.Sql _ -> false;
+            case PartitionedResidual.Operator.RankSelection _ -> true;
+            case PartitionedResidual.Operator.DistinctCount _ ->
+                aggregateRowCount * DISTINCT_ROW_WEIGHT < partitioning.minAggregateRowCount()
+                        || (hubCount == 1 && aggregateRowCount < MAX_PARTITIONS_PER_HUB * PARTITION_AGGREGATE_ROWS / 2);
+        };
     }
 
     static long countPartitionedAggregateRows(PartitionedResidual.Step step, List<List<PartialResultData>> announced) {

@@ -27,7 +27,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One run of a query at its merge hub: wait for the partial results, run the residual, store the result. */
 final class QueryExecution {
-    private static final int DISTINCT_AGGREGATE_ROW_WEIGHT = 8;
 
     /** A first page up to this size travels with the outcome, which saves its read. */
     private static final int MAX_FIRST_PAGE_BYTES = 16 << 10;
@@ -190,9 +189,7 @@ final class QueryExecution {
             @Nullable ReferenceSnapshot references,
             List<RunQuery.InputProfile> profiles) {
         RunQuery.Partitioning partitioning = request.partitioning();
-        if (partitioning == null
-                || weighPartitionedAggregateRows(partitioning.residual(), inputs)
-                        < partitioning.minAggregateRowCount()) {
+        if (partitioning == null || !runsSteps(partitioning, inputs)) {
             return runResidual(request, inputs, List.of(), references);
         }
         Metrics.counter("carpool.hub.partitioned_residuals").increment();
@@ -233,15 +230,12 @@ final class QueryExecution {
                         task.result));
     }
 
-    /**
-     * A distinct count costs less in partitions than in SQL, and they run no statement, so it gains from fewer
-     * aggregate rows.
-     */
-    private static long weighPartitionedAggregateRows(
-            PartitionedResidual residual, List<List<PartialResultData>> inputs) {
-        return residual.steps().stream()
-                .mapToLong(step -> PartitionedMerge.countPartitionedAggregateRows(step, inputs)
-                        * (step.isDistinctCount() ? DISTINCT_AGGREGATE_ROW_WEIGHT : 1))
-                .sum();
+    /** Steps in Java always run, so their inputs may be in a form that only they can read. */
+    private static boolean runsSteps(RunQuery.Partitioning partitioning, List<List<PartialResultData>> inputs) {
+        return partitioning.residual().gainsOnOneHub()
+                || partitioning.residual().steps().stream()
+                                .mapToLong(step -> PartitionedMerge.countPartitionedAggregateRows(step, inputs))
+                                .sum()
+                        >= partitioning.minAggregateRowCount();
     }
 }

@@ -7,6 +7,7 @@ import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.query.CompiledQuery;
+import dev.carpool.core.query.PartitionedResidual;
 import dev.carpool.engine.memory.MemoryPool;
 import dev.carpool.hub.link.ReferenceStore.ReferenceSnapshot;
 import dev.carpool.hub.result.EncodedResult;
@@ -18,6 +19,7 @@ import dev.carpool.storage.ChunkScan;
 import dev.carpool.storage.ConnectionInterrupter;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.NativeMemoryGuard;
+import dev.carpool.storage.segment.ColumnBatches;
 import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.ColumnVector;
@@ -130,14 +132,28 @@ public final class ResidualRunner {
                                 .formatted(maxResultSize >> 20));
             }
         };
-        if (request.step().isDistinctCount()) {
-            DistinctCounter.countValues(chunks.getFirst(), types.subList(0, types.size() - 1), consumer);
-        } else {
-            memoryGuard.call(() -> {
-                result.clear();
-                executeStatement(statement, version, chunks, references, query, consumer);
-                return result;
-            });
+        PartitionedResidual.Input input = request.step().inputs().getFirst();
+        List<SqlType> inputTypes =
+                request.inputs().getFirst().columns().stream().map(Column::type).toList();
+        switch (request.step().operator()) {
+            case PartitionedResidual.Operator.DistinctCount _ ->
+                consumer.accept(DistinctCounter.of(input.keyIndexes(), input.readIndexes(), inputTypes)
+                        .countValues(chunks.getFirst()));
+            case PartitionedResidual.Operator.RankSelection(List<Double> fractions) -> {
+                if (!chunks.getFirst().isEmpty()) {
+                    consumer.accept(RankSelector.selectRows(
+                            ColumnBatches.concatenate(ChunkCodec.decodeAll(chunks.getFirst())),
+                            inputTypes,
+                            input.keyIndexes().getFirst(),
+                            fractions));
+                }
+            }
+            case PartitionedResidual.Operator.Sql _ ->
+                memoryGuard.call(() -> {
+                    result.clear();
+                    executeStatement(statement, version, chunks, references, query, consumer);
+                    return result;
+                });
         }
         return result;
     }

@@ -298,7 +298,7 @@ class HubExecutorTest {
                         new PartitionedResidual.Input(0, List.of(), List.of(0), false)),
                 "SELECT count(DISTINCT row_count), (SELECT count(*) FROM \"$fragment1\") FROM \"$fragment0\"",
                 List.of(new Column("c0", SqlType.BIGINT), new Column("c1", SqlType.BIGINT)),
-                false);
+                new PartitionedResidual.Operator.Sql());
         String finalSql = "SELECT sum(c0) || ' ' || sum(c1) FROM \"$fragment1\"";
         partitioning = new RunQuery.Partitioning(new PartitionedResidual(List.of(step), finalSql, List.of(1)), 0);
         TestingHub failedHub = hubs.get("hub-2");

@@ -3,7 +3,6 @@ package dev.carpool.hub.residual;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.carpool.core.catalog.SqlType;
-import dev.carpool.protocol.PartialResult;
 import dev.carpool.storage.segment.ColumnBatches;
 import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.ColumnBatch;
@@ -36,18 +35,13 @@ class DistinctCounterTest {
             List<Integer> readIndexes = Stream.concat(groupIndexes.stream(), Stream.of(VALUE_INDEX))
                     .sorted()
                     .toList();
-            PartialResult.Partition partition = new PartialResult.Partition(
-                    PartialResult.Format.DISTINCT_VALUES,
-                    List.of(VALUE_INDEX),
-                    readIndexes,
-                    null,
-                    0,
-                    1 + random.nextInt(9));
+            DistinctCounter counter = DistinctCounter.of(List.of(VALUE_INDEX), readIndexes, TYPES);
+            int partitionCount = 1 + random.nextInt(9);
             Map<List<@Nullable String>, Set<String>> expectedValues = new HashMap<>();
             List<List<List<byte[]>>> tasks = new ArrayList<>();
             for (int remaining = random.nextInt(4); remaining > 0; remaining--) {
                 List<ColumnBatch> batches = List.of(createAggregateRows(random), createAggregateRows(random));
-                tasks.add(DistinctPartitioner.partitionChunks(ChunkCodec.encodeFast(batches), TYPES, partition));
+                tasks.add(counter.partitionChunks(ChunkCodec.encodeFast(batches), partitionCount));
                 for (ColumnBatch batch : batches) {
                     for (int row = 0; row < batch.rowCount(); row++) {
                         Set<String> values = expectedValues.computeIfAbsent(
@@ -61,26 +55,28 @@ class DistinctCounterTest {
             Map<List<@Nullable String>, Long> expected = new HashMap<>();
             expectedValues.forEach((group, values) -> expected.put(group, (long) values.size()));
 
-            assertThat(sumCounts(tasks, partition.count(), groupIndexes))
+            assertThat(sumCounts(tasks, partitionCount, counter))
                     .as("seed=%d", seed)
                     .isEqualTo(expected);
         }
     }
 
     private static Map<List<@Nullable String>, Long> sumCounts(
-            List<List<List<byte[]>>> tasks, int partitionCount, List<Integer> groupIndexes) {
+            List<List<List<byte[]>>> tasks, int partitionCount, DistinctCounter counter) {
         Map<List<@Nullable String>, Long> counts = new HashMap<>();
         List<Integer> outputIndexes =
-                IntStream.range(0, groupIndexes.size()).boxed().toList();
-        IntStream.range(0, partitionCount)
-                .forEach(index -> DistinctCounter.countValues(
-                        tasks.stream().flatMap(task -> task.get(index).stream()).toList(),
-                        groupIndexes.stream().map(TYPES::get).toList(),
-                        batch -> IntStream.range(0, batch.rowCount())
-                                .forEach(row -> counts.merge(
-                                        getTexts(batch, row, outputIndexes),
-                                        ((ColumnVector.Longs) batch.columns().getLast()).get(row),
-                                        Long::sum))));
+                IntStream.range(0, counter.groupIndexes().size()).boxed().toList();
+        for (int index = 0; index < partitionCount; index++) {
+            int partition = index;
+            ColumnBatch batch = counter.countValues(
+                    tasks.stream().flatMap(task -> task.get(partition).stream()).toList());
+            for (int row = 0; row < batch.rowCount(); row++) {
+                counts.merge(
+                        getTexts(batch, row, outputIndexes),
+                        ((ColumnVector.Longs) batch.columns().getLast()).get(row),
+                        Long::sum);
+            }
+        }
         return counts;
     }
 
@@ -92,7 +88,7 @@ class DistinctCounterTest {
     }
 
     private static ColumnBatch createAggregateRows(Random random) {
-        int rowCount = random.nextInt(random.nextBoolean() ? 4 : 300);
+        int rowCount = random.nextInt(random.nextBoolean() ? 4 : 900);
         List<@Nullable String> texts = new ArrayList<>();
         random.ints(rowCount, -1, 4).forEach(length -> texts.add(length < 0 ? null : "é".repeat(length)));
         return new ColumnBatch(
@@ -101,7 +97,7 @@ class DistinctCounterTest {
                         new ColumnVector.Texts(texts),
                         createNumbers(random, rowCount, 20),
                         createNumbers(random, rowCount, 1),
-                        createNumbers(random, rowCount, 2)));
+                        createNumbers(random, rowCount, 1 + random.nextInt(40))));
     }
 
     /** The numbers are NULL, or near 0 or either end of the range of a long. */

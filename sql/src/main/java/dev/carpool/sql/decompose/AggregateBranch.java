@@ -86,6 +86,9 @@ final class AggregateBranch {
                                         .flatMap(Relations::streamOperands)
                                         .toList())));
         };
+        if (strategy == CallStrategy.WEIGHTED_PERCENTILE) {
+            PercentileInput.find(partialRows, groupKeys, calls).ifPresent(decomposer.getPercentileInputs()::add);
+        }
         this.rows =
                 strategy == CallStrategy.WEIGHTED_PERCENTILE ? mergeAggregateRows(partialRows, allocator) : partialRows;
         this.relation = strategy == CallStrategy.EXPANDED_ROWS ? Partials.expand(rows, allocator) : rows.relation();

@@ -43,6 +43,7 @@ public final class Decomposer {
     private final ColumnAllocator allocator;
     private final SiteLocality locality;
     private final FragmentBuilder fragmentBuilder;
+    private final List<PercentileInput> percentileInputs = new ArrayList<>();
     private int operatorCount;
 
     public Decomposer(Catalog catalog, ColumnAllocator allocator) {
@@ -68,6 +69,11 @@ public final class Decomposer {
 
     public List<Fragment> getFragments() {
         return fragmentBuilder.getFragments();
+    }
+
+    /** Returns the list to which the aggregates add. */
+    List<PercentileInput> getPercentileInputs() {
+        return percentileInputs;
     }
 
     Catalog getCatalog() {

@@ -18,6 +18,7 @@ import dev.carpool.sql.rewrite.Predicates;
 import dev.carpool.sql.rewrite.Relations;
 import dev.carpool.sql.rewrite.Substitution;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +26,7 @@ import java.util.Optional;
 import java.util.function.Function;
 
 /**
- * Moves the only distinct count of a residual's aggregate onto the scan of its fragment, where the hubs compute it without
+ * Moves each distinct count of a residual's aggregate onto the scan of its fragment, where the hubs compute it without
  * SQL. The aggregate then adds up the counts, which is exact only if no two groups of the scan fall into one of its own.
  *
  * @param fragmentKeys returns the columns of a scan that are keys of its fragment, with those keys and in their order
@@ -45,31 +46,54 @@ record DistinctCountPushdown(ColumnAllocator allocator, Function<Scan, Map<Colum
                 aggregate.calls().stream().filter(AggregateCall::isDistinct).toList();
         List<Column> columns = aggregate.input().getOutput();
         List<Branch> branches = new ArrayList<>();
-        if (distinctCalls.size() != 1
-                || !distinctCalls.getFirst().name().equals("count")
+        if (distinctCalls.isEmpty()
+                || distinctCalls.stream().anyMatch(call -> !call.name().equals("count"))
                 || aggregate.calls().stream().anyMatch(call -> call.arguments().size() != 1)
                 || !collectBranches(aggregate.input(), List.copyOf(columns), branches)) {
             return Optional.empty();
         }
-        AggregateCall count = distinctCalls.getFirst();
+        List<Relation> inputs = new ArrayList<>();
+        List<Branch> otherBranches = new ArrayList<>(branches);
+        for (AggregateCall count : distinctCalls) {
+            Optional<Relation> counts = findOwnBranch(aggregate, count, branches)
+                    .flatMap(branch -> {
+                        otherBranches.remove(branch);
+                        return countOnScan(aggregate, count, branch)
+                                .flatMap(partial -> toStep.apply(partial)
+                                        .map(rows -> projectCounts(
+                                                branch,
+                                                partial,
+                                                rows,
+                                                distinctCalls.indexOf(count),
+                                                distinctCalls.size())));
+                    });
+            if (counts.isEmpty()) {
+                return Optional.empty();
+            }
+            inputs.add(counts.get());
+        }
+        otherBranches.forEach(
+                other -> inputs.add(projectBranch(other.scan(), other.values(), listNullCounts(distinctCalls.size()))));
+        return Optional.of(sumCounts(aggregate, distinctCalls, inputs));
+    }
+
+    /** Returns the only branch that a count reads, if no other call reads it and no other branch has its fragment. */
+    private static Optional<Branch> findOwnBranch(Aggregate aggregate, AggregateCall count, List<Branch> branches) {
+        List<Column> columns = aggregate.input().getOutput();
         List<Branch> counted = branches.stream()
                 .filter(branch -> readsBranch(count, columns, branch))
                 .toList();
-        if (counted.size() != 1) {
-            return Optional.empty();
-        }
-        Branch branch = counted.getFirst();
-        branches.remove(branch);
-        if (branches.stream()
-                        .anyMatch(other ->
-                                other.scan().name().equals(branch.scan().name()))
-                || aggregate.calls().stream()
-                        .anyMatch(call -> !call.equals(count) && readsBranch(call, columns, branch))) {
-            return Optional.empty();
-        }
-        return countOnScan(aggregate, count, branch)
-                .flatMap(partial -> toStep.apply(partial).map(rows -> projectCounts(branch, partial, rows)))
-                .map(counts -> sumCounts(aggregate, count, counts, branches));
+        return counted.stream()
+                .filter(branch -> counted.size() == 1
+                        && branches.stream()
+                                        .filter(other -> other.scan()
+                                                .name()
+                                                .equals(branch.scan().name()))
+                                        .count()
+                                == 1
+                        && aggregate.calls().stream()
+                                .noneMatch(call -> !call.equals(count) && readsBranch(call, columns, branch)))
+                .findFirst();
     }
 
     /** Returns whether the aggregate can be rewritten, and has only keys whose values the reference tables or the calendar bound. */
@@ -124,10 +148,7 @@ record DistinctCountPushdown(ColumnAllocator allocator, Function<Scan, Map<Colum
         Substitution toScan = Substitution.of(aggregate.input().getOutput(), branch.values());
         List<Expression> keys = toScan.applyAll(Relations.getValues(aggregate.keys()));
         Map<Column, Expression> scanKeys = fragmentKeys.apply(scan);
-        List<Column> groupColumns = scanKeys.entrySet().stream()
-                .filter(entry -> keys.stream().anyMatch(key -> isInjective(key, entry.getKey(), entry.getValue())))
-                .map(Map.Entry::getKey)
-                .toList();
+        List<Column> groupColumns = findGroupColumns(keys, scanKeys);
         if (!(Casts.removeWidening(toScan.apply(count.arguments().getFirst())) instanceof Column value)
                 || !scanKeys.containsKey(value)
                 || !value.type().isInteger()
@@ -141,6 +162,14 @@ record DistinctCountPushdown(ColumnAllocator allocator, Function<Scan, Map<Colum
                 Relations.toIdentity(groupColumns),
                 List.of(new AggregateCall(
                         allocator.createColumn(SqlType.BIGINT), "count", List.of(value), true, null, List.of()))));
+    }
+
+    /** Returns the columns among a scan's fragment keys that one of some grouping keys determines. */
+    static List<Column> findGroupColumns(List<Expression> keys, Map<Column, Expression> scanKeys) {
+        return scanKeys.entrySet().stream()
+                .filter(entry -> keys.stream().anyMatch(key -> isInjective(key, entry.getKey(), entry.getValue())))
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     /** Returns whether the values of a key are equal exactly if those of a column are identical in a chunk. */
@@ -160,45 +189,46 @@ record DistinctCountPushdown(ColumnAllocator allocator, Function<Scan, Map<Colum
     }
 
     /** The scan's other columns become NULL, since the aggregate no longer reads them. */
-    private Relation projectCounts(Branch branch, Aggregate partial, Relation rows) {
+    private Relation projectCounts(Branch branch, Aggregate partial, Relation rows, int countIndex, int countCount) {
         Map<Expression, Expression> replacements = new HashMap<>();
         branch.scan().getOutput().forEach(column -> replacements.put(column, ExpressionFactory.nullOf(column.type())));
         for (int index = 0; index < partial.keys().size(); index++) {
             replacements.put(partial.keys().get(index).value(), rows.getOutput().get(index));
         }
-        return projectBranch(
-                rows,
-                Substitution.of(replacements).applyAll(branch.values()),
-                rows.getOutput().getLast());
+        List<Expression> counts = listNullCounts(countCount);
+        counts.set(countIndex, rows.getOutput().getLast());
+        return projectBranch(rows, Substitution.of(replacements).applyAll(branch.values()), counts);
     }
 
-    private Relation projectBranch(Relation rows, List<Expression> values, Expression count) {
+    private static List<Expression> listNullCounts(int count) {
+        return new ArrayList<>(Collections.nCopies(count, ExpressionFactory.nullOf(SqlType.BIGINT)));
+    }
+
+    private Relation projectBranch(Relation rows, List<Expression> values, List<Expression> counts) {
         return new Relation.Project(
                 rows,
-                Predicates.concat(values, List.of(count)).stream()
+                Predicates.concat(values, counts).stream()
                         .map(value -> new Assignment(allocator.createColumn(value.type()), value))
                         .toList());
     }
 
-    private Relation sumCounts(Aggregate aggregate, AggregateCall count, Relation counts, List<Branch> otherBranches) {
-        List<Relation> inputs = new ArrayList<>(List.of(counts));
-        otherBranches.forEach(other ->
-                inputs.add(projectBranch(other.scan(), other.values(), ExpressionFactory.nullOf(SqlType.BIGINT))));
-        Column partial = allocator.createColumn(SqlType.BIGINT);
-        AggregateCall sum = new AggregateCall(
-                allocator.createColumn(SqlType.BIGINT), "sum", List.of(partial), false, null, List.of());
-        Aggregate sums = Relations.createAggregate(
-                Relations.createUnionAll(
-                        inputs, Predicates.concat(aggregate.input().getOutput(), List.of(partial)), allocator),
-                aggregate.keys(),
-                aggregate.calls().stream()
-                        .map(call -> call.equals(count) ? sum : call)
-                        .toList());
-        Expression total = Partials.createCall("coalesce({0}, 0)", SqlType.BIGINT, sum.output());
+    /** Each input has the columns of the aggregate's input, and then a partial count or NULL for each distinct call. */
+    private Relation sumCounts(Aggregate aggregate, List<AggregateCall> distinctCalls, List<Relation> inputs) {
+        List<Column> columns = new ArrayList<>(aggregate.input().getOutput());
+        List<AggregateCall> calls = new ArrayList<>(aggregate.calls());
+        Map<Column, Expression> totals = new HashMap<>();
+        for (AggregateCall count : distinctCalls) {
+            columns.add(allocator.createColumn(SqlType.BIGINT));
+            AggregateCall sum = new AggregateCall(
+                    allocator.createColumn(SqlType.BIGINT), "sum", List.of(columns.getLast()), false, null, List.of());
+            calls.set(calls.indexOf(count), sum);
+            totals.put(count.output(), Partials.createCall("coalesce({0}, 0)", SqlType.BIGINT, sum.output()));
+        }
         return new Relation.Project(
-                sums,
+                Relations.createAggregate(
+                        Relations.createUnionAll(inputs, columns, allocator), aggregate.keys(), calls),
                 aggregate.getOutput().stream()
-                        .map(column -> new Assignment(column, column.equals(count.output()) ? total : column))
+                        .map(column -> new Assignment(column, totals.getOrDefault(column, column)))
                         .toList());
     }
 }

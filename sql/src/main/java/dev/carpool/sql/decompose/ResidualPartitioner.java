@@ -8,6 +8,7 @@ import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.PartitionedResidual;
+import dev.carpool.core.query.PartitionedResidual.Operator;
 import dev.carpool.sql.function.Casts;
 import dev.carpool.sql.function.ExpressionFactory;
 import dev.carpool.sql.function.Literals;
@@ -61,8 +62,14 @@ public final class ResidualPartitioner {
     private final ColumnAllocator allocator;
     private final List<Fragment> fragments;
     private final List<String> fragmentNames;
+    private final List<PercentileInput> percentileInputs = new ArrayList<>();
     private final List<PartitionedResidual.Step> steps = new ArrayList<>();
     private int visitCount;
+
+    public ResidualPartitioner(Decomposer decomposer) {
+        this(decomposer.getCatalog(), decomposer.getAllocator(), decomposer.getFragments());
+        percentileInputs.addAll(decomposer.getPercentileInputs());
+    }
 
     public ResidualPartitioner(Catalog catalog, ColumnAllocator allocator, List<Fragment> fragments) {
         this.catalog = catalog;
@@ -91,6 +98,7 @@ public final class ResidualPartitioner {
         Optional<Relation> split = switch (relation) {
             case Aggregate aggregate -> splitAggregate(aggregate);
             case Sort sort -> splitLimit(sort);
+            case Scan scan -> selectRanks(scan);
             case Recursive _, With _ -> Optional.of(relation);
             default -> Optional.empty();
         };
@@ -103,7 +111,7 @@ public final class ResidualPartitioner {
             return Optional.empty();
         }
         return findKeys(sort.input(), List.of(), false)
-                .flatMap(keys -> addStep(new Sort(sort.input(), sort.keys(), rowCount, 0), keys, false))
+                .flatMap(keys -> addStep(new Sort(sort.input(), sort.keys(), rowCount, 0), keys, new Operator.Sql()))
                 .map(rows -> new Sort(rows, sort.keys(), sort.limit(), sort.offset()));
     }
 
@@ -126,9 +134,25 @@ public final class ResidualPartitioner {
         if (!isSplittable(aggregate)) {
             return Optional.empty();
         }
+        int stepCount = steps.size();
         return new DistinctCountPushdown(allocator, this::getFragmentKeys)
                 .rewriteAggregate(aggregate, this::addDistinctCountStep)
-                .or(() -> splitCalls(aggregate));
+                .or(() -> {
+                    // The steps of earlier counts are unused if a later one has none.
+                    steps.subList(stepCount, steps.size()).clear();
+                    return splitCalls(aggregate);
+                });
+    }
+
+    private Optional<Relation> selectRanks(Scan scan) {
+        return percentileInputs.stream()
+                .filter(input -> input.scan().equals(scan))
+                .findFirst()
+                .flatMap(input -> input.findValueColumn(getFragmentKeys(scan))
+                        .flatMap(value -> addStep(
+                                scan,
+                                Map.of(scan, List.of(scan.getOutput().indexOf(value))),
+                                new Operator.RankSelection(input.fractions()))));
     }
 
     private Map<Column, Expression> getFragmentKeys(Scan scan) {
@@ -149,7 +173,7 @@ public final class ResidualPartitioner {
 
     private Optional<Relation> addDistinctCountStep(Aggregate count) {
         return findKeys(count.input(), count.calls().getFirst().arguments(), true)
-                .flatMap(keys -> addStep(count, keys, true));
+                .flatMap(keys -> addStep(count, keys, new Operator.DistinctCount()));
     }
 
     private Optional<Relation> splitCalls(Aggregate aggregate) {
@@ -171,7 +195,7 @@ public final class ResidualPartitioner {
                 partials.entrySet().stream()
                         .map(entry -> new Assignment(entry.getValue(), entry.getKey()))
                         .toList());
-        return keys.flatMap(found -> addStep(partial, found, false))
+        return keys.flatMap(found -> addStep(partial, found, new Operator.Sql()))
                 .map(rows -> Relations.createAggregate(
                         rows,
                         aggregate.keys().stream()
@@ -195,7 +219,7 @@ public final class ResidualPartitioner {
     }
 
     /** Returns a scan of the step's results, unless the step needs no exchange of aggregate rows or cannot run by itself. */
-    private Optional<Relation> addStep(Relation partial, Map<Scan, List<Integer>> keys, boolean isDistinctCount) {
+    private Optional<Relation> addStep(Relation partial, Map<Scan, List<Integer>> keys, Operator operator) {
         List<Column> output = partial.getOutput().stream().distinct().toList();
         if (keys.values().stream().allMatch(List::isEmpty)
                 || output.isEmpty()
@@ -230,7 +254,7 @@ public final class ResidualPartitioner {
                     readIndexes,
                     requiresRows(partial, scan)));
         }
-        steps.add(new PartitionedResidual.Step(inputs, sql, columns, isDistinctCount));
+        steps.add(new PartitionedResidual.Step(inputs, sql, columns, operator));
         return Optional.of(new Scan(
                 name,
                 IntStream.range(0, output.size())

@@ -27,8 +27,8 @@ final class Accumulators {
     /** For each distinct count of a clustered column, the offset of the value that its group counted last. */
     private final int[] lastValueOffsets;
 
-    /** For each other distinct count, the tuples of a site, the arguments and a group's position. */
-    private final Map<Integer, TupleIndex> distinctSets = new HashMap<>();
+    /** The values of each other distinct count. */
+    private final Map<Integer, DistinctValues> distinctSets = new HashMap<>();
 
     private long[] values = {};
     private int usedGroupCount;
@@ -48,7 +48,7 @@ final class Accumulators {
             } else if (term.countedName() != null && isClustered.test(term.countedName())) {
                 lastValueOffsets[index] = valueCount++;
             } else if (term.kind() == Measure.Kind.COUNT_DISTINCT) {
-                distinctSets.put(index, new TupleIndex(term.arguments().size() + 1));
+                distinctSets.put(index, new DistinctValues(term.arguments().size()));
             }
         }
         sumTerms = Arrays.copyOf(sums, sumCount);
@@ -66,12 +66,17 @@ final class Accumulators {
     }
 
     void clearDistinctSets() {
-        distinctSets.values().forEach(TupleIndex::clear);
+        distinctSets.replaceAll(
+                (index, _) -> new DistinctValues(terms.get(index).arguments().size()));
+    }
+
+    DistinctValues getDistinctValues(int termIndex) {
+        return Objects.requireNonNull(distinctSets.get(termIndex));
     }
 
     long getByteCount() {
         long byteCount = (long) Long.BYTES * values.length;
-        for (TupleIndex set : distinctSets.values()) {
+        for (DistinctValues set : distinctSets.values()) {
             byteCount += set.getByteCount();
         }
         return byteCount;
@@ -116,14 +121,15 @@ final class Accumulators {
      * Adds the cursor's rows.
      *
      * @param runs null unless each row stands for its run
+     * @param scope the values of different scopes are distinct
      * @param onlyPosition the position of every row whose position is not 0; otherwise 0
      */
-    void addRows(ScanCursor cursor, @Nullable RunSelection runs, int siteId, long[] positions, int onlyPosition) {
+    void addRows(ScanCursor cursor, @Nullable RunSelection runs, int scope, long[] positions, int onlyPosition) {
         long[] vector = ScanCursor.borrowVector();
         for (int index = 0; index < terms.size(); index++) {
             Term term = terms.get(index);
             if (term.kind() == Measure.Kind.COUNT_DISTINCT && lastValueOffsets[index] == 0) {
-                addToDistinctSet(cursor, siteId, index, positions);
+                addToDistinctSet(cursor, scope, index, positions);
             } else if (term.kind() != Measure.Kind.SUM || onlyPosition > 0) {
                 evaluateTerm(cursor, runs, index, vector);
                 switch (term.kind()) {
@@ -191,26 +197,22 @@ final class Accumulators {
         }
     }
 
-    private void addToDistinctSet(ScanCursor cursor, int siteId, int termIndex, long[] positions) {
+    private void addToDistinctSet(ScanCursor cursor, int scope, int termIndex, long[] positions) {
         List<RowFunction> arguments = terms.get(termIndex).arguments();
-        long[][] vectors = new long[arguments.size() + 1][];
-        vectors[0] = positions;
-        for (int index = 1; index < vectors.length; index++) {
+        long[][] vectors = new long[arguments.size()][];
+        for (int index = 0; index < vectors.length; index++) {
             vectors[index] = ScanCursor.borrowVector();
-            arguments.get(index - 1).evaluate(cursor, vectors[index]);
+            arguments.get(index).evaluate(cursor, vectors[index]);
         }
-        TupleIndex set = Objects.requireNonNull(distinctSets.get(termIndex));
-        int firstNewTuple = set.size();
-        long[] indexes = ScanCursor.borrowVector();
-        set.addAll(siteId, vectors, cursor.count, indexes);
-        for (int tuple = firstNewTuple; tuple < set.size(); tuple++) {
-            long isCounted = 1;
-            for (int index = 1; index < vectors.length; index++) {
-                isCounted &= Flags.isNotNull(set.getValue(tuple, index));
-            }
-            values[(int) set.getValue(tuple, 0) + termIndex] += isCounted;
+        long[] groups = ScanCursor.borrowVector();
+        // A position is a multiple of the stride, so this product is its exact quotient.
+        long reciprocal = Math.ceilDiv(1L << Integer.SIZE, stride);
+        for (int row = 0; row < cursor.count; row++) {
+            groups[row] = (positions[row] * reciprocal) >>> Integer.SIZE;
         }
-        vectors[0] = indexes;
+        getDistinctValues(termIndex).addRows(scope, vectors, cursor.count, groups, usedGroupCount);
+        ScatteredSums.add(values, positions, cursor.count, new long[][] {groups}, new int[] {termIndex});
+        ScanCursor.returnVector(groups);
         for (long[] vector : vectors) {
             ScanCursor.returnVector(vector);
         }

@@ -20,14 +20,19 @@ public final class Aggregation extends BlockScan {
     private final Accumulators accumulators;
     private final GroupTable groups;
     private final boolean hasDateKey;
+
+    /** Whether a distinct count takes equal values of different sites for one. */
+    private final boolean unitesSites;
+
     private long constantTuples;
 
     /** The outer part of every key of the current range, or -1 if the plan has number keys. */
     private long constantKey = -1;
 
-    Aggregation(AggregationPlan plan, Predicate<String> isClustered) {
+    Aggregation(AggregationPlan plan, Predicate<String> isClustered, boolean unitesSites) {
         // Hashing a rejected row costs more than removing it from the selection.
         super(plan, plan.hashesKeys() ? 1 : 0.5);
+        this.unitesSites = unitesSites;
         hasDateKey = plan.findDateKey() >= 0;
 
         accumulators = new Accumulators(plan.steps.terms(), isClustered);
@@ -73,6 +78,18 @@ public final class Aggregation extends BlockScan {
         return blocks;
     }
 
+    /** Returns the values of each group, after {@link AggregationPlan#startGroupedValues}. */
+    public GroupedValues finishGroupedValues() {
+        // Such an aggregation numbers its groups from 1, and each has a row.
+        int[] groupNumbers = accumulators.findNonEmptyGroups();
+        int keyCount = plan.steps.keys().size();
+        return new GroupedValues(
+                new ColumnBatch(
+                        groupNumbers.length,
+                        toBlock(groupNumbers, 1, -1).toBatch().columns().subList(0, keyCount)),
+                accumulators.getDistinctValues(1).toWords());
+    }
+
     @Override
     void startBlock(int rowCount, int dateCount) {
         verifyNoOverflow(accumulators.addBounds(cursor, rowCount));
@@ -109,9 +126,16 @@ public final class Aggregation extends BlockScan {
             }
         }
         groups.findGroups(keys, count);
-        codes[0] = isOneGroup ? constantKey : -1;
-        groups.findGroups(codes, 1);
-        accumulators.addRows(cursor, runSelection, siteId, keys, (int) codes[0]);
+        accumulators.addRows(
+                cursor, runSelection, unitesSites ? 0 : siteId, keys, isOneGroup ? findMaximum(keys, count) : 0);
+    }
+
+    private static int findMaximum(long[] positions, int count) {
+        long maximum = 0;
+        for (int row = 0; row < count; row++) {
+            maximum = Math.max(maximum, positions[row]);
+        }
+        return (int) maximum;
     }
 
     private void startNumberKeys(long[] keys) {

@@ -75,7 +75,17 @@ public final class AggregationPlan {
 
     /** Starts an aggregation without rows. */
     public Aggregation start() {
-        return new Aggregation(this, _ -> false);
+        return new Aggregation(this, _ -> false, false);
+    }
+
+    /** Starts to collect the values of a result of {@link ColumnAggregator#planGroupedValues}. */
+    public Aggregation startGroupedValues() {
+        return new Aggregation(this, _ -> false, true);
+    }
+
+    /** Returns whether a key is hashed as a number. */
+    public boolean hashesKey(int keyIndex) {
+        return steps.keys().get(keyIndex).partIndex() < 0;
     }
 
     /** Returns the aggregate rows of rows whose keys are all different, without a hash table. */
@@ -87,12 +97,15 @@ public final class AggregationPlan {
 
     /** Aggregates one block. It counts the distinct values of a clustered column without a hash table. */
     public Aggregation aggregateBlock(Block block, IntRanges dates) {
-        Aggregation aggregation = new Aggregation(this, name -> {
-            ValueRanges values = block.getValueRanges(name);
-            List<ValueRanges.Range> ranges = new ArrayList<>();
-            values.collectRanges(dates, ranges);
-            return values.isClustered() && (findDateKey() >= 0 || ValueRanges.areDisjoint(ranges));
-        });
+        Aggregation aggregation = new Aggregation(
+                this,
+                name -> {
+                    ValueRanges values = block.getValueRanges(name);
+                    List<ValueRanges.Range> ranges = new ArrayList<>();
+                    values.collectRanges(dates, ranges);
+                    return values.isClustered() && (findDateKey() >= 0 || ValueRanges.areDisjoint(ranges));
+                },
+                false);
         aggregation.add(block, dates);
         return aggregation;
     }

@@ -2,14 +2,18 @@ package dev.carpool.storage.columnar;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.HeapSize;
+import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expression.Lookup;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.storage.Database;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
@@ -112,5 +116,26 @@ public final class ColumnAggregator {
      */
     public AggregationPlan plan(Rollup rollup, BlockLayout layout, @Nullable LookupTables tables) {
         return new PlanCompiler(maps, layout, tables).compile(rollup, maxAggregationBytes);
+    }
+
+    /** Returns a plan that groups like another, except by one integer key, whose distinct values it collects instead. */
+    public AggregationPlan planGroupedValues(AggregationPlan plan, int valueIndex) {
+        Rollup rollup = plan.rollup;
+        List<Expression> targetKeys = new ArrayList<>(rollup.target().keys());
+        List<Expression> keys = new ArrayList<>(rollup.keys());
+        Measure count = Measure.of(Measure.Kind.COUNT_DISTINCT, targetKeys.remove(valueIndex));
+        Rollup.Term term = new Rollup.Term(count.kind(), null, List.of(keys.remove(valueIndex)), List.of());
+        AggregateDefinition target = new AggregateDefinition(
+                rollup.target().source(), rollup.target().predicate(), targetKeys, List.of(count));
+        List<Expression> predicate = new ArrayList<>(rollup.predicate());
+        if (rollup.weight() != null) {
+            predicate.add(new Expression.Call(
+                    ">",
+                    "({0} > {1})",
+                    List.of(rollup.weight(), new Expression.Literal("0", SqlType.BIGINT)),
+                    SqlType.BOOLEAN,
+                    false));
+        }
+        return plan(new Rollup(target, predicate, keys, null, List.of(term)), plan.layout, plan.tables);
     }
 }

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class GroupTable {
     private static final int MIN_DENSE_GROUPS = 256;
+    private static final int MAX_CACHED_KEY_COUNT = 1 << 16;
     private static final double MAX_KEY = 0x1p62;
 
     /** Clearing and inspecting this many accumulators costs about as much as hashing one row's key. */
@@ -36,6 +37,9 @@ final class GroupTable {
 
     /** Null while the keys are dense. */
     private @Nullable TupleIndex hashTable;
+
+    /** The position of each small key that the hash table has, or 0. Only a table whose groups keep their numbers has any. */
+    private int[] cachedPositions = {};
 
     private long rowCount;
     private int expectedOuterCount;
@@ -107,12 +111,17 @@ final class GroupTable {
             for (int row = 0; row < count; row++) {
                 keys[row] = ((keys[row] + 1) & ~(keys[row] >> 63)) * stride;
             }
-        } else {
+        } else if (!findCachedPositions(keys, count)) {
             for (int row = 0; row < count; row++) {
                 keys[row] |= keys[row] >> 63;
             }
             long[] groups = ScanCursor.borrowVector();
             index.addAll(0, new long[][] {keys}, count, groups);
+            for (int row = 0; row < count && cachedPositions.length > 0; row++) {
+                if (keys[row] >= 0 && keys[row] < cachedPositions.length - 1) {
+                    cachedPositions[(int) keys[row] + 1] = (int) (groups[row] * stride);
+                }
+            }
             for (int row = 0; row < count; row++) {
                 keys[row] = (groups[row] & ~(keys[row] >> 63)) * stride;
             }
@@ -149,6 +158,29 @@ final class GroupTable {
             columns.add(values);
         }
         return columns;
+    }
+
+    /** Replaces the keys by their positions if all of those are cached. Returns whether they were. */
+    private boolean findCachedPositions(long[] keys, int count) {
+        long keyCount = outerIndex.size() * weights[parts.size()];
+        if (maxDenseValueCount > 0 || keyCount >= MAX_CACHED_KEY_COUNT) {
+            return false;
+        }
+        int[] cached = keyCount < cachedPositions.length
+                ? cachedPositions
+                : Arrays.copyOf(cachedPositions, 2 * (int) keyCount + 1);
+        cachedPositions = cached;
+        long[] positions = ScanCursor.borrowVector();
+        long misses = 0;
+        for (int row = 0; row < count; row++) {
+            positions[row] = cached[(int) ((keys[row] + 1) & ~(keys[row] >> 63))];
+            misses |= (positions[row] - 1) & ~keys[row];
+        }
+        if (misses >= 0) {
+            System.arraycopy(positions, 0, keys, 0, count);
+        }
+        ScanCursor.returnVector(positions);
+        return misses >= 0;
     }
 
     private int[] readConstantTuples(int part, int[] outerIndexes) {
@@ -212,6 +244,7 @@ final class GroupTable {
             }
         }
         weights = newWeights;
+        cachedPositions = new int[0];
         hashTable = isDense ? null : createHashTable();
         long[] oldValues = accumulators.removeValues();
         long[] vector = ScanCursor.borrowVector();

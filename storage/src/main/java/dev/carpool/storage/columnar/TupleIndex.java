@@ -52,14 +52,6 @@ final class TupleIndex {
         return size;
     }
 
-    void clear() {
-        tables.clear();
-        prefixes = new LongIndex();
-        tableBytes = 0;
-        tableIndexes = new int[0];
-        size = 0;
-    }
-
     long getPrefix(int index) {
         return tables.get(width == 0 ? index : index < tableIndexes.length ? tableIndexes[index] : 0).prefix;
     }
@@ -120,6 +112,25 @@ final class TupleIndex {
             indexes[row] = runs[run];
         }
         ScanCursor.returnVector(runs);
+    }
+
+    /** Like {@link #addAll}, for columns of any length. Returns the index of each row's tuple. */
+    int[] addColumns(List<long[]> columns, int rowCount) {
+        int[] indexes = new int[rowCount];
+        long[][] vectors = new long[width][Math.min(rowCount, ScanCursor.VECTOR_SIZE)];
+        long[] found = ScanCursor.borrowVector();
+        for (int start = 0; start < rowCount; start += ScanCursor.VECTOR_SIZE) {
+            int count = Math.min(ScanCursor.VECTOR_SIZE, rowCount - start);
+            for (int column = 0; column < width; column++) {
+                System.arraycopy(columns.get(column), start, vectors[column], 0, count);
+            }
+            addAll(0, vectors, count, found);
+            for (int row = 0; row < count; row++) {
+                indexes[start + row] = (int) found[row];
+            }
+        }
+        ScanCursor.returnVector(found);
+        return indexes;
     }
 
     private static void flagChanges(long[] vector, int count, long[] flags) {

@@ -44,6 +44,12 @@ public final class ChunkPartitioner {
                 .toList();
     }
 
+    /** Returns the ascending rows of each partition. */
+    public static int[][] divideRows(ColumnBatch batch, List<Integer> keyIndexes, int partitionCount) {
+        return groupRows(
+                IntStream.range(0, batch.rowCount()).toArray(), computeHashes(batch, keyIndexes), partitionCount);
+    }
+
     private static byte[] encodeRows(ColumnBatch batch, int[] rows, List<Integer> readIndexes) {
         List<ColumnVector> columns = new ArrayList<>();
         for (ColumnVector column : batch.columns()) {

@@ -4,10 +4,10 @@ import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 
 /** LEB128 integers, and the zigzag mapping that gives small negative values short codes. */
-final class Varints {
+public final class Varints {
     private Varints() {}
 
-    static void write(ByteArrayOutputStream output, long value) {
+    public static void write(ByteArrayOutputStream output, long value) {
         while ((value & ~0x7fL) != 0) {
             output.write((int) (value & 0x7f) | 0x80);
             value >>>= 7;
@@ -15,7 +15,7 @@ final class Varints {
         output.write((int) value);
     }
 
-    static long read(ByteBuffer input) {
+    public static long read(ByteBuffer input) {
         long value = 0;
         for (int shift = 0; ; shift += 7) {
             byte next = input.get();
@@ -26,7 +26,7 @@ final class Varints {
         }
     }
 
-    static int readInt(ByteBuffer input) {
+    public static int readInt(ByteBuffer input) {
         return Math.toIntExact(read(input));
     }
 

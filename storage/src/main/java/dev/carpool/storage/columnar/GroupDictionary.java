@@ -1,7 +1,6 @@
-package dev.carpool.hub.residual;
+package dev.carpool.storage.columnar;
 
 import dev.carpool.core.catalog.SqlType;
-import dev.carpool.storage.columnar.ValueDictionary;
 import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.ColumnVector;
 import dev.carpool.transport.codec.multiset.LongIndex;
@@ -10,7 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /** Numbers the distinct rows of some columns from 0. It is not thread-safe. */
-final class GroupDictionary {
+public final class GroupDictionary {
     private final List<ValueDictionary> dictionaries;
 
     /** For each column after the first, the pairs of the group by the earlier columns and the column's own code. */
@@ -18,17 +17,17 @@ final class GroupDictionary {
 
     private int size;
 
-    GroupDictionary(List<SqlType> types) {
+    public GroupDictionary(List<SqlType> types) {
         dictionaries = types.stream().map(ValueDictionary::new).toList();
         pairs = types.stream().skip(1).map(_ -> new LongIndex()).toList();
     }
 
-    int getSize() {
+    public int getSize() {
         return size;
     }
 
     /** Returns the group of each row, and adds the new ones. */
-    int[] encodeRows(ColumnBatch batch) {
+    public int[] encodeRows(ColumnBatch batch) {
         int[] groups = new int[batch.rowCount()];
         for (int column = 0; column < dictionaries.size(); column++) {
             long[] codes = dictionaries.get(column).encode(batch.columns().get(column));
