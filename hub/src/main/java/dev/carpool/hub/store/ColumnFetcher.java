@@ -109,11 +109,25 @@ final class ColumnFetcher {
         List<RunningTransfer> awaited = new ArrayList<>();
         partitions.stream()
                 .collect(Collectors.groupingBy(ColumnPartition::table))
-                .forEach((table, tablePartitions) -> awaited.addAll(startTransfers(table, tablePartitions, context)));
+                .forEach((table, tablePartitions) -> {
+                    startLog(table, tablePartitions, context);
+                    awaited.addAll(startTransfers(table, tablePartitions, context));
+                });
         var _ = abandoned.thenRun(
                 () -> awaited.forEach(transfer -> transfer.consumers().removeConsumer()));
-        WorkerPool.await(CompletableFuture.allOf(
-                awaited.stream().map(RunningTransfer::result).toArray(CompletableFuture<?>[]::new)));
+        site.runTransfer(
+                context.version(),
+                () -> WorkerPool.await(CompletableFuture.allOf(
+                        awaited.stream().map(RunningTransfer::result).toArray(CompletableFuture<?>[]::new))));
+    }
+
+    /** Logs the columns before they are requested, so that the changes during their transfer cross the link once. */
+    private void startLog(String table, List<ColumnPartition> partitions, ReadContext context) {
+        site.extendLog(
+                table,
+                partitions.stream().map(ColumnPartition::column).collect(Collectors.toSet()),
+                context.version(),
+                context.getQueryIds(site.siteId));
     }
 
     /** Returns whether {@link #fetchPartitions} would wait for a transfer that the site runs at its lowest priority. */

@@ -190,7 +190,12 @@ public final class SiteMaintenance {
     private void trimLog(TableSchema table) {
         site.update(state -> state.updateTable(table.name(), replica -> {
             long historyMicros = isLong(replica.getLog()) ? 0 : TimeUnit.MICROSECONDS.convert(settings.history());
-            return replica.trimLog(table, Math.min(state.headVersion() - historyMicros, site.getOldestReadVersion()));
+            long startVersion = Math.min(state.headVersion() - historyMicros, site.getOldestReadVersion());
+            if (replica.getLog().getDecodedBytes() > maxChangeBytes) {
+                site.recordDiscardedChanges(table.name(), startVersion);
+                return replica.trimLog(table, startVersion);
+            }
+            return replica.trimLog(table, Math.min(startVersion, site.getOldestTransferVersion()));
         }));
     }
 

@@ -1,5 +1,7 @@
 package dev.carpool.hub.store;
 
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
@@ -68,6 +70,11 @@ public final class SiteStore {
     private final ReentrantLock updateLock = new ReentrantLock(true);
     private final LogSubscriptions subscriptions;
     private final Map<Long, CompletableFuture<SiteState>> confirmationRequests = new ConcurrentHashMap<>();
+
+    /** By table name, the version up to which changes were too many for the log. They are not requested again. */
+    private final Map<String, Long> discardedVersions = new ConcurrentHashMap<>();
+
+    private final Queue<Long> transferVersions = new ConcurrentLinkedQueue<>();
     private final AtomicLong updateCount = new AtomicLong();
     private final AtomicReference<LinkAccount> account = new AtomicReference<>(LinkAccount.EMPTY);
     private volatile SiteState state = SiteState.createEmpty(Long.MIN_VALUE);
@@ -130,6 +137,20 @@ public final class SiteStore {
         return clock.hasElapsed(read.nanos(), READ_VERSION_TIMEOUT) ? Long.MAX_VALUE : read.version();
     }
 
+    /** Runs a transfer of columns at a version, and keeps the change log back to that version meanwhile. */
+    void runTransfer(long version, Runnable transfer) {
+        transferVersions.add(version);
+        try {
+            transfer.run();
+        } finally {
+            transferVersions.remove(version);
+        }
+    }
+
+    long getOldestTransferVersion() {
+        return transferVersions.stream().reduce(Long.MAX_VALUE, Math::min);
+    }
+
     /** Closes a version at the site, and returns a state that has reached it. Calls for one version share the work. */
     public CompletableFuture<SiteState> confirmVersion(long version, List<Long> queryIds) {
         SiteState current = state;
@@ -154,18 +175,48 @@ public final class SiteStore {
                 : callSite(() -> requestLog(table, columnNames, fromVersion, queryIds));
     }
 
-    /** Adds a transferred segment, unless the site's history has been replaced since. */
-    void addSegment(long incarnation, String table, ColumnSegment segment) {
+    /** Records that the log no longer has a table's changes up to a version, since they were too many. */
+    void recordDiscardedChanges(String table, long version) {
+        discardedVersions.merge(table, version, Math::max);
+    }
+
+    /** Adds a transferred segment, unless the site's history has been replaced or the log cannot bring it up to date. */
+    void addSegment(long incarnation, String table, ColumnSegment transferred) {
         update(before -> {
-            SiteState logged = before.incarnation() == incarnation
-                    ? requestLog(table, segment.getColumnNames(), segment.getVersion(), List.of())
-                    : before;
+            if (before.incarnation() != incarnation) {
+                return before;
+            }
+            ColumnSegment segment = skipUnrelatedChanges(before, table, transferred);
+            SiteState logged;
+            try {
+                logged = requestLog(table, segment.getColumnNames(), segment.getVersion(), List.of());
+            } catch (CarpoolException e) {
+                if (e.getCode() != ErrorCode.SNAPSHOT_TOO_OLD) {
+                    throw e;
+                }
+                return before;
+            }
             boolean isReadable = logged.incarnation() == incarnation
                     && segment.getVersion() <= logged.headVersion()
                     && logged.getTable(table).getLog().getStartVersion(segment.getColumnNames())
                             <= segment.getVersion();
             return isReadable ? logged.updateTable(table, replica -> replica.putSegments(List.of(segment))) : logged;
         });
+    }
+
+    /** Moves a segment to the head version if it precedes discarded changes, and its own dates have not changed. */
+    private ColumnSegment skipUnrelatedChanges(SiteState current, String table, ColumnSegment segment) {
+        return precedesDiscardedChanges(table, segment.getVersion())
+                        && segment.getVersion() <= current.headVersion()
+                        && !current.changedDates()
+                                .getDatesChangedAfter(catalog, table, segment.getVersion())
+                                .intersects(segment.getDates())
+                ? segment.createSuccessor(segment.getDates(), current.headVersion(), segment.getRows())
+                : segment;
+    }
+
+    private boolean precedesDiscardedChanges(String table, long version) {
+        return version < discardedVersions.getOrDefault(table, 0L);
     }
 
     /** Forgets everything about an earlier incarnation. */
@@ -279,9 +330,16 @@ public final class SiteStore {
                 .moveHead(version, changedDates);
         for (Map.Entry<String, List<String>> entry : columns.entrySet()) {
             TableChanges changes = advance.changes().get(entry.getKey());
-            advanced = withRows.isEmpty() && changes != null
-                    ? advanced.updateTable(entry.getKey(), replica -> replica.skipChanges(changes.dates(), version))
+            Optional<SiteState> appended = withRows.isEmpty() && changes != null
+                    ? Optional.empty()
                     : appendChanges(advanced, entry.getKey(), entry.getValue(), current.headVersion(), advance);
+            if (appended.isPresent()) {
+                advanced = appended.get();
+            } else {
+                IntRanges dates = Objects.requireNonNull(changes).dates();
+                recordDiscardedChanges(entry.getKey(), version);
+                advanced = advanced.updateTable(entry.getKey(), replica -> replica.skipChanges(dates, version));
+            }
         }
         return addConfirmation(advanced, version, advance);
     }
@@ -310,44 +368,59 @@ public final class SiteStore {
                 .distinct()
                 .sorted()
                 .toList();
-        SiteAdvance advance = fromVersion == current.headVersion()
-                ? new SiteAdvance(current.incarnation(), 0, 0, Map.of())
-                : tryRequestRows(fromVersion, current.headVersion(), Map.of(table, names), queryIds)
-                        .orElseThrow(() -> new CarpoolException(
-                                ErrorCode.SNAPSHOT_TOO_OLD, "Too many changes follow version=" + fromVersion));
-        if (advance.incarnation() != current.incarnation()) {
-            return SiteState.createEmpty(advance.incarnation());
+        Supplier<CarpoolException> createError =
+                () -> new CarpoolException(ErrorCode.SNAPSHOT_TOO_OLD, "Too many changes follow version=" + fromVersion);
+        if (fromVersion < current.headVersion() && precedesDiscardedChanges(table, fromVersion)) {
+            throw createError.get();
         }
-        ChangeLog truncated = log.removeRowsAfter(catalog.getTable(table), fromVersion);
-        return appendChanges(
-                current.addMerges(advance.merges())
-                        .updateTable(table, replica -> replica.withLog(truncated, current.headVersion())),
-                table,
-                names,
-                fromVersion,
-                advance);
+        Optional<SiteState> extended = (fromVersion == current.headVersion()
+                        ? Optional.of(new SiteAdvance(current.incarnation(), 0, 0, Map.of()))
+                        : tryRequestRows(fromVersion, current.headVersion(), Map.of(table, names), queryIds))
+                .flatMap(advance -> advance.incarnation() != current.incarnation()
+                        ? Optional.of(SiteState.createEmpty(advance.incarnation()))
+                        : appendChanges(
+                                truncateLog(current.addMerges(advance.merges()), table, fromVersion),
+                                table,
+                                names,
+                                fromVersion,
+                                advance));
+        if (extended.isEmpty()) {
+            recordDiscardedChanges(table, current.headVersion());
+        }
+        return extended.orElseThrow(createError);
     }
 
-    /** Adds the changes from fromVersion to the state's head version to a log that ends at fromVersion. */
-    private SiteState appendChanges(
+    private SiteState truncateLog(SiteState current, String table, long endVersion) {
+        return current.updateTable(
+                table,
+                replica -> replica.withLog(
+                        replica.getLog().removeRowsAfter(catalog.getTable(table), endVersion), current.headVersion()));
+    }
+
+    /**
+     * Adds the changes from fromVersion to the state's head version to a log that ends at fromVersion. Returns nothing
+     * if they are too many for one append.
+     */
+    private Optional<SiteState> appendChanges(
             SiteState current, String table, List<String> columnNames, long fromVersion, SiteAdvance advance) {
         if (ChangedDates.streamOtherNames(catalog, table).anyMatch(advance.changes()::containsKey)) {
             // The site renamed the table during the request, so the reply lacks the rows of this name.
-            return current.updateTable(table, _ -> TableReplica.EMPTY);
+            return Optional.of(current.updateTable(table, _ -> TableReplica.EMPTY));
         }
         TableChanges changes = advance.changes().getOrDefault(table, new TableChanges(IntRanges.EMPTY, List.of()));
         subscriptions.recordLogBytes(table, ChunkCodec.getByteCount(changes.chunks()));
         APPEND_PERMITS.acquireUninterruptibly();
         try {
-            return current.updateTable(
-                    table,
-                    replica -> decodeWithinLimit(changes.chunks())
-                            .map(rows -> replica.getLog()
-                                    .appendRows(catalog.getTable(table), fromVersion, columnNames, rows))
-                            .map(log -> log.getDecodedBytes() > MAX_LOG_FACTOR * maxChangeBytes
-                                    ? TableReplica.EMPTY
-                                    : replica.withLog(log, current.headVersion()))
-                            .orElseGet(() -> replica.skipChanges(changes.dates(), current.headVersion())));
+            return decodeWithinLimit(changes.chunks())
+                    .map(rows -> current.updateTable(table, replica -> {
+                        ChangeLog log =
+                                replica.getLog().appendRows(catalog.getTable(table), fromVersion, columnNames, rows);
+                        if (log.getDecodedBytes() <= MAX_LOG_FACTOR * maxChangeBytes) {
+                            return replica.withLog(log, current.headVersion());
+                        }
+                        recordDiscardedChanges(table, current.headVersion());
+                        return TableReplica.EMPTY;
+                    }));
         } finally {
             APPEND_PERMITS.release();
         }

@@ -67,6 +67,9 @@ final class TestingGateway implements SiteGateway, ReferenceStore {
     /** The encoded bytes of all aggregates, columns and change logs. */
     final AtomicLong byteCount = new AtomicLong();
 
+    /** The rows of all change logs. */
+    final AtomicLong changedRowCount = new AtomicLong();
+
     /** Those that handshakes have revealed. */
     final Map<Integer, Long> knownIncarnations = new ConcurrentHashMap<>();
 
@@ -135,6 +138,7 @@ final class TestingGateway implements SiteGateway, ReferenceStore {
                                     changeColumns.get(salesName).stream().map(change.row()::get))
                             .toList())
                     .toList();
+            changedRowCount.addAndGet(rows.size());
             IntRanges dates = IntRanges.from(
                     changes.stream().mapToInt(change -> change.row().get("day").intValue()));
             return new SiteAdvance(
