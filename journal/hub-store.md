@@ -27,6 +27,27 @@ that was trimmed for its successor, would give wrong rows.
 Files are mapped with an automatic arena, so a reader may outlive a deleted file. The price is that disk space returns
 only at a garbage collection, which the store requests after 256 MiB of deletions.
 
+## A journal of changes
+
+Each version rewrote each site's manifest, with up to 512 confirmations and 4,096 aggregates, and four syncs. It now appends one
+record of what changed, without a sync until 32 KiB have accumulated.
+
+| Option | Why or why not |
+| --- | --- |
+| One log for a shard | One write in place of 32, but a checkpoint or an eviction of one site would involve all. Without the syncs, 32 appends cost under a millisecond. |
+| Log each operation on the state | Every operation would need a replay of its own. |
+| The difference of two manifests (chosen) | One function, which is checked at each save: if applying it does not give the new manifest, the manifest is written whole. |
+
+A power loss can now take the last 32 KiB of a site's changes, which the site sends again. Earlier directories have no journal, and open unchanged.
+
+## Compaction
+
+A segment was rewritten for every 4,200 changes, whatever its size. That is a write amplification of 35 for a date of 300,000 rows, 48
+for a typical store's last segment, and 330 for 2.75 million rows. It now waits for one change in 8 rows, which gives 9. The latest date
+is split off once the segment is half full, which keeps a typical store's pending changes under 16,000.
+
+Several segments for one date were rejected on paper. A deletion is matched by value, so it would have to search all of them, in every scan.
+
 ## Pushing versions
 
 Sites do not close versions on their own clocks. The leader announces the next version, and hubs advance their sites to it

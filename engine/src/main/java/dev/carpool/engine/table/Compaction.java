@@ -8,12 +8,15 @@ import dev.carpool.storage.segment.Segment;
 import dev.carpool.storage.segment.SegmentWriter;
 import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.ColumnVector;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -21,36 +24,75 @@ import java.util.stream.IntStream;
  * hub has computed from the old one, so only segments with many changes are rewritten.
  */
 public final class Compaction {
-    /** A table is compacted when its pending changes reach this fraction of one segment. */
+    /** Up to this fraction of a full segment's rows may always be pending. */
     private static final int SEGMENT_ROWS_PER_CHANGE = 48;
 
-    /** A rewrite handles at most this many rows for each change that it folds in. */
+    /** A segment is rewritten once it has one change for this many rows, which bounds the write amplification. */
+    private static final int ROWS_PER_CHANGE = 8;
+
+    /** Changes that are scattered over many segments are folded in at up to this many rows for each. */
     private static final int MAX_ROWS_PER_CHANGE = 1024;
 
     private Compaction() {}
 
-    /** Returns the segment with the most pending changes, if the table has enough of them. */
+    /**
+     * Returns the segment that is to be rewritten next, if the table has enough pending changes.
+     *
+     * @param maxPendingBytes the decoded size of the changes above which even a large segment is rewritten
+     */
     public static Optional<ColumnSegment> selectSegment(
-            TableSchema table, TableReplica replica, long version, int segmentRowCount) {
-        return replica.findChanges(table, version)
-                .filter(changes -> changes.getRowCount() > segmentRowCount / SEGMENT_ROWS_PER_CHANGE)
-                .map(Compaction::countRowsByDate)
-                .flatMap(changes -> replica.getSegments().stream()
-                        .filter(segment -> MAX_ROWS_PER_CHANGE * changes.countRows(segment.getDates())
-                                > segment.getRows().getRowCount())
-                        .max(Comparator.comparingLong(segment -> changes.countRows(segment.getDates()))));
+            TableSchema table, TableReplica replica, long version, int segmentRowCount, long maxPendingBytes) {
+        long minChangeCount = segmentRowCount / SEGMENT_ROWS_PER_CHANGE;
+        Segment pending = replica.findChanges(table, version).orElse(null);
+        if (pending == null || pending.getRowCount() <= minChangeCount) {
+            return Optional.empty();
+        }
+        DateHistogram changes = countRowsByDate(pending);
+        ToLongFunction<ColumnSegment> countChanges = segment -> changes.countRows(segment.getDates());
+        ToDoubleFunction<ColumnSegment> getRowsPerChange =
+                segment -> (double) segment.getRows().getRowCount() / (double) countChanges.applyAsLong(segment);
+        List<ColumnSegment> segments = replica.getSegments().stream()
+                .filter(segment -> countChanges.applyAsLong(segment) > 0)
+                .sorted(Comparator.comparingLong(countChanges).reversed())
+                .toList();
+        if (segments.isEmpty()) {
+            return Optional.empty();
+        }
+        // The most changed segment has its own limit, so its changes cause no rewrite of the others.
+        ColumnSegment first = segments.getFirst();
+        if (countChanges.applyAsLong(first) > minChangeCount
+                && (getRowsPerChange.applyAsDouble(first) <= ROWS_PER_CHANGE
+                        || pending.getDecodedBytes() > maxPendingBytes)) {
+            return Optional.of(first);
+        }
+        return segments.stream()
+                .skip(1)
+                .filter(segment -> pending.getRowCount() - countChanges.applyAsLong(first) > minChangeCount
+                        && getRowsPerChange.applyAsDouble(segment) < MAX_ROWS_PER_CHANGE)
+                .min(Comparator.comparingDouble(getRowsPerChange));
     }
 
-    /** Returns a segment's rows at a version, divided by date if they have outgrown one segment. */
+    /**
+     * Returns a segment's rows at a version. Once they fill half a segment, the latest date gets one of its own, since
+     * new rows mostly go there. The others are divided by date if they have outgrown one segment.
+     */
     public static List<ColumnSegment> rewriteSegment(
             TableSchema table, TableReplica replica, ColumnSegment segment, long version, int segmentRowCount) {
         Segment rows = replica.applyChanges(table, segment, version);
-        if (rows.getDateName() == null || rows.getRowCount() <= segmentRowCount * 5L / 4) {
-            return List.of(segment.createSuccessor(segment.getDates(), version, rows));
+        DateHistogram histogram = countRowsByDate(rows);
+        IntRanges latestDates = histogram.splitFromLatest(_ -> 1).getFirst();
+        IntRanges earlierDates = segment.getDates().subtract(latestDates);
+        boolean isLast = replica.getSegments().getLast().equals(segment);
+        List<IntRanges> parts = new ArrayList<>();
+        if (isLast && histogram.countRows(earlierDates) >= segmentRowCount / 2) {
+            parts.addAll(histogram.splitEvenly(earlierDates, segmentRowCount * 5L / 4));
+            parts.add(segment.getDates().intersect(latestDates));
+        } else {
+            parts.addAll(histogram.splitEvenly(segment.getDates(), segmentRowCount * 5L / 4));
         }
-        return countRowsByDate(rows).splitDates(segmentRowCount).stream()
-                .map(segment.getDates()::intersect)
-                .map(dates -> segment.createSuccessor(dates, version, selectDates(table, rows, dates)))
+        return parts.stream()
+                .map(dates -> segment.createSuccessor(
+                        dates, version, parts.size() == 1 ? rows : selectDates(table, rows, dates)))
                 .toList();
     }
 
@@ -74,10 +116,9 @@ public final class Compaction {
         }
         NavigableMap<Integer, Long> rowCounts = new TreeMap<>();
         for (int block = 0; block < rows.getBlockCount(); block++) {
-            ColumnVector dates =
-                    rows.readBlock(block, List.of(dateName)).columns().getFirst();
-            for (int row = 0; row < dates.size(); row++) {
-                rowCounts.merge(DateRuns.readDate(dates, row), 1L, Long::sum);
+            DateRuns runs = rows.getDateRuns(block);
+            for (int run = 0; run < runs.getRunCount(); run++) {
+                rowCounts.merge(runs.getDate(run), (long) runs.getStart(run + 1) - runs.getStart(run), Long::sum);
             }
         }
         return new DateHistogram(rowCounts);

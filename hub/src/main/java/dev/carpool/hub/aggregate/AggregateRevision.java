@@ -81,6 +81,10 @@ public final class AggregateRevision implements MaterializedAggregate {
         return description.version();
     }
 
+    public boolean isPinned() {
+        return description.pin() != null;
+    }
+
     /** Returns the same aggregate rows, pinned at a version for which they hold on the pin's dates. */
     AggregateRevision withPin(long version, Pin pin) {
         return version == getVersion() && pin.equals(description.pin())

@@ -13,9 +13,11 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,6 +36,10 @@ final class SiteFiles {
 
     @GuardedBy("this")
     private long savedStamp;
+
+    /** What the files describe, if this process wrote them. */
+    @GuardedBy("this")
+    private @Nullable SiteManifest savedManifest;
 
     private volatile long heldBytes;
 
@@ -59,7 +65,7 @@ final class SiteFiles {
         }
     }
 
-    /** Makes the current state durable, if it has changed. On a full disk it only deletes the files that are unused. */
+    /** Saves what has changed of the state. On a full disk it only deletes the files that are unused. */
     synchronized void saveState() {
         long stamp = site.getStamp();
         if (stamp == savedStamp) {
@@ -77,7 +83,13 @@ final class SiteFiles {
                 return;
             }
             SiteManifest manifest = SiteManifest.describeState(site, state, revisions, clock);
-            diskBudget.recordDeletion(segmentStore.commitManifest(JsonSegments.encodeValue(manifest), segments));
+            Optional<ManifestChange> change =
+                    Optional.ofNullable(savedManifest).flatMap(saved -> ManifestChange.findChange(saved, manifest));
+            savedManifest = null;
+            if (change.isEmpty() || !segmentStore.tryAppendChange(JsonSegments.encodeValue(change.get()), segments)) {
+                diskBudget.recordDeletion(segmentStore.commitManifest(JsonSegments.encodeValue(manifest), segments));
+            }
+            savedManifest = manifest;
             savedStamp = stamp;
         } catch (IOException e) {
             diskBudget.recordWriteFailure(e);
@@ -95,7 +107,7 @@ final class SiteFiles {
     }
 
     private void restoreContent(SegmentStore.Content content) {
-        SiteManifest manifest = JsonSegments.decodeValue(content.manifest(), SiteManifest.class);
+        SiteManifest manifest = SiteManifest.readContent(content);
         if (mayHaveWrongData(manifest)) {
             LOG.info(
                     "Discarding the retained data of an earlier release: site_id={}, format_version={}",

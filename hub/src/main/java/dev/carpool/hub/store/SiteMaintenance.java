@@ -165,7 +165,7 @@ public final class SiteMaintenance {
             SiteState state = site.getState();
             TableReplica replica = state.getTable(table.name());
             ColumnSegment segment = Compaction.selectSegment(
-                            table, replica, state.headVersion(), settings.segmentRowCount())
+                            table, replica, state.headVersion(), settings.segmentRowCount(), maxChangeBytes / 4)
                     .orElse(null);
             if (segment == null) {
                 return;

@@ -14,7 +14,10 @@ import dev.carpool.hub.aggregate.SiteAggregates;
 import dev.carpool.hub.link.Freshness;
 import dev.carpool.hub.store.SiteState.SiteConfirmation;
 import dev.carpool.hub.store.policy.LinkAccount;
+import dev.carpool.storage.segment.JsonSegments;
 import dev.carpool.storage.segment.Segment;
+import dev.carpool.storage.segment.SegmentStore;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +53,7 @@ record SiteManifest(
         MergeIntervals merges,
         Map<String, TableEntry> tables,
         ChangedDates changedDates,
-        List<List<Long>> aggregates,
+        Set<List<Long>> aggregates,
         LinkAccount account) {
     /** Version 4 has a policy in place of the account, and the earlier ones also have no merges. */
     static final int FORMAT_VERSION = 5;
@@ -63,10 +67,11 @@ record SiteManifest(
     record ConfirmationEntry(long version, long ageNanos, long latestCommitVersion) {}
 
     record TableEntry(
-            List<SegmentEntry> segments,
-            Map<String, Long> logStartVersions,
-            List<Long> logChunkIds,
-            long lastVersion) {}
+            List<SegmentEntry> segments, Map<String, Long> logStartVersions, List<Long> logChunkIds, long lastVersion) {
+        TableEntry withSegments(List<SegmentEntry> newSegments) {
+            return new TableEntry(newSegments, logStartVersions, logChunkIds, lastVersion);
+        }
+    }
 
     record SegmentEntry(long id, IntRanges dates, long version, Set<String> columns, long byteCount) {}
 
@@ -99,8 +104,17 @@ record SiteManifest(
                 revisions.stream()
                         .map(revision ->
                                 revision.streamSegments().map(Segment::getId).toList())
-                        .toList(),
+                        .collect(Collectors.toSet()),
                 site.getAccount());
+    }
+
+    /** Returns a stored manifest with the changes that were appended to it. */
+    static SiteManifest readContent(SegmentStore.Content content) {
+        SiteManifest manifest = JsonSegments.decodeValue(content.manifest(), SiteManifest.class);
+        for (Segment change : content.changes()) {
+            manifest = JsonSegments.decodeValue(change, ManifestChange.class).applyTo(manifest);
+        }
+        return manifest;
     }
 
     /** Returns the ids of the logs' chunks, which are replaced soonest, and then those of the column segments. */
@@ -187,14 +201,14 @@ record SiteManifest(
 
     /** Adds the aggregates whose segments are all present to a state of the same incarnation. */
     void importAggregates(Map<Long, Segment> segments, SiteState state, long nowNanos) {
-        for (List<Long> ids : state.incarnation() == incarnation ? aggregates : List.<List<Long>>of()) {
-            findAll(ids, segments)
-                    .ifPresent(parts -> state.aggregates()
-                            .importRevision(
-                                    new AggregateRevision(
-                                            parts.get(0), parts.get(1), parts.size() > 2 ? parts.get(2) : null),
-                                    nowNanos));
-        }
+        aggregates.stream()
+                .filter(_ -> state.incarnation() == incarnation)
+                .flatMap(ids -> findAll(ids, segments).stream())
+                .map(parts -> new AggregateRevision(parts.get(0), parts.get(1), parts.size() > 2 ? parts.get(2) : null))
+                // A pin needs its partition.
+                .sorted(Comparator.comparing(AggregateRevision::isPinned)
+                        .thenComparingLong(AggregateRevision::getVersion))
+                .forEach(revision -> state.aggregates().importRevision(revision, nowNanos));
     }
 
     private static Optional<List<Segment>> findAll(List<Long> ids, Map<Long, Segment> segments) {

@@ -1,7 +1,5 @@
 package dev.carpool.hub.store;
 
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
@@ -27,9 +25,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -368,8 +368,8 @@ public final class SiteStore {
                 .distinct()
                 .sorted()
                 .toList();
-        Supplier<CarpoolException> createError =
-                () -> new CarpoolException(ErrorCode.SNAPSHOT_TOO_OLD, "Too many changes follow version=" + fromVersion);
+        Supplier<CarpoolException> createError = () ->
+                new CarpoolException(ErrorCode.SNAPSHOT_TOO_OLD, "Too many changes follow version=" + fromVersion);
         if (fromVersion < current.headVersion() && precedesDiscardedChanges(table, fromVersion)) {
             throw createError.get();
         }

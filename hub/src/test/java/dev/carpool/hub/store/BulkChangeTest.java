@@ -47,7 +47,8 @@ class BulkChangeTest {
         hub.verifyRead(new Slice(TestingDefinitions.TOTAL, SITE, IntRanges.ALL), 1);
         Materializer materializer = hub.store.getSites().getSite(1).materializer();
         materializer
-                .createMiss(List.of(new ColumnRange("sales", COLUMN_NAMES, IntRanges.ALL)), new ReadContext(1, List.of()))
+                .createMiss(
+                        List.of(new ColumnRange("sales", COLUMN_NAMES, IntRanges.ALL)), new ReadContext(1, List.of()))
                 .recordTransfer(1_000_000, false);
         hub.gateway.columnGate = new CompletableFuture<>();
         Thread background = Thread.startVirtualThread(hub::copyDueColumns);

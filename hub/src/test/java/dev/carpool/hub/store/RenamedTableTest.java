@@ -144,8 +144,7 @@ class RenamedTableTest {
         for (int siteId : SITES.stream().toArray()) {
             SegmentDirectory files = new SegmentDirectory(directory.resolve("retained/site-" + siteId));
             SegmentStore.Content content = files.loadContent().orElseThrow();
-            ObjectNode manifest =
-                    Json.MAPPER.valueToTree(JsonSegments.decodeValue(content.manifest(), SiteManifest.class));
+            ObjectNode manifest = Json.MAPPER.valueToTree(SiteManifest.readContent(content));
             files.commitManifest(
                     JsonSegments.encodeValue(manifest.put("format_version", formatVersion)),
                     Set.copyOf(content.segments().values()));

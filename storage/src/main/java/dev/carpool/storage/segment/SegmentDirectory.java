@@ -17,6 +17,7 @@ import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,11 +27,14 @@ import org.slf4j.LoggerFactory;
  * <p>A commit syncs the new segments, replaces the manifest by a rename, and only then deletes unused files. A crash
  * therefore leaves the old state or the new one. Segment ids are random, so a file that is older or newer than the
  * manifest is ignored, and a segment that the manifest names is either the right one or missing.
+ *
+ * <p>Small changes go to the {@link ChangeJournal} that is named after the manifest's id, and delete nothing.
  */
 public final class SegmentDirectory implements SegmentStore {
     private static final Logger LOG = LoggerFactory.getLogger(SegmentDirectory.class);
     private static final String MANIFEST_NAME = "manifest";
     private static final String FILE_SUFFIX = ".segments";
+    private static final String JOURNAL_SUFFIX = ".journal";
 
     /** A segment of this size has its own file, so that deleting it rewrites nothing. */
     private static final long MIN_SEPARATE_BYTES = 256 << 10;
@@ -39,6 +43,14 @@ public final class SegmentDirectory implements SegmentStore {
 
     @GuardedBy("this")
     private final Map<Long, StoredFile> filesBySegmentId = new HashMap<>();
+
+    /** Null until a commit has succeeded. */
+    @GuardedBy("this")
+    private @Nullable ChangeJournal journal;
+
+    /** The size of the segments of the last commit. */
+    @GuardedBy("this")
+    private long committedBytes;
 
     private record StoredFile(Path path, long byteCount) {}
 
@@ -52,7 +64,8 @@ public final class SegmentDirectory implements SegmentStore {
         Map<Long, Segment> segments = new HashMap<>();
         for (Path path : listFiles()) {
             try {
-                List<Segment> stored = SegmentFile.readSegments(path);
+                List<Segment> stored =
+                        path.toString().endsWith(JOURNAL_SUFFIX) ? List.of() : SegmentFile.readSegments(path);
                 if (path.endsWith(MANIFEST_NAME) && stored.size() == 1) {
                     manifest = stored.getFirst();
                 } else if (path.toString().endsWith(FILE_SUFFIX)) {
@@ -63,7 +76,17 @@ public final class SegmentDirectory implements SegmentStore {
                 LOG.warn("Skipping an unreadable file of retained data: path={}, cause={}", path, e.getMessage());
             }
         }
-        return Optional.ofNullable(manifest).map(found -> new Content(found, segments));
+        if (manifest == null) {
+            return Optional.empty();
+        }
+        List<Segment> changes = new ArrayList<>();
+        Path journalPath = getJournalPath(manifest);
+        for (List<Segment> record :
+                Files.exists(journalPath) ? ChangeJournal.readRecords(journalPath) : List.<List<Segment>>of()) {
+            changes.add(record.getFirst());
+            record.stream().skip(1).forEach(segment -> segments.put(segment.getId(), segment));
+        }
+        return Optional.of(new Content(manifest, changes, segments));
     }
 
     @Override
@@ -87,6 +110,7 @@ public final class SegmentDirectory implements SegmentStore {
 
     @Override
     public synchronized long commitManifest(Segment manifest, Set<Segment> segments) throws IOException {
+        journal = null;
         filesBySegmentId
                 .keySet()
                 .retainAll(segments.stream().map(Segment::getId).collect(Collectors.toSet()));
@@ -111,7 +135,30 @@ public final class SegmentDirectory implements SegmentStore {
 
         Set<Path> usedPaths =
                 filesBySegmentId.values().stream().map(StoredFile::path).collect(Collectors.toSet());
+        journal = new ChangeJournal(getJournalPath(manifest));
+        committedBytes = SegmentStore.sumBytes(segments.stream());
         return deleteFiles(path -> !path.equals(manifestPath) && !usedPaths.contains(path));
+    }
+
+    @Override
+    public synchronized boolean tryAppendChange(Segment change, Set<Segment> segments) throws IOException {
+        ChangeJournal current = journal;
+        if (current == null) {
+            return false;
+        }
+        List<Segment> record = new ArrayList<>(List.of(change));
+        long usedBytes = 0;
+        for (Segment segment : segments) {
+            if (filesBySegmentId.containsKey(segment.getId())) {
+                usedBytes += segment.getBytes().byteSize();
+            } else if (!current.contains(segment)) {
+                record.add(segment);
+            }
+        }
+        // Only a commit frees the space of unused segments.
+        return committedBytes - usedBytes < MIN_SEPARATE_BYTES
+                && SegmentStore.sumBytes(record.stream()) < MIN_SEPARATE_BYTES
+                && current.tryAppend(record);
     }
 
     @Override
@@ -121,7 +168,13 @@ public final class SegmentDirectory implements SegmentStore {
                 .retainAll(segments.stream().map(Segment::getId).collect(Collectors.toSet()));
         Set<Path> usedPaths =
                 filesBySegmentId.values().stream().map(StoredFile::path).collect(Collectors.toSet());
-        return deleteFiles(path -> !path.endsWith(MANIFEST_NAME) && !usedPaths.contains(path));
+        return deleteFiles(path -> !path.endsWith(MANIFEST_NAME)
+                && !path.toString().endsWith(JOURNAL_SUFFIX)
+                && !usedPaths.contains(path));
+    }
+
+    private Path getJournalPath(Segment manifest) {
+        return directory.resolve(Long.toHexString(manifest.getId()) + JOURNAL_SUFFIX);
     }
 
     private long deleteFiles(Predicate<Path> isUnused) throws IOException {

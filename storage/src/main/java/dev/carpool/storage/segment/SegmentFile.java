@@ -32,15 +32,9 @@ final class SegmentFile {
 
     /** Writes and syncs a file. If it is large, the segments read from it from then on, and leave the heap. */
     static void writeSegments(Path path, List<Segment> segments) throws IOException {
-        ByteBuffer header = ByteBuffer.allocate(3 * Integer.BYTES + Long.BYTES * segments.size());
-        header.putInt(MAGIC).putInt(FORMAT_VERSION).putInt(segments.size());
-        segments.forEach(segment -> header.putLong(segment.getBytes().byteSize()));
         try (FileChannel channel = FileChannel.open(
                 path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE, StandardOpenOption.READ)) {
-            writeBytes(channel, MemorySegment.ofArray(header.array()));
-            for (Segment segment : segments) {
-                writeBytes(channel, segment.getBytes());
-            }
+            writeContent(channel, segments);
             channel.force(true);
             if (channel.size() >= MIN_MAPPED_BYTES) {
                 List<MemorySegment> slices = sliceContent(path, mapFile(channel));
@@ -57,8 +51,33 @@ final class SegmentFile {
             MemorySegment content = channel.size() >= MIN_MAPPED_BYTES
                     ? mapFile(channel)
                     : MemorySegment.ofArray(Files.readAllBytes(path));
-            return sliceContent(path, content).stream().map(Segment::open).toList();
+            return openSegments(path, content);
         }
+    }
+
+    /** Writes what a file of some segments contains. */
+    static void writeContent(FileChannel channel, List<Segment> segments) throws IOException {
+        ByteBuffer header = ByteBuffer.allocate(getHeaderLength(segments));
+        header.putInt(MAGIC).putInt(FORMAT_VERSION).putInt(segments.size());
+        segments.forEach(segment -> header.putLong(segment.getBytes().byteSize()));
+        writeBytes(channel, MemorySegment.ofArray(header.array()));
+        for (Segment segment : segments) {
+            writeBytes(channel, segment.getBytes());
+        }
+    }
+
+    /** Opens what {@link #writeContent} wrote at the start of content. The path is for errors. */
+    static List<Segment> openSegments(Path path, MemorySegment content) {
+        return sliceContent(path, content).stream().map(Segment::open).toList();
+    }
+
+    /** Returns the size of a file of some segments. */
+    static long countBytes(List<Segment> segments) {
+        return getHeaderLength(segments) + SegmentStore.sumBytes(segments.stream());
+    }
+
+    private static int getHeaderLength(List<Segment> segments) {
+        return 3 * Integer.BYTES + Long.BYTES * segments.size();
     }
 
     /** The garbage collector ends the mapping, so a reader can finish with a segment whose file has been deleted. */

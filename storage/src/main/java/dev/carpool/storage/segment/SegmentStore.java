@@ -2,6 +2,7 @@ package dev.carpool.storage.segment;
 
 import java.io.IOException;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -11,7 +12,8 @@ import java.util.stream.Stream;
  * Durable storage for immutable segments, and for a manifest that names those in use. It is thread-safe.
  *
  * <ul>
- *   <li>A commit is atomic: after a crash, the manifest is the previous one or the new one.
+ *   <li>A commit is atomic: after a crash, the manifest is the previous one or the new one. A power loss may take
+ *       the latest changes that were appended to it.
  *   <li>A segment id always denotes the same content. A loaded segment is never replaced by another's rows.
  *   <li>A segment that the manifest names can be missing, after damage or {@link #deleteOtherFiles}. The caller must
  *       then compute it again. Damage within a segment fails its read with DATA_CORRUPTED.
@@ -19,8 +21,8 @@ import java.util.stream.Stream;
  * </ul>
  */
 public interface SegmentStore {
-    /** The last committed manifest, and the readable segments by id. */
-    record Content(Segment manifest, Map<Long, Segment> segments) {}
+    /** The last committed manifest, the changes that were appended to it, and the readable segments by id. */
+    record Content(Segment manifest, List<Segment> changes, Map<Long, Segment> segments) {}
 
     /** Returns the last commit, or nothing without a readable manifest. It skips damaged files. */
     Optional<Content> loadContent() throws IOException;
@@ -30,6 +32,12 @@ public interface SegmentStore {
 
     /** Makes a manifest and its segments durable. Returns the size of the files that it then deleted. */
     long commitManifest(Segment manifest, Set<Segment> segments) throws IOException;
+
+    /**
+     * Appends a change to the manifest that this instance committed last, with those of the segments in use that are new.
+     * It costs their size, and rarely a sync. Returns false, and writes nothing, if a new manifest is due instead.
+     */
+    boolean tryAppendChange(Segment change, Set<Segment> segments) throws IOException;
 
     /** Frees space without writing: deletes the files that have none of some segments. Returns their size. */
     long deleteOtherFiles(Set<Segment> segments) throws IOException;
