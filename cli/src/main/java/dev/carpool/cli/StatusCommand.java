@@ -21,7 +21,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "status",
         description =
-                "Prints the leader, the hubs and each site's lag, link use and bytes."
+                "Prints the leader, the zones, the hubs and each site's lag, link use and bytes."
                         + " Exits with 3 if there is no leader, a hub is unreachable, or a site is disconnected, stalled or has an undeclared absence.")
 final class StatusCommand implements Callable<Integer> {
     private static final int DEGRADED_EXIT_CODE = 3;
@@ -29,6 +29,7 @@ final class StatusCommand implements Callable<Integer> {
 
     private static final List<Field> HUB_FIELDS = List.of(
             createTextField("hub", hub -> hub.path("name").asText()),
+            createTextField("zone", hub -> hub.path("zone").asText()),
             createTextField("state", hub -> hub.path("live").asBoolean() ? "live" : "UNREACHABLE"),
             createNumberField("connected_site_count"),
             createNumberField("retained_slice_count"));
@@ -84,9 +85,23 @@ final class StatusCommand implements Callable<Integer> {
         Stream.of("leader", "sharing", "snapshot_version", "active_query_count", "backlog_ms")
                 .forEach(name ->
                         output.printf("%-20s%s%n", name, status.path(name).asText()));
+        status.path("zones").forEach(this::printZone);
         printTable(HUB_FIELDS, status.path("hubs"));
         printTable(SITE_FIELDS, status.path("sites"));
         status.path("sites").forEach(this::printSourceHealth);
+    }
+
+    private void printZone(JsonNode zone) {
+        output.printf(
+                "%-20s%s%n",
+                "zone " + zone.path("name").asText() + " ",
+                zone.path("survives_loss").asBoolean()
+                        ? "the cluster would survive its loss"
+                        : "the cluster would NOT survive its loss: "
+                                + zone.path("loss_effects")
+                                        .valueStream()
+                                        .map(JsonNode::asText)
+                                        .collect(Collectors.joining("; ")));
     }
 
     private void printSourceHealth(JsonNode site) {

@@ -1,5 +1,6 @@
 package dev.carpool.gateway;
 
+import dev.carpool.coordinator.cluster.ZoneStatus;
 import dev.carpool.coordinator.schedule.CopyOrderLog;
 import dev.carpool.coordinator.schedule.QueryScheduler;
 import dev.carpool.coordinator.schedule.ResultHandle;
@@ -17,6 +18,7 @@ import dev.carpool.sql.function.PostgresFunctions;
 import dev.carpool.storage.Database;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -114,6 +116,11 @@ final class TestingScheduler implements ResultReader, AutoCloseable {
             @Override
             public Optional<?> findWindowPlan(long windowId) {
                 return Optional.empty();
+            }
+
+            @Override
+            public List<ZoneStatus> getZones(Collection<String> unreachableCoordinators) {
+                return List.of();
             }
 
             @Override

@@ -120,7 +120,7 @@ public final class HubNode implements Node {
                 config,
                 topology,
                 new HubExecutor.Resources(database, parallelDatabase, workers, memory, System::nanoTime),
-                new HubExecutor.Sources(gateway, references, store),
+                new HubExecutor.Sources(gateway, references, store, shards),
                 peers));
         executor.registerMethods(handlers, processFile.getPreviousExit());
         failureChecks.add(executor::findStorageFailure);

@@ -2,24 +2,17 @@ package dev.carpool.planner;
 
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.Slice;
-import dev.carpool.core.config.NodeAddress;
-import dev.carpool.core.config.Shard;
-import dev.carpool.core.config.SiteLink;
-import dev.carpool.core.config.Topology;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
-import java.util.stream.IntStream;
 
-/** Chooses the hub that reads each site, and the hub that merges each query. */
-public final class Placement {
+/** Chooses the hub that merges each query. */
+final class Placement {
     /** The fixed work of one residual query, and the rate at which a hub merges encoded aggregate rows. */
     private static final double RESIDUAL_SECONDS = 0.003;
 
@@ -35,38 +28,7 @@ public final class Placement {
 
     Placement(ClusterView view) {
         backboneBytesPerSecond = view.topology().backboneMbit() * 1e6 / 8;
-        siteAssignment = assignSites(view.topology(), view.connectedSites());
-    }
-
-    /**
-     * Returns the sites that each hub reads. A site stays with the first hub in its order of preference that it is connected to, so assignments are stable.
-     *
-     * @param connectedSites for each usable hub, of which there is at least one
-     */
-    public static Map<String, IntRanges> assignSites(Topology topology, Map<String, IntRanges> connectedSites) {
-        TreeMap<String, IntStream.Builder> sitesByHub = new TreeMap<>();
-        connectedSites.keySet().forEach(hub -> sitesByHub.put(hub, IntStream.builder()));
-        for (Shard shard : topology.shards()) {
-            List<String> hubs = topology.getHubsOfShard(shard).stream()
-                    .map(NodeAddress::name)
-                    .filter(sitesByHub::containsKey)
-                    .toList();
-            shard.sites().stream()
-                    .filter(siteId -> siteId != SiteLink.REFERENCE_SITE_ID)
-                    .forEach(siteId -> {
-                        String hub = hubs.stream()
-                                .filter(name -> connectedSites
-                                        .getOrDefault(name, IntRanges.EMPTY)
-                                        .contains(siteId))
-                                .findFirst()
-                                .or(() -> hubs.stream().findFirst())
-                                .orElseGet(sitesByHub::firstKey);
-                        Objects.requireNonNull(sitesByHub.get(hub)).add(siteId);
-                    });
-        }
-        Map<String, IntRanges> assignment = new TreeMap<>();
-        sitesByHub.forEach((hub, sites) -> assignment.put(hub, IntRanges.from(sites.build())));
-        return assignment;
+        siteAssignment = view.siteAssignment();
     }
 
     Map<String, IntRanges> getSiteAssignment() {

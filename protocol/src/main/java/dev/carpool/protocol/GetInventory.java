@@ -1,6 +1,5 @@
 package dev.carpool.protocol;
 
-import dev.carpool.core.SourceHealth;
 import dev.carpool.core.aggregate.HeldColumns;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.statistics.TableStatistics;
@@ -9,8 +8,8 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Requests a hub's planning inputs. The tags are those of the previous reply, or 0. */
-public record GetInventory(long statisticsTag, long retainedTag) {
+/** Requests the changes to a hub's planning inputs. {@code tag} is that of the previous reply, or 0. */
+public record GetInventory(long tag) {
     /** The shortest time between two listings of a hub's retained slices. */
     public static final Duration RETAINED_INTERVAL = Duration.ofSeconds(2);
 
@@ -22,20 +21,14 @@ public record GetInventory(long statisticsTag, long retainedTag) {
     public record Retained(boolean isComplete, List<Slice> slices) {}
 
     /**
-     * The inputs. One whose tag equals the request's is null.
+     * The changes, or all inputs if the hub does not know the request's tag.
      *
-     * @param confirmationAgesMs by site id, the time since the site last confirmed a version
-     * @param sourceHealth by site id, the sources that are stalled or lack a table
-     * @param previousExit why the hub's previous process ended
+     * @param statistics by site id and table name, those of the changed sites
+     * @param heldColumns all of them; null if they have not changed
      */
     public record Reply(
-            long statisticsTag,
-            @Nullable Map<Integer, Map<String, TableStatistics>> statistics,
-            long retainedTag,
-            @Nullable Retained retained,
-            List<HeldColumns> heldColumns,
-            Map<Integer, Long> confirmationAgesMs,
-            Map<Integer, SourceHealth> sourceHealth,
-            LinkTraffic traffic,
-            ExitCause previousExit) {}
+            long tag,
+            Map<Integer, Map<String, TableStatistics>> statistics,
+            Retained retained,
+            @Nullable List<HeldColumns> heldColumns) {}
 }

@@ -1,18 +1,20 @@
 package dev.carpool.protocol;
 
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.config.Shard;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's liveness probe. It also closes the windows whose release was lost, or that have replaced the hub: those with an id below
  * {@code nextWindowId} that are not in {@code openWindowIds}.
  *
  * @param announcedVersion the version that queries will use next, or 0. The hub advances {@code sites} to it.
- * @param sitesOfOtherHubs the sites that new windows read at other hubs
- * @param outageNanosBySite how long each unavailable site has been so. The hub keeps it for the next leader.
  * @param copyOrderRevision that of the order which the leader expects the hub to have stored
  */
 public record Heartbeat(
@@ -21,17 +23,50 @@ public record Heartbeat(
         long nextWindowId,
         long announcedVersion,
         IntRanges sites,
-        IntRanges sitesOfOtherHubs,
-        Map<Integer, Long> outageNanosBySite,
+        Control control,
         CopyOrder.Revision copyOrderRevision) {
+    /** The code with which a hub refuses a deposed leader's heartbeat. That says nothing about the hub's health. */
+    public static final ErrorCode NEWER_LEADER_CODE = ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE;
     /** After a longer time without a heartbeat, a site may have returned and failed again. */
     private static final Duration MAX_OUTAGE_REPORT_AGE = Duration.ofSeconds(10);
+
+    /**
+     * What the leader tells a hub about the cluster.
+     *
+     * @param sitesOfOtherHubs the sites that new windows read at other hubs
+     * @param outageNanosBySite how long each unavailable site of the hub has been so. The hub keeps it for the next leader.
+     * @param repairedShards the hub's shards that have temporary replicas; null until the leader has the hub's first reply
+     */
+    public record Control(
+            IntRanges sitesOfOtherHubs,
+            Map<Integer, Long> outageNanosBySite,
+            @Nullable List<Shard> repairedShards,
+            boolean needsLinkReport) {
+        public static final Control EMPTY = new Control(IntRanges.EMPTY, Map.of(), null, false);
+    }
+
+    /**
+     * What a hub retains.
+     *
+     * @param filledSites the sites that it has finished copying as their replica, and the other sites of which it has data
+     * @param temporaryShardIds the shards of which it is a temporary replica
+     * @param inventoryTag differs from the tag of the last {@link GetInventory.Reply} once the inventory has changed
+     */
+    public record StoreReport(IntRanges filledSites, List<Integer> temporaryShardIds, long inventoryTag) {}
+
+    /** Throws {@link #NEWER_LEADER_CODE} if the hub has seen a later term than this heartbeat's. */
+    public void checkTerm(long hubTerm) {
+        if (term < hubTerm) {
+            throw new CarpoolException(
+                    NEWER_LEADER_CODE, "A newer leader exists: request_term=%d, term=%d".formatted(term, hubTerm));
+        }
+    }
 
     /** Returns the durations that the outages have reached when this heartbeat is {@code ageNanos} old. */
     public Map<Integer, Long> extendOutages(long ageNanos) {
         return ageNanos > MAX_OUTAGE_REPORT_AGE.toNanos()
                 ? Map.of()
-                : outageNanosBySite.entrySet().stream()
+                : control.outageNanosBySite.entrySet().stream()
                         .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue() + ageNanos));
     }
 
@@ -51,6 +86,7 @@ public record Heartbeat(
      * @param handlingNanos the time from the arrival of the request until this reply
      * @param isBusy whether the hub has used most of its cores since the previous heartbeat
      * @param outageNanosBySite those of the previous heartbeat, {@linkplain #extendOutages extended} until now
+     * @param links null unless the request needs it
      */
     public record Reply(
             IntRanges connectedSites,
@@ -68,5 +104,7 @@ public record Heartbeat(
             boolean isBusy,
             boolean isDiskStalled,
             Map<Integer, Long> outageNanosBySite,
-            CopyReport copies) {}
+            CopyReport copies,
+            StoreReport store,
+            @Nullable LinkReport links) {}
 }

@@ -107,7 +107,7 @@ public final class ClusterClock {
     }
 
     /** Returns by site id the commit versions that are not {@linkplain #isPlausible plausible}. */
-    Map<Integer, Long> getImplausibleCommits() {
+    private Map<Integer, Long> getImplausibleCommits() {
         Map<Integer, Long> versions = getFutureCommitVersions();
         versions.values().removeIf(this::isPlausible);
         return versions;
@@ -123,8 +123,14 @@ public final class ClusterClock {
         return versions;
     }
 
-    /** Returns why snapshots omit a site's commit that is not plausible. */
-    String describeFutureCommit(long commitVersion) {
+    /** Returns by site id why snapshots omit a commit that is not plausible. */
+    Map<Integer, String> describeStalls() {
+        Map<Integer, String> causes = new HashMap<>();
+        getImplausibleCommits().forEach((siteId, version) -> causes.put(siteId, describeFutureCommit(version)));
+        return causes;
+    }
+
+    private String describeFutureCommit(long commitVersion) {
         return "its clock was ahead, so snapshots omit its latest commits until %s"
                 .formatted(Instant.EPOCH
                         .plus(commitVersion - maxSkewMicros, ChronoUnit.MICROS)

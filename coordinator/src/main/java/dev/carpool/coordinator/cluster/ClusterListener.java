@@ -6,7 +6,7 @@ import dev.carpool.protocol.Heartbeat;
 /** The scheduler's callbacks for a {@link ClusterMonitor}. They run on the event loop, and must not block. */
 public interface ClusterListener {
     /** Returns the next heartbeat request for a hub. */
-    Heartbeat createHeartbeat(String hub);
+    Heartbeat createHeartbeat(String hub, Heartbeat.Control control);
 
     /** Returns whether a burst of queries is running, during which the return of a failed hub is delayed. */
     boolean isBurstRunning();

@@ -18,8 +18,8 @@ import java.util.random.RandomGenerator;
  * <ul>
  *   <li>No method blocks. Unless marked thread-safe, a method must be called on the scheduler's {@link EventLoop}, whose
  *       monotonic clock all {@code nanos} parameters use.
- *   <li>The state changes only in the monitor's own tasks on that loop, and when the topology is set. Any other task
- *       sees one consistent state.
+ *   <li>The state is an immutable snapshot from the controller's thread. It is replaced only by a task on that loop, and
+ *       when the topology is set, so any other task sees one consistent state.
  *   <li>The state comes from the hubs' reports, and may be outdated: a call to a live hub can fail, and a retained slice
  *       can be gone.
  *   <li>Live hubs belong to the topology, and none of them reports another as unreachable.
@@ -55,7 +55,7 @@ public interface ClusterState {
     /** Returns the current assignment of the sites to the live hubs. */
     ShardAssignment getShardAssignment();
 
-    /** Returns a snapshot for the planner, which may read it on another thread. */
+    /** Returns the input of the planner, which may read it on another thread. The instance changes only with the state. */
     ClusterView getView();
 
     /** Returns the slices that live hubs retain. The instance changes only after the slices or the live hubs do. */
@@ -88,6 +88,6 @@ public interface ClusterState {
     /** Returns the byte counts of the site links. Thread-safe. */
     TrafficMonitor getTraffic();
 
-    /** Returns a snapshot from the latest heartbeat reply, hub failure or topology change. Thread-safe. */
+    /** Returns the status of the current state. Thread-safe. */
     ClusterStatus getStatus();
 }

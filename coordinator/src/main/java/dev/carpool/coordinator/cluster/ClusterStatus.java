@@ -2,36 +2,58 @@ package dev.carpool.coordinator.cluster;
 
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.SourceHealth;
+import dev.carpool.core.config.NodeAddress;
+import dev.carpool.core.config.Shard;
 import dev.carpool.core.config.SiteLink;
 import dev.carpool.core.config.Topology;
-import java.util.Comparator;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** What the leader knows about the hubs and sites at one moment. */
-public record ClusterStatus(Topology topology, List<HubSnapshot> hubs) {
+/**
+ * What the leader knows about the hubs and sites at one moment.
+ *
+ * @param shards with their temporary replicas, and without that of site 0
+ * @param sourceHealth by site id, the sources that are not normal
+ */
+public record ClusterStatus(
+        Topology topology, List<HubSnapshot> hubs, List<Shard> shards, Map<Integer, SourceHealth> sourceHealth) {
     private static final int MAX_DESCRIBED_STALL_COUNT = 5;
 
+    /** A hub's state. {@code filledSites} is empty while it is unreachable. */
     public record HubSnapshot(
             String name,
             boolean isLive,
             boolean isExcluded,
+            boolean isDiskStalled,
+            boolean hasInventory,
             IntRanges connectedSites,
+            IntRanges filledSites,
             int retainedSliceCount,
-            Map<Integer, Long> confirmationAgesMs,
             Map<Integer, SourceHealth> sourceHealth) {}
+
+    /** A shard's status. {@code filledReplicas} are the reachable replicas that have finished copying it. */
+    public record ShardStatus(
+            int shardId, long epoch, long siteCount, List<String> replicas, List<String> filledReplicas) {}
 
     /** A hub's status. An excluded hub is reachable but gets no work: it is slow, stalled, or has returned in a burst. */
     public record HubStatus(
-            String name, boolean live, boolean excluded, long connectedSiteCount, int retainedSliceCount) {}
+            String name,
+            String zone,
+            boolean live,
+            boolean excluded,
+            long connectedSiteCount,
+            int retainedSliceCount) {}
 
     /** A site's status. {@code lagMs} is the time since it last confirmed a version, and also grows without queries. */
     public record SiteStatus(
             int siteId,
+            int shardId,
             String region,
             double bandwidthMbit,
             boolean connected,
@@ -49,22 +71,72 @@ public record ClusterStatus(Topology topology, List<HubSnapshot> hubs) {
             @Nullable Long bytesCountedSinceMs) {}
 
     public List<HubStatus> describeHubs() {
+        Map<String, String> zonesByHub =
+                topology.hubs().stream().collect(Collectors.toMap(NodeAddress::name, NodeAddress::zone));
         return hubs.stream()
                 .map(hub -> new HubStatus(
-                        hub.name, hub.isLive, hub.isExcluded, hub.connectedSites.getSize(), hub.retainedSliceCount))
+                        hub.name,
+                        zonesByHub.getOrDefault(hub.name, NodeAddress.DEFAULT_ZONE),
+                        hub.isLive,
+                        hub.isExcluded,
+                        hub.connectedSites.getSize(),
+                        hub.retainedSliceCount))
+                .toList();
+    }
+
+    public List<ShardStatus> describeShards() {
+        Map<String, IntRanges> filledSites =
+                hubs.stream().collect(Collectors.toMap(HubSnapshot::name, HubSnapshot::filledSites));
+        return shards.stream()
+                .map(shard -> new ShardStatus(
+                        shard.id(),
+                        shard.epoch(),
+                        shard.sites().getSize(),
+                        shard.replicas(),
+                        shard.replicas().stream()
+                                .filter(hub -> filledSites
+                                        .getOrDefault(hub, IntRanges.EMPTY)
+                                        .containsAll(shard.sites()))
+                                .toList()))
                 .toList();
     }
 
     public List<SiteStatus> describeSites(TrafficMonitor traffic, SiteOutages outages, long nanos, long epochMs) {
-        return topology.sites().stream()
-                .map(site -> describeSite(
-                        site,
-                        traffic.getSiteTraffic(site.siteId(), nanos),
-                        traffic.getCountedSinceMs(),
-                        epochMs
-                                - TimeUnit.NANOSECONDS.toMillis(
-                                        outages.getLongestNanos(IntRanges.of(site.siteId()), nanos))))
-                .toList();
+        Map<Integer, Integer> shardIds = new HashMap<>();
+        shards.forEach(shard -> shard.sites().stream().forEach(siteId -> shardIds.put(siteId, shard.id())));
+        Map<Integer, List<String>> hubsBySite = new HashMap<>();
+        hubs.forEach(hub -> hub.connectedSites.stream()
+                .forEach(siteId -> hubsBySite
+                        .computeIfAbsent(siteId, _ -> new ArrayList<>())
+                        .add(hub.name)));
+        Map<Integer, Long> lagsMs = traffic.getConfirmationAgesMs(
+                hubs.stream().filter(HubSnapshot::isLive).map(HubSnapshot::name).toList());
+        List<SiteStatus> sites = new ArrayList<>();
+        for (SiteLink site : topology.sites()) {
+            List<String> connectedHubs = hubsBySite.getOrDefault(site.siteId(), List.of());
+            SourceHealth health = getSourceHealth(site.siteId());
+            TrafficMonitor.SiteTraffic bytes = traffic.getSiteTraffic(site.siteId(), nanos);
+            long outageMs = TimeUnit.NANOSECONDS.toMillis(outages.getLongestNanos(IntRanges.of(site.siteId()), nanos));
+            sites.add(new SiteStatus(
+                    site.siteId(),
+                    shardIds.getOrDefault(site.siteId(), Shard.REFERENCE_ID),
+                    site.region(),
+                    site.bandwidthMbit(),
+                    !connectedHubs.isEmpty(),
+                    connectedHubs.isEmpty() || health.stallCause() != null ? epochMs - outageMs : null,
+                    health.stallCause(),
+                    health.absentTables(),
+                    health.undeclaredAbsences(),
+                    health.warnings(),
+                    connectedHubs,
+                    lagsMs.get(site.siteId()),
+                    bytes.total().fromSite(),
+                    bytes.total().toSite(),
+                    bytes.perSecond().fromSite(),
+                    bytes.perSecond().toSite(),
+                    traffic.getCountedSinceMs()));
+        }
+        return sites;
     }
 
     public long countLiveHubs() {
@@ -79,10 +151,8 @@ public record ClusterStatus(Topology topology, List<HubSnapshot> hubs) {
     }
 
     public IntRanges getStalledSites() {
-        return IntRanges.from(hubs.stream()
-                        .flatMap(hub -> hub.sourceHealth.keySet().stream())
+        return IntRanges.from(sourceHealth.keySet().stream()
                         .mapToInt(Integer::intValue)
-                        .distinct()
                         .filter(siteId -> getSourceHealth(siteId).stallCause() != null))
                 .intersect(topology.getSiteIds());
     }
@@ -100,41 +170,6 @@ public record ClusterStatus(Topology topology, List<HubSnapshot> hubs) {
     }
 
     private SourceHealth getSourceHealth(int siteId) {
-        return hubs.stream()
-                .filter(HubSnapshot::isLive)
-                .flatMap(hub -> Stream.ofNullable(hub.sourceHealth.get(siteId)))
-                .findFirst()
-                .orElse(SourceHealth.NORMAL);
-    }
-
-    private SiteStatus describeSite(
-            SiteLink site, TrafficMonitor.SiteTraffic traffic, @Nullable Long countedSinceMs, long outageStartMs) {
-        List<String> connectedHubs = hubs.stream()
-                .filter(hub -> hub.connectedSites.contains(site.siteId()))
-                .map(HubSnapshot::name)
-                .toList();
-        Long lagMs = hubs.stream()
-                .filter(HubSnapshot::isLive)
-                .flatMap(hub -> Stream.ofNullable(hub.confirmationAgesMs.get(site.siteId())))
-                .min(Comparator.naturalOrder())
-                .orElse(null);
-        SourceHealth health = getSourceHealth(site.siteId());
-        return new SiteStatus(
-                site.siteId(),
-                site.region(),
-                site.bandwidthMbit(),
-                !connectedHubs.isEmpty(),
-                connectedHubs.isEmpty() || health.stallCause() != null ? outageStartMs : null,
-                health.stallCause(),
-                health.absentTables(),
-                health.undeclaredAbsences(),
-                health.warnings(),
-                connectedHubs,
-                lagMs,
-                traffic.total().fromSite(),
-                traffic.total().toSite(),
-                traffic.perSecond().fromSite(),
-                traffic.perSecond().toSite(),
-                countedSinceMs);
+        return sourceHealth.getOrDefault(siteId, SourceHealth.NORMAL);
     }
 }

@@ -1,8 +1,7 @@
 package dev.carpool.coordinator.cluster;
 
-import dev.carpool.core.IntRanges;
-import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.Topology;
+import dev.carpool.planner.SiteAssigner;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -10,40 +9,38 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** The current topology, and the state of each of its hubs in the order in which they were added. */
 final class HubRegistry {
     private final Map<String, HubState> hubs = new LinkedHashMap<>();
     private Topology topology;
+    private SiteAssigner assigner;
 
-    HubRegistry(Topology topology) {
+    HubRegistry(Topology topology, long nowNanos) {
         this.topology = topology;
-        topology.hubs().forEach(address -> hubs.put(address.name(), new HubState(address.name())));
+        assigner = new SiteAssigner(topology);
+        addHubs(nowNanos);
     }
 
     Topology getTopology() {
         return topology;
     }
 
-    /** Replaces the topology, and calls {@code onRemoved} or {@code onAdded} after each change to the set of hubs. */
-    void setTopology(Topology newTopology, Consumer<HubState> onRemoved, Consumer<HubState> onAdded) {
+    SiteAssigner getAssigner() {
+        return assigner;
+    }
+
+    /** Replaces the topology, and returns the hubs that it no longer has. */
+    List<HubState> setTopology(Topology newTopology, long nowNanos) {
         topology = newTopology;
+        assigner = new SiteAssigner(topology);
         Set<String> names = Topology.getNames(topology.hubs());
-        for (HubState hub : List.copyOf(hubs.values())) {
-            if (!names.contains(hub.name)) {
-                hubs.remove(hub.name);
-                hub.isRemoved = true;
-                onRemoved.accept(hub);
-            }
-        }
-        for (NodeAddress address : topology.hubs()) {
-            HubState hub = new HubState(address.name());
-            if (hubs.putIfAbsent(hub.name, hub) == null) {
-                onAdded.accept(hub);
-            }
-        }
+        List<HubState> removed =
+                hubs.values().stream().filter(hub -> !names.contains(hub.name)).toList();
+        hubs.keySet().retainAll(names);
+        addHubs(nowNanos);
+        return removed;
     }
 
     Collection<HubState> getHubs() {
@@ -63,14 +60,7 @@ final class HubRegistry {
         return hubs.values().stream().filter(hub -> hub.isLive);
     }
 
-    IntRanges getConnectedSites() {
-        return streamLiveHubs().map(hub -> hub.connectedSites).reduce(IntRanges.EMPTY, IntRanges::union);
-    }
-
-    /** Returns a new map from each live hub to its connected sites. */
-    Map<String, IntRanges> getConnectedSitesByHub() {
-        Map<String, IntRanges> connectedSites = new LinkedHashMap<>();
-        streamLiveHubs().forEach(hub -> connectedSites.put(hub.name, hub.connectedSites));
-        return connectedSites;
+    private void addHubs(long nowNanos) {
+        topology.hubs().forEach(hub -> hubs.computeIfAbsent(hub.name(), name -> new HubState(name, nowNanos)));
     }
 }

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 
 /** Decides which of the responsive hubs the leader prefers, and which it avoids. */
 final class HubSelector {
@@ -16,21 +17,18 @@ final class HubSelector {
 
     private final EventLoop loop;
     private final SlowHubDetector slowHubs;
-    private final ClusterListener scheduler;
+    private boolean isBurstRunning;
+    private Set<String> replacedHubs = Set.of();
 
-    HubSelector(EventLoop loop, SlowHubDetector slowHubs, ClusterListener scheduler) {
+    HubSelector(EventLoop loop, SlowHubDetector slowHubs) {
         this.loop = loop;
         this.slowHubs = slowHubs;
-        this.scheduler = scheduler;
     }
 
-    /** Sorts hubs by their number of broken links. On a tie, live hubs come first, then those that all peers reach. */
-    static List<HubState> sortByPreference(List<HubState> responsive) {
-        Comparator<HubState> preference = Comparator.<HubState>comparingLong(
-                        hub -> responsive.stream().filter(hub::isCutOffFrom).count())
-                .thenComparing(hub -> !hub.isLive)
-                .thenComparing(hub -> responsive.stream().anyMatch(peer -> peer.unreachableHubs.contains(hub.name)));
-        return responsive.stream().sorted(preference).toList();
+    /** Sets whether a burst is running, and the hubs whose work an open window has moved to other hubs. */
+    void setLoad(boolean isBurstRunning, Set<String> replacedHubs) {
+        this.isBurstRunning = isBurstRunning;
+        this.replacedHubs = replacedHubs;
     }
 
     /** Removes and returns the hubs whose disks have stalled, unless all have. They can store no result. */
@@ -69,9 +67,10 @@ final class HubSelector {
      */
     private boolean canMoveSites(HubState hub, List<HubState> candidates, Topology topology) {
         List<HubState> others = candidates.stream()
-                .filter(other -> !other.equals(hub) && !(hub.isLive && scheduler.isReplacedInOpenWindow(other.name)))
+                .filter(other -> !other.equals(hub) && !(hub.isLive && replacedHubs.contains(other.name)))
                 .toList();
         return topology.shards().stream()
+                .filter(shard -> shard.sites().intersects(hub.reportedSites))
                 .allMatch(shard -> others.stream()
                         .filter(other -> shard.id() == Shard.REFERENCE_ID
                                 || shard.replicas().contains(other.name))
@@ -87,7 +86,7 @@ final class HubSelector {
     private boolean isReturningInBurst(HubState hub) {
         return hub.hasFailed
                 && !hub.isLive
-                && loop.getNanos() - hub.responsiveSinceNanos < MAX_RETURN_DELAY.toNanos()
-                && scheduler.isBurstRunning();
+                && loop.getNanos() - hub.responsivenessChangedAtNanos < MAX_RETURN_DELAY.toNanos()
+                && isBurstRunning;
     }
 }

@@ -1,49 +1,32 @@
 package dev.carpool.coordinator.cluster;
 
-import dev.carpool.coordinator.loop.EventLoop;
 import dev.carpool.coordinator.loop.HubCalls;
 import dev.carpool.core.IntRanges;
-import dev.carpool.protocol.Heartbeat;
 import dev.carpool.protocol.HubMethods;
 import dev.carpool.protocol.ProbeSite;
 import java.time.Duration;
 
-/** Tracks which sites are connected to each hub, and which are unavailable. */
+/** Tracks which sites are connected to each hub. */
 final class SiteConnectivity {
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(30);
 
-    private final EventLoop loop;
     private final HubCalls calls;
     private final HubRegistry hubs;
-    private final SiteOutages outages;
-    private final StatusPublisher statusPublisher;
 
-    SiteConnectivity(
-            EventLoop loop, HubCalls calls, HubRegistry hubs, SiteOutages outages, StatusPublisher statusPublisher) {
-        this.loop = loop;
+    SiteConnectivity(HubCalls calls, HubRegistry hubs) {
         this.calls = calls;
         this.hubs = hubs;
-        this.outages = outages;
-        this.statusPublisher = statusPublisher;
     }
 
-    /** Updates the connections, the status and the outages from a reply. Update the live hubs first. */
-    void applyHeartbeatReply(HubState hub, Heartbeat.Reply reply) {
-        IntRanges lostSites = hub.connectedSites.subtract(reply.connectedSites());
-        hub.connectedSites = hub.isLive ? reply.connectedSites().subtract(hub.probedSites) : IntRanges.EMPTY;
-        hubs.streamLiveHubs().forEach(other -> probeSites(other, other.connectedSites.intersect(lostSites)));
-        statusPublisher.publishStatus();
-        outages.setUnavailableSites(
-                hubs.getTopology()
-                        .getSiteIds()
-                        .subtract(hubs.getConnectedSites())
-                        .union(statusPublisher.getStatus().getStalledSites()),
-                loop.getNanos());
-        // Only the first reply has an earlier leader's outages; later ones repeat this leader's heartbeats.
-        if (!hub.hasReplied) {
-            hub.hasReplied = true;
-            outages.inheritOutages(reply.outageNanosBySite(), loop.getNanos());
+    /** Takes a hub's reported sites as its connected ones, and returns whether those have changed. */
+    boolean updateSites(HubState hub) {
+        IntRanges previous = hub.connectedSites;
+        hub.connectedSites = hub.isLive ? hub.reportedSites.subtract(hub.probedSites) : IntRanges.EMPTY;
+        IntRanges lostSites = previous.subtract(hub.reportedSites);
+        if (!lostSites.isEmpty()) {
+            hubs.streamLiveHubs().forEach(other -> probeSites(other, other.connectedSites.intersect(lostSites)));
         }
+        return !hub.connectedSites.equals(previous);
     }
 
     /**

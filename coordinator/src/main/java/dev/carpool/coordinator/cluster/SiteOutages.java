@@ -18,9 +18,12 @@ public final class SiteOutages {
         unavailableSites = sites;
     }
 
-    public Map<Integer, Long> getNanosBySite(long nowNanos) {
-        return startNanosBySite.entrySet().stream()
-                .collect(Collectors.toMap(Map.Entry::getKey, entry -> nowNanos - entry.getValue()));
+    /** Returns the durations of the current outages among some sites. */
+    Map<Integer, Long> getNanosBySite(IntRanges sites, long nowNanos) {
+        return unavailableSites.intersect(sites).stream()
+                .boxed()
+                .collect(Collectors.toMap(
+                        siteId -> siteId, siteId -> nowNanos - startNanosBySite.getOrDefault(siteId, nowNanos)));
     }
 
     /** Moves the start of the current outages back to where an earlier leader had it. */

@@ -4,18 +4,20 @@ import dev.carpool.protocol.LinkBytes;
 import dev.carpool.protocol.LinkTraffic;
 import io.micrometer.core.instrument.Metrics;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** The bytes and rates of the site links, from the hubs' reports. Thread-safe. */
+/** The bytes, rates and lags of the site links, from the hubs' reports. Thread-safe. */
 public final class TrafficMonitor {
     /** A rate is averaged over at least this interval, and expires after twice as long without a report. */
     private static final long RATE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final Map<String, HubReports> hubs = new HashMap<>();
     private final Map<Integer, LinkBytes> totalsBySite = new HashMap<>();
+    private final Map<String, Map<Integer, Long>> confirmationAgesByHub = new HashMap<>();
     private long observedByteCount;
     private @Nullable Long countedSinceMs;
 
@@ -61,6 +63,19 @@ public final class TrafficMonitor {
             hub.rateStart = report;
             hub.rateStartNanos = nanos;
         }
+    }
+
+    synchronized void setConfirmationAges(String hubName, Map<Integer, Long> agesMs) {
+        confirmationAgesByHub.put(hubName, agesMs);
+    }
+
+    /** Returns by site id the milliseconds since one of some hubs last had a version confirmed. */
+    synchronized Map<Integer, Long> getConfirmationAgesMs(List<String> hubNames) {
+        Map<Integer, Long> agesMs = new HashMap<>();
+        hubNames.forEach(hub -> confirmationAgesByHub
+                .getOrDefault(hub, Map.of())
+                .forEach((siteId, ageMs) -> agesMs.merge(siteId, ageMs, Math::min)));
+        return agesMs;
     }
 
     /** Returns the bytes in both directions over all site links, since each hub's first report. */

@@ -4,12 +4,12 @@ import dev.carpool.protocol.Failure;
 import dev.carpool.protocol.HubCaller;
 import dev.carpool.transport.rpc.RpcMethod;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
 /** Calls hubs from the event loop, and delivers each call's outcome on it at most once. */
@@ -20,11 +20,21 @@ public final class HubCalls {
     private final EventLoop loop;
     private final HubCaller caller;
     private final Set<Call> outstanding = new LinkedHashSet<>();
-    private final Map<String, Long> repliedAtNanos = new HashMap<>();
+    private final Map<String, Long> repliedAtNanos;
 
     public HubCalls(EventLoop loop, HubCaller caller) {
+        this(loop, caller, new ConcurrentHashMap<>());
+    }
+
+    private HubCalls(EventLoop loop, HubCaller caller, Map<String, Long> repliedAtNanos) {
         this.loop = loop;
         this.caller = caller;
+        this.repliedAtNanos = repliedAtNanos;
+    }
+
+    /** Returns an instance for another loop with the same clock. {@link #hasRepliedWithin} counts the replies to both. */
+    public HubCalls createForLoop(EventLoop otherLoop) {
+        return new HubCalls(otherLoop, caller, repliedAtNanos);
     }
 
     public <Q, R> Call send(
@@ -37,10 +47,11 @@ public final class HubCalls {
         CompletableFuture<R> future = caller.call(hub, method, request, timeout);
         Call call = new Call(hub, future, onFailure);
         outstanding.add(call);
+        var _ = future.thenRun(() -> repliedAtNanos.put(hub, loop.getNanos()));
         var _ = future.whenComplete((reply, error) -> loop.execute(() -> {
             if (outstanding.remove(call)) {
                 if (error == null) {
-                    repliedAtNanos.put(hub, loop.getNanos());
+
                     onReply.accept(reply);
                 } else {
                     onFailure.accept(Failure.from(error));

@@ -92,6 +92,7 @@ public final class SchedulerReports {
             case STATUS ->
                 Optional.of(Json.MAPPER
                         .<ObjectNode>valueToTree(scheduler.getStatus())
+                        .putPOJO("zones", scheduler.getZones(peers.getDisconnectedNames()))
                         .put("backlog_ms", backlog.get().toMillis()));
             case WINDOWS -> Optional.of(scheduler.getWindows(request.id()));
             case SAVINGS -> Optional.of(scheduler.getSavings());

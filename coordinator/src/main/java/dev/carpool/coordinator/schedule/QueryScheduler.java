@@ -1,10 +1,12 @@
 package dev.carpool.coordinator.schedule;
 
+import dev.carpool.coordinator.cluster.ZoneStatus;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.config.Membership;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.protocol.ResultPage;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -50,6 +52,9 @@ public interface QueryScheduler extends AutoCloseable {
 
     /** Returns the state of the hubs and sites, as JSON fields of {@code GET /v1/status}. */
     Map<String, ?> getStatus();
+
+    /** Returns each zone, with what its loss would cause while {@code unreachableCoordinators} are down. */
+    List<ZoneStatus> getZones(Collection<String> unreachableCoordinators);
 
     @Override
     void close();

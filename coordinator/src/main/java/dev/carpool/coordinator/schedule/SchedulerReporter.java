@@ -87,6 +87,7 @@ final class SchedulerReporter implements AutoCloseable {
         status.put("snapshot_version", versions.getCurrentVersion());
 
         status.put("hubs", snapshot.describeHubs());
+        status.put("shards", snapshot.describeShards());
         status.put(
                 "sites",
                 snapshot.describeSites(

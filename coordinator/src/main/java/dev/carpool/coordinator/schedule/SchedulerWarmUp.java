@@ -15,6 +15,7 @@ import dev.carpool.protocol.ExitCause;
 import dev.carpool.protocol.GetInventory;
 import dev.carpool.protocol.Heartbeat;
 import dev.carpool.protocol.HubCaller;
+import dev.carpool.protocol.LinkReport;
 import dev.carpool.protocol.LinkTraffic;
 import dev.carpool.protocol.ListRuns;
 import dev.carpool.protocol.OpenWindow;
@@ -95,18 +96,11 @@ final class SchedulerWarmUp implements HubCaller {
                         false,
                         false,
                         Map.of(),
-                        CopyReport.EMPTY);
+                        CopyReport.EMPTY,
+                        new Heartbeat.StoreReport(IntRanges.ALL, List.of(), 1),
+                        new LinkReport(Map.of(), Map.of(), new LinkTraffic(1, 0, Map.of()), ExitCause.UNKNOWN));
             case GetInventory _ ->
-                new GetInventory.Reply(
-                        1,
-                        view.statistics(),
-                        1,
-                        new GetInventory.Retained(true, List.of()),
-                        List.of(),
-                        Map.of(),
-                        Map.of(),
-                        new LinkTraffic(1, 0, Map.of()),
-                        ExitCause.UNKNOWN);
+                new GetInventory.Reply(1, view.statistics(), new GetInventory.Retained(true, List.of()), List.of());
             case ListRuns _ -> new ListRuns.Reply(List.of());
             case ResolveFilters resolve ->
                 new ResolveFilters.Reply(

@@ -3,6 +3,7 @@ package dev.carpool.coordinator.schedule;
 import dev.carpool.coordinator.cluster.ClusterListener;
 import dev.carpool.coordinator.cluster.ClusterMonitor;
 import dev.carpool.coordinator.cluster.ClusterState;
+import dev.carpool.coordinator.cluster.ZoneStatus;
 import dev.carpool.coordinator.loop.EventLoop;
 import dev.carpool.coordinator.loop.HubCalls;
 import dev.carpool.coordinator.loop.ThreadEventLoop;
@@ -24,6 +25,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.io.UncheckedIOException;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -85,6 +87,7 @@ final class WindowScheduler implements QueryScheduler {
      */
     record Environment(
             EventLoop loop,
+            EventLoop controlLoop,
             Executor warmExecutor,
             Executor coldExecutor,
             HubCaller hubs,
@@ -94,13 +97,16 @@ final class WindowScheduler implements QueryScheduler {
             Runnable onClose) {
         static Environment startThreads(HubCaller hubs, CopyOrderLog copyLog, MeterRegistry metrics) {
             ThreadEventLoop loop = new ThreadEventLoop("scheduler");
+            ThreadEventLoop controlLoop = new ThreadEventLoop("cluster-controller");
             ThreadEventLoop warmLoop = new ThreadEventLoop("warm-planner");
             ThreadEventLoop coldLoop = new ThreadEventLoop("cold-planner");
-            return new Environment(loop, warmLoop, coldLoop, hubs, copyLog, new SecureRandom(), metrics, () -> {
-                warmLoop.close();
-                coldLoop.close();
-                loop.close();
-            });
+            return new Environment(
+                    loop, controlLoop, warmLoop, coldLoop, hubs, copyLog, new SecureRandom(), metrics, () -> {
+                        warmLoop.close();
+                        coldLoop.close();
+                        controlLoop.close();
+                        loop.close();
+                    });
         }
     }
 
@@ -112,7 +118,7 @@ final class WindowScheduler implements QueryScheduler {
         Topology topology = membership.getPlannedTopology();
         Events events = new Events();
         calls = new HubCalls(loop, environment.hubs);
-        monitor = new ClusterMonitor(loop, calls, topology, options.monitorOptions(), events);
+        monitor = new ClusterMonitor(loop, environment.controlLoop, calls, topology, options.monitorOptions(), events);
         cluster = monitor;
         versions = new VersionSequence(loop, cluster.getClock(), options.versionInterval());
         versions.observeCommit(membership.getSitesVersion());
@@ -232,10 +238,16 @@ final class WindowScheduler implements QueryScheduler {
     }
 
     @Override
+    public List<ZoneStatus> getZones(Collection<String> unreachableCoordinators) {
+        return ZoneStatus.describeZones(cluster.getStatus(), unreachableCoordinators);
+    }
+
+    @Override
     public void close() {
         closed.complete(true);
         reporter.close();
         loop.execute(() -> {
+            monitor.close();
             calls.abandonAll();
             environment.onClose.run();
         });
@@ -455,7 +467,7 @@ final class WindowScheduler implements QueryScheduler {
 
     private final class Events implements ClusterListener, DispatchedWindow.Listener {
         @Override
-        public Heartbeat createHeartbeat(String hub) {
+        public Heartbeat createHeartbeat(String hub, Heartbeat.Control control) {
             Stream<Long> windowIds = openWindows.values().stream()
                     .filter(window -> window.shouldStayOpenAt(hub))
                     .map(window -> window.placed.windowId);
@@ -466,9 +478,7 @@ final class WindowScheduler implements QueryScheduler {
                     nextWindowId,
                     announcer.getAnnouncedVersion(),
                     announcer.getSites(hub),
-                    // A new leader's assignment is incomplete until the hubs have replied.
-                    cluster.isReady() ? cluster.getShardAssignment().getSitesNotAssignedTo(hub) : IntRanges.EMPTY,
-                    cluster.getOutages().getNanosBySite(loop.getNanos()),
+                    control,
                     copyBarriers.getExpectedRevision(hub));
         }
 

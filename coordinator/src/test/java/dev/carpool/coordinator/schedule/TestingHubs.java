@@ -8,6 +8,7 @@ import dev.carpool.core.MergeIntervals;
 import dev.carpool.core.MergedVersionException;
 import dev.carpool.core.SourceHealth;
 import dev.carpool.core.aggregate.HeldColumns;
+import dev.carpool.core.config.Shard;
 import dev.carpool.core.config.Topology;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.query.WindowPlan;
@@ -22,6 +23,7 @@ import dev.carpool.protocol.Failure;
 import dev.carpool.protocol.GetInventory;
 import dev.carpool.protocol.Heartbeat;
 import dev.carpool.protocol.HubCaller;
+import dev.carpool.protocol.LinkReport;
 import dev.carpool.protocol.LinkTraffic;
 import dev.carpool.protocol.ListRuns;
 import dev.carpool.protocol.OpenWindow;
@@ -192,6 +194,8 @@ final class TestingHubs implements HubCaller {
         /** It is on the hub's disk, and so outlasts a crash. */
         CopyOrder copyOrder = CopyOrder.INITIAL;
 
+        IntRanges unfilledSites = IntRanges.EMPTY;
+        List<Shard> repairedShards = List.of();
         List<String> unreachableHubs = List.of();
         long processId = 1;
         ExitCause previousExit = ExitCause.EXTERNAL;
@@ -338,6 +342,7 @@ final class TestingHubs implements HubCaller {
         Hub hub = hubs.get(name);
         switch (request) {
             case Heartbeat heartbeat -> {
+                heartbeat.checkTerm(hub.term);
                 checkTerm(hub, heartbeat.term());
                 hub.windows
                         .values()
@@ -348,6 +353,8 @@ final class TestingHubs implements HubCaller {
                                                 > Duration.ofSeconds(5).toNanos()));
                 announceVersion(hub, heartbeat);
                 admitCopies(hub.copyOrder);
+                Optional.ofNullable(heartbeat.control().repairedShards())
+                        .ifPresent(shards -> hub.repairedShards = shards);
                 hub.leaderTimeout.cancel();
                 hub.leaderTimeout = loop.schedule(Duration.ofSeconds(20), hub.windows::clear);
                 reply.accept(new Heartbeat.Reply(
@@ -368,7 +375,7 @@ final class TestingHubs implements HubCaller {
                                                 .toMinutes()
                                         <= 10)),
                         new ClockReading(hub.processId, loop.getNanos()),
-                        heartbeat.outageNanosBySite().keySet().stream()
+                        heartbeat.control().outageNanosBySite().keySet().stream()
                                 .filter(closedVersions::containsKey)
                                 .collect(Collectors.toMap(siteId -> siteId, closedVersions::get)),
                         hub.reachedVersion,
@@ -383,7 +390,22 @@ final class TestingHubs implements HubCaller {
                                 Map.copyOf(newCopyIds),
                                 hub.copyOrder.getRevision().equals(heartbeat.copyOrderRevision())
                                         ? null
-                                        : hub.copyOrder)));
+                                        : hub.copyOrder),
+                        new Heartbeat.StoreReport(
+                                IntRanges.ALL.subtract(hub.unfilledSites),
+                                hub.repairedShards.stream()
+                                        .filter(shard ->
+                                                shard.getTemporaryReplicas().contains(name))
+                                        .map(Shard::id)
+                                        .toList(),
+                                getInventoryTag()),
+                        heartbeat.control().needsLinkReport()
+                                ? new LinkReport(
+                                        Map.of(),
+                                        sourceHealth,
+                                        new LinkTraffic(hub.processId, 0, Map.of()),
+                                        hub.previousExit)
+                                : null));
                 hub.lastHeartbeat = heartbeat;
                 hub.lastHeartbeatNanos = loop.getNanos();
             }
@@ -406,15 +428,7 @@ final class TestingHubs implements HubCaller {
                 });
             case GetInventory _ ->
                 reply.accept(new GetInventory.Reply(
-                        1,
-                        STATISTICS,
-                        1,
-                        null,
-                        heldColumns,
-                        Map.of(),
-                        sourceHealth,
-                        new LinkTraffic(hub.processId, 0, Map.of()),
-                        hub.previousExit));
+                        getInventoryTag(), STATISTICS, new GetInventory.Retained(false, List.of()), heldColumns));
             case ResultPage.Key key -> {
                 // The only key that a key query finds is the version that it read.
                 String version = Long.toString(answers.get(key.resultId()).version());
@@ -471,6 +485,10 @@ final class TestingHubs implements HubCaller {
             }
             default -> throw new IllegalArgumentException("Unexpected request: " + request);
         }
+    }
+
+    private long getInventoryTag() {
+        return Integer.toUnsignedLong(heldColumns.hashCode());
     }
 
     private void announceVersion(Hub hub, Heartbeat heartbeat) {

@@ -223,6 +223,7 @@ final class TestingSimulation {
     private void startLeader() {
         WindowScheduler.Environment environment = new WindowScheduler.Environment(
                 loop,
+                loop,
                 task -> loop.schedule(Duration.ofMillis(1), task),
                 task -> loop.schedule(coldPlanningTime, task),
                 hubs,

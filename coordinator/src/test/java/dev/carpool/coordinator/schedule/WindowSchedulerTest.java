@@ -96,13 +96,13 @@ class WindowSchedulerTest {
         simulation.replaceLeader();
         for (int step = 0; step < 20; step++) {
             simulation.runFor(Duration.ofMillis(50));
-            assertThat(hub.lastHeartbeat.sitesOfOtherHubs().intersects(IntRanges.of(3, 6)))
+            assertThat(hub.lastHeartbeat.control().sitesOfOtherHubs().intersects(IntRanges.of(3, 6)))
                     .isFalse();
         }
 
         delayLink(simulation, "hub-1", Duration.ofSeconds(3));
 
-        assertThat(hub.lastHeartbeat.sitesOfOtherHubs().containsAll(IntRanges.of(3, 6)))
+        assertThat(hub.lastHeartbeat.control().sitesOfOtherHubs().containsAll(IntRanges.of(3, 6)))
                 .isTrue();
     }
 

@@ -2,7 +2,9 @@ package dev.carpool.hub.execute;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.config.LiveShards;
 import dev.carpool.core.config.LiveTopology;
+import dev.carpool.core.config.Shard;
 import dev.carpool.core.config.SiteLink;
 import dev.carpool.hub.link.ReferenceStore;
 import dev.carpool.hub.store.AggregateStore;
@@ -10,6 +12,7 @@ import dev.carpool.protocol.ExitCause;
 import dev.carpool.protocol.Heartbeat;
 import dev.carpool.protocol.HubCaller;
 import dev.carpool.protocol.HubMethods;
+import dev.carpool.protocol.LinkReport;
 import dev.carpool.protocol.ProbeSite;
 import dev.carpool.transport.rpc.RpcCall;
 import dev.carpool.transport.rpc.RpcHandlers;
@@ -18,12 +21,13 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Applies the leader's heartbeats, and answers its polls of the hub's state and sites. It is thread-safe. */
+/** Applies the leader's heartbeats, and answers them with the state of the hub and its sites. It is thread-safe. */
 final class HeartbeatHandler {
     private static final OperatingSystemMXBean SYSTEM =
             ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
@@ -40,6 +44,7 @@ final class HeartbeatHandler {
     private final ObservedSiteGateway gateway;
     private final ReferenceStore references;
     private final AggregateStore store;
+    private final LiveShards shards;
     private final HubCaller peers;
     private final BooleanSupplier isDiskStalled;
     private final LongSupplier nanoClock;
@@ -49,6 +54,7 @@ final class HeartbeatHandler {
             ObservedSiteGateway gateway,
             ReferenceStore references,
             AggregateStore store,
+            LiveShards shards,
             HubCaller peers,
             BooleanSupplier isDiskStalled,
             LongSupplier nanoClock) {
@@ -56,28 +62,30 @@ final class HeartbeatHandler {
         this.gateway = gateway;
         this.references = references;
         this.store = store;
+        this.shards = shards;
         this.peers = peers;
         this.isDiskStalled = isDiskStalled;
         this.nanoClock = nanoClock;
         versions = new VersionAdvancer(store, references);
-        inventory = new HubInventory(gateway, store, traffic);
+        inventory = new HubInventory(gateway, store);
     }
 
     void registerMethods(RpcHandlers handlers, LiveTopology topology, ExitCause previousExit) {
         handlers.addListener(traffic);
         RpcHandlers forCoordinators = handlers.restrictTo(topology::isCoordinator);
-        forCoordinators.register(HubMethods.HEARTBEAT, this::handleHeartbeat);
-        forCoordinators.register(
-                HubMethods.GET_INVENTORY, (request, _) -> inventory.getInventory(request, previousExit));
+        forCoordinators.register(HubMethods.HEARTBEAT, (request, call) -> handleHeartbeat(request, call, previousExit));
+        forCoordinators.register(HubMethods.GET_INVENTORY, (request, _) -> inventory.getChanges(request));
         forCoordinators.registerAsync(
                 HubMethods.PROBE_SITE,
                 (request, _) -> gateway.probeSite(request.siteId())
                         .thenApply(advance -> new ProbeSite.Reply(advance.latestCommitVersion())));
     }
 
-    private Heartbeat.Reply handleHeartbeat(Heartbeat request, RpcCall call) {
+    private Heartbeat.Reply handleHeartbeat(Heartbeat request, RpcCall call, ExitCause previousExit) {
         windows.applyHeartbeat(request);
-        store.setSitesOfOtherHubs(request.sitesOfOtherHubs());
+        Heartbeat.Control control = request.control();
+        Optional.ofNullable(control.repairedShards()).ifPresent(shards::setRepairedShards);
+        store.setSitesOfOtherHubs(control.sitesOfOtherHubs());
         store.setBurstRunning(windows.getWindows().stream().anyMatch(window -> window.request.isBurst()));
         versions.announceVersion(request.announcedVersion(), request.sites());
         long nowNanos = nanoClock.getAsLong();
@@ -92,17 +100,31 @@ final class HeartbeatHandler {
                 gateway.countRecoveries(),
                 ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()),
                 gateway.getSiteClockMicros(IntRanges.from(
-                        request.outageNanosBySite().keySet().stream().mapToInt(Integer::intValue))),
+                        control.outageNanosBySite().keySet().stream().mapToInt(Integer::intValue))),
                 gateway.getSitesConfirmingClock(),
                 windows.readClock(),
-                getHeadVersions(request.outageNanosBySite().keySet()),
+                getHeadVersions(control.outageNanosBySite().keySet()),
                 versions.getReachedVersion(),
                 peers.getUnreachableHubs(),
                 call.getElapsedNanos(),
                 previous != null && previous.isBusyUntil(current),
                 isDiskStalled.getAsBoolean(),
                 previous == null ? Map.of() : previous.heartbeat().extendOutages(nowNanos - previous.receivedAtNanos()),
-                gateway.reportCopies(request.copyOrderRevision()));
+                gateway.reportCopies(request.copyOrderRevision()),
+                new Heartbeat.StoreReport(
+                        store.getFilledSites(),
+                        shards.get().stream()
+                                .filter(shards::isTemporary)
+                                .map(Shard::id)
+                                .toList(),
+                        inventory.pollTag()),
+                control.needsLinkReport()
+                        ? new LinkReport(
+                                gateway.getConfirmationAgesMs(),
+                                gateway.getSourceHealth(),
+                                traffic.getTraffic(),
+                                previousExit)
+                        : null);
     }
 
     private Map<Integer, Long> getHeadVersions(Set<Integer> siteIds) {

@@ -1,6 +1,7 @@
 package dev.carpool.hub.execute;
 
 import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.config.LiveShards;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.QuerySettings;
@@ -42,7 +43,8 @@ public final class HubExecutor implements AutoCloseable {
             Thread.ofPlatform().daemon().name("hub-executor-timer").factory());
 
     /** The sources of a hub's data. */
-    public record Sources(ObservedSiteGateway gateway, ReferenceStore references, AggregateStore store) {}
+    public record Sources(
+            ObservedSiteGateway gateway, ReferenceStore references, AggregateStore store, LiveShards shards) {}
 
     /**
      * The databases, threads, memory and clock with which a hub computes.
@@ -94,6 +96,7 @@ public final class HubExecutor implements AutoCloseable {
                 gateway,
                 sources.references,
                 sources.store,
+                sources.shards,
                 peers,
                 () -> results.findDiskStall().isPresent(),
                 nanoClock);

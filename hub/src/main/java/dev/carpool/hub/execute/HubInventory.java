@@ -1,75 +1,103 @@
 package dev.carpool.hub.execute;
 
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.HeldColumns;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.statistics.TableStatistics;
+import dev.carpool.hub.link.SiteGateway;
 import dev.carpool.hub.store.AggregateStore;
-import dev.carpool.protocol.ExitCause;
 import dev.carpool.protocol.GetInventory;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicBoolean;
 
-/** Reports the hub's statistics and retained slices, each only when it has changed. */
+/** Lists the hub's planning inputs in the background, and reports their changes. It is thread-safe. */
 final class HubInventory {
-    private final ObservedSiteGateway gateway;
-    private final AggregateStore store;
-    private final SiteTrafficCounter traffic;
-    private Map<Integer, Map<String, TableStatistics>> statistics = Map.of();
-    private Set<Slice> retained = Set.of();
-    private long listedAtNanos = System.nanoTime();
-    // A random start keeps the tags of a restarted hub apart from those that a coordinator remembers.
-    private long statisticsTag = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE / 2);
-    private long retainedTag = statisticsTag;
+    private static final Duration LISTING_INTERVAL = Duration.ofMillis(300);
 
-    HubInventory(ObservedSiteGateway gateway, AggregateStore store, SiteTrafficCounter traffic) {
-        this.traffic = traffic;
+    private final SiteGateway gateway;
+    private final AggregateStore store;
+    private final AtomicBoolean isListing = new AtomicBoolean();
+    // A random start keeps the tags of a restarted hub apart from those that a coordinator remembers.
+    private volatile Listing latest =
+            Listing.createEmpty(ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE / 2));
+    private volatile long listedAtNanos = System.nanoTime();
+    private long retainedAtNanos = listedAtNanos;
+    private Listing reported = latest;
+
+    private record Listing(
+            long tag,
+            Map<Integer, Map<String, TableStatistics>> statistics,
+            Set<Slice> retained,
+            Set<HeldColumns> heldColumns) {
+        static Listing createEmpty(long tag) {
+            return new Listing(tag, Map.of(), Set.of(), Set.of());
+        }
+    }
+
+    HubInventory(SiteGateway gateway, AggregateStore store) {
         this.gateway = gateway;
         this.store = store;
     }
 
-    synchronized GetInventory.Reply getInventory(GetInventory request, ExitCause previousExit) {
-        Map<Integer, Map<String, TableStatistics>> currentStatistics = gateway.getStatistics();
-        if (!currentStatistics.equals(statistics)) {
-            statistics = Map.copyOf(currentStatistics);
-            statisticsTag++;
+    /** Returns a number that changes with the inventory. It starts the next listing if that is due, and does not wait for it. */
+    long pollTag() {
+        if (System.nanoTime() - listedAtNanos > LISTING_INTERVAL.toNanos() && !isListing.getAndSet(true)) {
+            Thread.startVirtualThread(() -> {
+                try {
+                    updateListing(false);
+                } finally {
+                    isListing.set(false);
+                }
+            });
         }
-        GetInventory.Retained retainedReport = listRetained(request.retainedTag() != retainedTag);
-        return new GetInventory.Reply(
-                statisticsTag,
-                request.statisticsTag() == statisticsTag ? null : statistics,
-                retainedTag,
-                retainedReport,
-                store.getHeldColumns(),
-                gateway.getConfirmationAgesMs(),
-                gateway.getSourceHealth(),
-                traffic.getTraffic(),
-                previousExit);
+        return latest.tag;
     }
 
-    /** Returns null if the caller has the current slices, or a recent enough listing. */
-    private GetInventory.@Nullable Retained listRetained(boolean isComplete) {
-        if (!isComplete && System.nanoTime() - listedAtNanos < GetInventory.RETAINED_INTERVAL.toNanos()) {
-            return null;
+    synchronized GetInventory.Reply getChanges(GetInventory request) {
+        boolean isComplete = request.tag() != reported.tag;
+        if (isComplete) {
+            updateListing(true);
         }
-        Set<Slice> previous = isComplete ? Set.of() : retained;
-        Set<Slice> current = new LinkedHashSet<>(store.getRetained());
+        Listing previous = isComplete ? Listing.createEmpty(0) : reported;
+        Listing current = latest;
+        reported = current;
+        Map<Integer, Map<String, TableStatistics>> statistics = new HashMap<>(current.statistics);
+        statistics.entrySet().removeIf(previous.statistics.entrySet()::contains);
+        List<Slice> slices = new ArrayList<>();
+        previous.retained.stream()
+                .filter(slice -> !current.retained.contains(slice))
+                .forEach(slice -> slices.add(new Slice(slice.definition(), IntRanges.EMPTY, slice.dates())));
+        current.retained.stream()
+                .filter(slice -> !previous.retained.contains(slice))
+                .forEach(slices::add);
+        return new GetInventory.Reply(
+                current.tag,
+                statistics,
+                new GetInventory.Retained(isComplete, slices),
+                isComplete || !current.heldColumns.equals(previous.heldColumns)
+                        ? List.copyOf(current.heldColumns)
+                        : null);
+    }
+
+    /** Lists the retained slices only at their longer interval, unless {@code isForced}. */
+    private synchronized void updateListing(boolean isForced) {
+        Set<Slice> retained = latest.retained;
+        if (isForced || System.nanoTime() - retainedAtNanos >= GetInventory.RETAINED_INTERVAL.toNanos()) {
+            retained = new LinkedHashSet<>(store.getRetained());
+            retainedAtNanos = System.nanoTime();
+        }
+        Listing listing = new Listing(
+                latest.tag, Map.copyOf(gateway.getStatistics()), retained, new LinkedHashSet<>(store.getHeldColumns()));
+        if (!listing.equals(latest)) {
+            latest = new Listing(listing.tag + 1, listing.statistics, retained, listing.heldColumns);
+        }
         listedAtNanos = System.nanoTime();
-        if (!current.equals(retained)) {
-            retained = current;
-            retainedTag++;
-        } else if (!isComplete) {
-            return null;
-        }
-        List<Slice> changes = new ArrayList<>();
-        previous.stream()
-                .filter(slice -> !current.contains(slice))
-                .forEach(slice -> changes.add(new Slice(slice.definition(), IntRanges.EMPTY, slice.dates())));
-        current.stream().filter(slice -> !previous.contains(slice)).forEach(changes::add);
-        return new GetInventory.Retained(isComplete, changes);
     }
 }

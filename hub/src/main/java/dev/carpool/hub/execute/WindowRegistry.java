@@ -70,6 +70,7 @@ final class WindowRegistry {
     }
 
     synchronized void applyHeartbeat(Heartbeat heartbeat) {
+        heartbeat.checkTerm(term);
         checkTerm(heartbeat.term());
         Set<Long> openIds = Set.copyOf(heartbeat.openWindowIds());
         boolean hasRecoveryEnded = heardAtNanos - termStartNanos > TAKEOVER_DELAY.toNanos();

@@ -203,7 +203,7 @@ class HubExecutorTest {
     @Test
     void rejectsAnOlderTermAndDropsItsWindows() {
         Heartbeat heartbeat = new Heartbeat(
-                TERM + 1, List.of(), 0, 0, IntRanges.EMPTY, IntRanges.EMPTY, Map.of(), CopyOrder.Revision.INITIAL);
+                TERM + 1, List.of(), 0, 0, IntRanges.EMPTY, Heartbeat.Control.EMPTY, CopyOrder.Revision.INITIAL);
         call("hub-2", HubMethods.HEARTBEAT, heartbeat);
         hubs.get("hub-2").clockOffsetNanos = TimeUnit.SECONDS.toNanos(6);
         call("hub-2", HubMethods.HEARTBEAT, heartbeat);
@@ -218,17 +218,16 @@ class HubExecutorTest {
                                 0,
                                 0,
                                 IntRanges.EMPTY,
-                                IntRanges.EMPTY,
-                                Map.of(),
+                                Heartbeat.Control.EMPTY,
                                 CopyOrder.Revision.INITIAL)))
                 .extracting(error -> CarpoolException.from(error).getCode())
-                .isEqualTo(ErrorCode.CANNOT_CONNECT_NOW);
+                .isEqualTo(Heartbeat.NEWER_LEADER_CODE);
     }
 
     @Test
     void heartbeatReportsTheLatestClosedVersion() {
         Heartbeat heartbeat = new Heartbeat(
-                TERM, List.of(1L), 2, 0, IntRanges.EMPTY, IntRanges.EMPTY, Map.of(), CopyOrder.Revision.INITIAL);
+                TERM, List.of(1L), 2, 0, IntRanges.EMPTY, Heartbeat.Control.EMPTY, CopyOrder.Revision.INITIAL);
 
         assertThat(call("hub-1", HubMethods.HEARTBEAT, heartbeat).latestCommitVersion())
                 .isEqualTo(TestingHub.CLOSED_VERSION);
@@ -341,7 +340,7 @@ class HubExecutorTest {
         TestingHub hub = hubs.get("hub-1");
         hub.readGate = new CompletableFuture<>();
         Heartbeat heartbeat = new Heartbeat(
-                TERM, List.of(1L), 2, 8, IntRanges.of(1, 2), IntRanges.EMPTY, Map.of(), CopyOrder.Revision.INITIAL);
+                TERM, List.of(1L), 2, 8, IntRanges.of(1, 2), Heartbeat.Control.EMPTY, CopyOrder.Revision.INITIAL);
         assertThat(call("hub-1", HubMethods.HEARTBEAT, heartbeat).reachedVersion())
                 .isZero();
 

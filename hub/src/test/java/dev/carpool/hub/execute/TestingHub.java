@@ -5,6 +5,7 @@ import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.HeldColumns;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.config.LiveShards;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.query.WindowPlan;
@@ -78,7 +79,7 @@ final class TestingHub implements AggregateStore, ReferenceStore, SiteGateway, A
                 config,
                 new LiveTopology(config),
                 new HubExecutor.Resources(database, database, workers, memory, this::getNanoTime),
-                new HubExecutor.Sources(new ObservedSiteGateway(this), this, this),
+                new HubExecutor.Sources(new ObservedSiteGateway(this), this, this, new LiveShards(config.name())),
                 peers);
         RpcHandlers handlers = new RpcHandlers();
         executor.registerMethods(handlers, ExitCause.UNKNOWN);
