@@ -186,7 +186,11 @@ class DifferentialIT {
         try (TestingMirroredCluster cluster = startCluster(
                 databases,
                 SharingMode.FULL,
-                Map.of("retention.materialization", retained == Retained.COLUMNS ? "always" : "never"))) {
+                Map.of(
+                        "retention.materialization",
+                        retained == Retained.COLUMNS ? "always" : "never",
+                        "hub.aggregate_repeat_count",
+                        "100000"))) {
             runRounds(cluster, grammar, fixedQueries, () -> grammar.generateSql("query"), ROUND_COUNT);
             finalRounds.accept(cluster);
             assertThat(cluster.readUsedPaths())

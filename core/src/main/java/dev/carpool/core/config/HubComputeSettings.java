@@ -2,6 +2,7 @@ package dev.carpool.core.config;
 
 import static dev.carpool.core.config.SettingGroup.getCoreCount;
 import static dev.carpool.core.config.SettingGroup.getHeapMib;
+import static dev.carpool.core.config.SettingType.ofCount;
 import static dev.carpool.core.config.SettingType.ofInteger;
 import static dev.carpool.core.config.SettingType.ofMebibytes;
 
@@ -22,6 +23,9 @@ public final class HubComputeSettings {
             GROUP.define("hub.pool_mib", ofMebibytes(1), "half the heap", _ -> getHeapMib() / 2);
     public static final Setting<Long> HUB_MAX_FRAGMENT_MIB =
             GROUP.define("hub.max_fragment_mib", ofMebibytes(0), "512");
+
+    public static final Setting<Long> HUB_AGGREGATE_REPEAT_COUNT =
+            GROUP.define("hub.aggregate_repeat_count", ofCount(1), "2");
 
     private HubComputeSettings() {}
 }

@@ -2,6 +2,7 @@ package dev.carpool.engine.compute;
 
 import dev.carpool.core.IntRanges;
 import dev.carpool.storage.columnar.Aggregation;
+import dev.carpool.storage.columnar.AggregationPlan;
 import dev.carpool.storage.columnar.ColumnBlock;
 import dev.carpool.storage.columnar.KeySample;
 import dev.carpool.transport.codec.ChunkCodec;
@@ -17,10 +18,15 @@ import java.util.stream.Stream;
  * Turns the partial aggregate rows of a request into its chunks. It adds up aggregate rows with equal keys, unless a
  * sample shows that few keys repeat.
  *
+ * @param plan yields aggregate rows like those to merge
  * @param encoder converts a batch of aggregate rows to a chunk
  */
 record AggregateRowMerge(
-        FragmentScan scan, RequestTasks tasks, int partitionAggregateRows, Function<ColumnBatch, byte[]> encoder) {
+        ComputeContext context,
+        AggregationPlan plan,
+        RequestTasks tasks,
+        int partitionAggregateRows,
+        Function<ColumnBatch, byte[]> encoder) {
 
     /** A merge that keeps a greater share of the aggregate rows costs more than it saves their reader. */
     private static final double MAX_KEPT_SHARE = 0.8;
@@ -32,7 +38,7 @@ record AggregateRowMerge(
             return List.of();
         }
         if (countAggregateRows(allAggregateRows) <= partitionAggregateRows
-                || scan.fragment.keys().isEmpty()) {
+                || plan.getRollup().keys().isEmpty()) {
             return tasks.runStageFirst(List.of(allAggregateRows), this::mergeBlocks)
                     .getFirst();
         }
@@ -63,7 +69,7 @@ record AggregateRowMerge(
                     .map(block -> encoder.apply(block.toBatch()))
                     .toList();
         }
-        Aggregation merge = scan.planMerge().start();
+        Aggregation merge = FragmentScan.planMerge(context, plan).start();
         aggregateRows.forEach(block -> merge.add(block, IntRanges.ALL));
         return merge.finish().stream().map(encoder).toList();
     }
@@ -79,7 +85,7 @@ record AggregateRowMerge(
     /** Returns the index of the key with the most values. */
     private int chooseKeyIndex(List<ColumnBlock> aggregateRows) {
         ColumnBlock largest = Collections.max(aggregateRows, Comparator.comparingInt(ColumnBlock::getRowCount));
-        return IntStream.range(0, scan.fragment.keys().size())
+        return IntStream.range(0, plan.getRollup().keys().size())
                 .boxed()
                 .max(Comparator.comparingInt(largest::countSampledValues))
                 .orElseThrow();

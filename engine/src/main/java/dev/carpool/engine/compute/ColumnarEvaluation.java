@@ -1,7 +1,9 @@
 package dev.carpool.engine.compute;
 
-import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.IntRanges;
 import dev.carpool.engine.memory.MemoryPool;
+import dev.carpool.storage.columnar.Aggregation;
+import dev.carpool.storage.columnar.AggregationPlan;
 import dev.carpool.storage.columnar.ColumnBlock;
 import dev.carpool.storage.columnar.UnsupportedAggregationException;
 import dev.carpool.transport.codec.ColumnBatch;
@@ -14,52 +16,55 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Evaluates one request in the columnar engine: tasks scan groups of sites, and then their aggregate rows are merged. */
+/** Runs the scans of one fragment in the columnar engine: tasks run groups of scans, and then their aggregate rows are merged. */
 final class ColumnarEvaluation {
     /** The engine scans about this many rows in the time that DuckDB takes for one, which is the workers' unit of cost. */
     private static final int ROWS_PER_COST_UNIT = 20;
 
+    private final ComputeContext context;
     private final RequestTasks tasks;
     private final TaskSizes sizes;
     private final MemoryPool memory;
     private final long maxAggregationBytes;
-    private final List<SiteScan> sites = new ArrayList<>();
+    private final Function<ColumnBatch, byte[]> encoder;
     private final Set<Integer> skippedSiteIds = ConcurrentHashMap.newKeySet();
     private final AtomicLong partialBytes = new AtomicLong();
-
-    private record SiteScan(FragmentScan scan, SiteBlocks blocks, long cost) {}
 
     /** The partial aggregate rows that remain to be merged, and the final chunks. */
     private static final class TaskResult {
         final List<ColumnBlock> aggregateRows = new ArrayList<>();
         final List<ColumnBlock> signedAggregateRows = new ArrayList<>();
         final List<byte[]> chunks = new ArrayList<>();
+
+        List<ColumnBlock> getAllAggregateRows() {
+            return AggregateRowMerge.concatenateLists(aggregateRows, signedAggregateRows);
+        }
+
+        void clearAggregateRows() {
+            aggregateRows.clear();
+            signedAggregateRows.clear();
+        }
     }
 
-    ColumnarEvaluation(RequestTasks tasks, TaskSizes sizes, MemoryPool memory, long maxAggregationBytes) {
+    /** A plan, and its result if the task that made the plan has also run it. */
+    private record Attempt(ScanPlan plan, @Nullable TaskResult result) {}
+
+    /** {@code encoder} converts a batch of aggregate rows to a chunk. */
+    ColumnarEvaluation(
+            ComputeContext context,
+            RequestTasks tasks,
+            TaskSizes sizes,
+            MemoryPool memory,
+            long maxAggregationBytes,
+            Function<ColumnBatch, byte[]> encoder) {
+        this.context = context;
         this.tasks = tasks;
         this.sizes = sizes;
         this.memory = memory;
         this.maxAggregationBytes = maxAggregationBytes;
-    }
-
-    /**
-     * All calls must have the same fragment. The scans are planned on a worker, because virtual threads run in the order of
-     * their arrival, and the plans of a burst would delay every call that the hub receives meanwhile.
-     */
-    void addSites(ScanSource source, AggregateDefinition fragment, Stream<SiteBlocks> siteBlocks) {
-        tasks.runStageFirst(List.of(siteBlocks), blocks -> planScans(source, fragment, blocks.toList()))
-                .forEach(sites::addAll);
-    }
-
-    private static List<SiteScan> planScans(
-            ScanSource source, AggregateDefinition fragment, List<SiteBlocks> siteBlocks) {
-        FragmentScan scan = new FragmentScan(source, fragment, siteBlocks);
-        long[] costs = scan.announceReads(siteBlocks);
-        return IntStream.range(0, costs.length)
-                .mapToObj(index -> new SiteScan(scan, siteBlocks.get(index), costs[index]))
-                .toList();
+        this.encoder = encoder;
     }
 
     /** Returns the sites that {@link #run} has left to DuckDB. */
@@ -68,62 +73,82 @@ final class ColumnarEvaluation {
     }
 
     /**
-     * Returns chunks of aggregate rows, whose keys may repeat, or throws {@link UnsupportedAggregationException}.
-     *
-     * @param encoder converts a batch of aggregate rows to a chunk
+     * Returns chunks of aggregate rows, whose keys may repeat, or throws {@link UnsupportedAggregationException}. The
+     * scans are planned on a worker, because virtual threads run in the order of their arrival, and the plans of a burst
+     * would delay every call that the node receives meanwhile. That worker also runs a cheap plan.
      */
-    List<byte[]> run(Function<ColumnBatch, byte[]> encoder) {
-        if (sites.isEmpty()) {
-            return List.of();
-        }
-        long cost = sites.stream().mapToLong(SiteScan::cost).sum();
+    List<byte[]> run(ScanPlan.Planner planner) {
         try (MemoryPool.Reservation reservation = memory.reserve(MemoryPool.Purpose.SCAN, 0)) {
-            List<List<SiteScan>> groups = groupSites(cost);
-            AggregateRowMerge merge =
-                    new AggregateRowMerge(sites.getFirst().scan(), tasks, sizes.partitionAggregateRows(), encoder);
-            TaskResult total = new TaskResult();
-            for (TaskResult result :
-                    tasks.runStage(groups, cost / ROWS_PER_COST_UNIT, group -> scanSites(group, reservation, merge))) {
-                total.aggregateRows.addAll(result.aggregateRows);
-                total.signedAggregateRows.addAll(result.signedAggregateRows);
-                total.chunks.addAll(result.chunks);
+            Attempt attempt = tasks.runStageFirst(List.of(planner), _ -> {
+                        ScanPlan plan = planner.createPlan();
+                        return new Attempt(
+                                plan, plan.getCost() <= sizes.maxImmediateRows() ? runWhole(plan, reservation) : null);
+                    })
+                    .getFirst();
+            if (attempt.result() == null) {
+                attempt = tasks.runStage(
+                                List.of(attempt.plan()), attempt.plan().getCost() / ROWS_PER_COST_UNIT, queued -> {
+                                    ScanPlan plan = planner.revisePlan(queued);
+                                    return new Attempt(
+                                            plan, countTasks(plan) == 1 ? runWhole(plan, reservation) : null);
+                                })
+                        .getFirst();
             }
-            total.chunks.addAll(merge.mergeOnWorkers(total.aggregateRows, total.signedAggregateRows));
-            return total.chunks;
+            ScanPlan plan = attempt.plan();
+            TaskResult result = attempt.result() != null ? attempt.result() : runInParallel(plan, reservation);
+            if (!result.getAllAggregateRows().isEmpty()) {
+                result.chunks.addAll(
+                        createMerge(plan).mergeOnWorkers(result.aggregateRows, result.signedAggregateRows));
+            }
+            return result.chunks;
         }
     }
 
-    /** Assigns each site, from the most expensive one, to the cheapest group. */
-    private List<List<SiteScan>> groupSites(long cost) {
-        int groupCount = Math.clamp(
-                Math.max(
-                        Math.ceilDiv(cost, sizes.maxTaskRows()),
-                        cost < 2 * sizes.minTaskRows()
-                                ? 1
-                                : Math.min(cost / sizes.minTaskRows(), tasks.getIdleWorkerCount())),
-                1,
-                sites.size());
-        if (groupCount == 1) {
-            return List.of(sites);
+    private TaskResult runWhole(ScanPlan plan, MemoryPool.Reservation reservation) {
+        return finishResult(plan, runScans(plan.scans(), reservation));
+    }
+
+    private TaskResult runInParallel(ScanPlan plan, MemoryPool.Reservation reservation) {
+        TaskResult total = new TaskResult();
+        for (TaskResult result : tasks.runStage(
+                groupScans(plan), plan.getCost() / ROWS_PER_COST_UNIT, group -> runScans(group, reservation))) {
+            total.aggregateRows.addAll(result.aggregateRows);
+            total.signedAggregateRows.addAll(result.signedAggregateRows);
+            total.chunks.addAll(result.chunks);
         }
-        List<List<SiteScan>> groups = Stream.<List<SiteScan>>generate(ArrayList::new)
-                .limit(groupCount)
-                .toList();
+        return tasks.runStageFirst(List.of(total), result -> finishResult(plan, result))
+                .getFirst();
+    }
+
+    private int countTasks(ScanPlan plan) {
+        long cost = plan.getCost();
+        long idleTaskCount =
+                cost < 2 * sizes.minTaskRows() ? 1 : Math.min(cost / sizes.minTaskRows(), tasks.getIdleWorkerCount());
+        return Math.clamp(
+                Math.max(Math.ceilDiv(cost, sizes.maxTaskRows()), idleTaskCount),
+                1,
+                Math.max(1, plan.scans().size()));
+    }
+
+    /** Assigns each scan, from the most expensive one, to the cheapest group. */
+    private List<List<Scan>> groupScans(ScanPlan plan) {
+        int groupCount = countTasks(plan);
+        List<List<Scan>> groups =
+                Stream.<List<Scan>>generate(ArrayList::new).limit(groupCount).toList();
         long[] costs = new long[groupCount];
-        for (SiteScan site : sites.stream()
-                .sorted(Comparator.comparingLong(SiteScan::cost).reversed())
+        for (Scan scan : plan.scans().stream()
+                .sorted(Comparator.comparingLong(Scan::cost).reversed())
                 .toList()) {
             int cheapest = IntStream.range(0, groupCount)
                     .reduce((first, second) -> costs[second] < costs[first] ? second : first)
                     .orElseThrow();
-            groups.get(cheapest).add(site);
-            costs[cheapest] += site.cost();
+            groups.get(cheapest).add(scan);
+            costs[cheapest] += scan.cost();
         }
         return groups;
     }
 
-    /** The only task of a request also merges its aggregate rows, if they are few. */
-    private TaskResult scanSites(List<SiteScan> group, MemoryPool.Reservation reservation, AggregateRowMerge merge) {
+    private TaskResult runScans(List<Scan> scans, MemoryPool.Reservation reservation) {
         TaskResult result = new TaskResult();
         PartialAggregateRows aggregateRows = new PartialAggregateRows(
                 Math.min(sizes.maxFlushBytes(), maxAggregationBytes / 4),
@@ -133,24 +158,54 @@ final class ColumnarEvaluation {
                     reserveBytes(block.getByteCount(), reservation);
                     (isSigned ? result.signedAggregateRows : result.aggregateRows).add(block);
                 });
-        for (SiteScan site : group) {
-            ProjectedChunks projection = site.scan().projection;
-            if (projection != null) {
-                projection.collectChunks(site.blocks(), tasks, result.chunks);
-            } else if (!site.scan().scanSite(site.blocks(), aggregateRows)) {
+        for (Scan scan : scans) {
+            if (scan instanceof Scan.OfSite site && site.scan().projection != null) {
+                site.scan().projection.collectChunks(site.blocks(), tasks, result.chunks);
+            } else if (!scan.addRows(aggregateRows) && scan instanceof Scan.OfSite site) {
                 skippedSiteIds.add(site.blocks().siteId);
             }
         }
         aggregateRows.finish();
-        List<ColumnBlock> allAggregateRows =
-                AggregateRowMerge.concatenateLists(result.aggregateRows, result.signedAggregateRows);
-        if (group.size() == sites.size()
-                && AggregateRowMerge.countAggregateRows(allAggregateRows) <= sizes.partitionAggregateRows()) {
-            result.chunks.addAll(merge.mergeBlocks(allAggregateRows));
-            result.aggregateRows.clear();
-            result.signedAggregateRows.clear();
+        return result;
+    }
+
+    /** Turns the output of all scans into the fragment's aggregate rows, and merges them if they are few. */
+    private TaskResult finishResult(ScanPlan plan, TaskResult result) {
+        ResultRecorder recorder = plan.result();
+        ColumnBlock recorded = recorder == null ? null : recorder.recordRows(result.getAllAggregateRows());
+        if (recorded != null) {
+            result.clearAggregateRows();
+            result.aggregateRows.add(recorded);
+        }
+        AggregationPlan rollup = recorder == null ? null : recorder.rollup;
+        for (List<ColumnBlock> blocks : List.of(result.aggregateRows, result.signedAggregateRows)) {
+            if (rollup != null) {
+                Aggregation aggregation = rollup.start();
+                blocks.forEach(block -> aggregation.add(block, IntRanges.ALL));
+                blocks.clear();
+                blocks.addAll(aggregation.finishUndatedBlocks());
+            }
+        }
+        List<ColumnBlock> allAggregateRows = result.getAllAggregateRows();
+        if (!allAggregateRows.isEmpty()
+                && (allAggregateRows.size() == 1
+                        || AggregateRowMerge.countAggregateRows(allAggregateRows) <= sizes.partitionAggregateRows())) {
+            result.chunks.addAll(createMerge(plan).mergeBlocks(allAggregateRows));
+            result.clearAggregateRows();
         }
         return result;
+    }
+
+    private AggregateRowMerge createMerge(ScanPlan plan) {
+        ResultRecorder recorder = plan.result();
+        return new AggregateRowMerge(
+                context,
+                (recorder != null && recorder.rollup != null)
+                        ? recorder.rollup
+                        : plan.scans().getFirst().plan(),
+                tasks,
+                sizes.partitionAggregateRows(),
+                encoder);
     }
 
     /**

@@ -2,36 +2,36 @@ package dev.carpool.engine.compute;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Scheduler;
+import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.engine.memory.MemoryPool;
+import dev.carpool.engine.table.SiteSnapshot;
 import dev.carpool.storage.columnar.ColumnAggregator;
 import dev.carpool.storage.columnar.Sized;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.function.ToLongBiFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What the evaluator derives from segments. Segments are immutable and every key names its inputs, so no entry is ever
- * stale, and any entry can be evicted. No key or value refers to a segment, which would keep its file mapped.
+ * stale, and any entry can be evicted. Only short-lived entries refer to a segment, which keeps its file mapped.
  */
 final class ComputeCaches implements ColumnAggregator.CacheFactory {
     private static final Duration IDLE_TIMEOUT = Duration.ofHours(2);
     private static final Duration TEMPORARY_IDLE_TIMEOUT = Duration.ofSeconds(45);
     private static final int ENTRY_BYTES = 256;
-    private static final int MAX_SMALL_SUMMARY_BYTES = 24 << 10;
+    private static final int MAX_SHARD_ROWS_COUNT = 128;
 
     /** The decoded columns of segments. */
     final Cache<Object, Sized> columns;
 
-    /** Small {@link Summary} objects, and other small results that are expensive to compute. */
+    /** Small results that are expensive to compute. */
     final Cache<Object, Sized> summaries;
 
-    /** A cache ignores sizes when it chooses a victim, so one large summary would displace hundreds of small ones. */
-    private final Cache<Object, Sized> largeSummaries;
-
-    /** The results of {@link ProjectedChunks}. */
+    /** Large results of single blocks. */
     final Cache<Object, Sized> chunks;
 
     /** What depends on one version's changes. */
@@ -40,6 +40,13 @@ final class ComputeCaches implements ColumnAggregator.CacheFactory {
     /** Whether results outlive their request. */
     final boolean isRetaining;
 
+    private final Cache<Object, ShardRows> shardRows = Caffeine.newBuilder()
+            .maximumSize(MAX_SHARD_ROWS_COUNT)
+            .expireAfterWrite(TEMPORARY_IDLE_TIMEOUT)
+            .scheduler(Scheduler.systemScheduler())
+            .executor(Runnable::run)
+            .build();
+
     private final MemoryPool memory;
 
     ComputeCaches(MemoryPool memory, boolean isRetaining) {
@@ -47,9 +54,8 @@ final class ComputeCaches implements ColumnAggregator.CacheFactory {
         this.isRetaining = isRetaining;
         temporary = createExpiringCache(memory, 1, isRetaining ? TEMPORARY_IDLE_TIMEOUT : Duration.ZERO);
         columns = isRetaining ? createExpiringCache(memory, 10, IDLE_TIMEOUT) : temporary;
-        summaries = isRetaining ? createExpiringCache(memory, 3, IDLE_TIMEOUT) : temporary;
-        chunks = isRetaining ? createExpiringCache(memory, 1, IDLE_TIMEOUT) : temporary;
-        largeSummaries = isRetaining ? createExpiringCache(memory, 2, IDLE_TIMEOUT) : temporary;
+        summaries = isRetaining ? createExpiringCache(memory, 1, IDLE_TIMEOUT) : temporary;
+        chunks = isRetaining ? createExpiringCache(memory, 2, IDLE_TIMEOUT) : temporary;
     }
 
     /** The computation runs outside the cache's locks, so it may use the caches. Two threads may both run it. */
@@ -70,24 +76,22 @@ final class ComputeCaches implements ColumnAggregator.CacheFactory {
 
     @Override
     public void onDictionaryEvicted() {
-        Thread.startVirtualThread(() -> List.of(columns, summaries, largeSummaries, temporary)
+        Thread.startVirtualThread(() -> List.of(columns, summaries, chunks, temporary)
                 .forEach(cache -> cache.asMap().values().removeIf(Sized::hasEvictedDictionary)));
     }
 
-    @Nullable
-    Summary findSummary(Summary.Key key) {
-        Sized summary = summaries.getIfPresent(key);
-        return (Summary) (summary != null ? summary : largeSummaries.getIfPresent(key));
-    }
-
-    void putSummary(Summary summary) {
-        boolean isSmall = summary.getByteCount() <= MAX_SMALL_SUMMARY_BYTES;
-        (isSmall ? summaries : largeSummaries).put(summary.key(), summary);
-        (isSmall ? largeSummaries : summaries).invalidate(summary.key());
+    /** Returns one instance for equal snapshots of a table, so that their users share its selections. */
+    ShardRows getShardRows(TableSchema table, List<SiteSnapshot> sites) {
+        List<Object> key = new ArrayList<>(List.of(table));
+        for (SiteSnapshot site : sites) {
+            key.add(List.of(ShardRows.SiteVersion.of(site), site.getTable(table.name()), site.merges()));
+        }
+        return shardRows.get(key, _ -> new ShardRows(this, table, sites));
     }
 
     void clear() {
-        List.of(columns, summaries, largeSummaries, chunks, temporary).forEach(Cache::invalidateAll);
+        shardRows.invalidateAll();
+        List.of(columns, summaries, chunks, temporary).forEach(Cache::invalidateAll);
     }
 
     private static Cache<Object, Sized> createExpiringCache(MemoryPool memory, double share, Duration idleTimeout) {

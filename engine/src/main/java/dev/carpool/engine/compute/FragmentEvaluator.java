@@ -36,6 +36,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -57,6 +58,8 @@ public final class FragmentEvaluator implements AutoCloseable {
     private final long maxAggregationBytes;
     private final long maxResultMib;
     private final NativeMemoryGuard memoryGuard;
+
+    final Materialization materialization;
 
     /**
      * One site's rows.
@@ -110,14 +113,24 @@ public final class FragmentEvaluator implements AutoCloseable {
      *
      * @param isRetaining whether results outlive their request
      * @param maxResultMib the greatest size of a request's chunks
+     * @param repeatCount how often past reads are expected to recur
      */
-    public record Options(boolean isRetaining, long maxResultMib, NativeMemoryGuard memoryGuard) {
+    public record Options(boolean isRetaining, long maxResultMib, NativeMemoryGuard memoryGuard, long repeatCount) {
+        public Options(boolean isRetaining, long maxResultMib, NativeMemoryGuard memoryGuard) {
+            this(
+                    isRetaining,
+                    maxResultMib,
+                    memoryGuard,
+                    Settings.EMPTY.get(HubComputeSettings.HUB_AGGREGATE_REPEAT_COUNT));
+        }
+
         /** Returns a hub's options, and sets the memory limit of its database. */
         static Options from(Settings settings, Database database) {
             return new Options(
                     settings.get(PlannerSettings.SHARING) == SharingMode.FULL,
                     settings.get(HubComputeSettings.HUB_MAX_FRAGMENT_MIB),
-                    DatabaseMemory.from(settings).createGuard(database));
+                    DatabaseMemory.from(settings).createGuard(database),
+                    settings.get(HubComputeSettings.HUB_AGGREGATE_REPEAT_COUNT));
         }
     }
 
@@ -128,7 +141,14 @@ public final class FragmentEvaluator implements AutoCloseable {
 
     public FragmentEvaluator(
             Catalog catalog, Database database, WorkerPool workers, MemoryPool memory, Options options) {
-        this(catalog, database, workers, memory, options, TaskSizes.DEFAULT);
+        this(
+                catalog,
+                database,
+                workers,
+                memory,
+                options,
+                TaskSizes.DEFAULT,
+                SelectionLimits.forRepeatCount(options.repeatCount()));
     }
 
     FragmentEvaluator(
@@ -137,7 +157,8 @@ public final class FragmentEvaluator implements AutoCloseable {
             WorkerPool workers,
             MemoryPool memory,
             Options options,
-            TaskSizes sizes) {
+            TaskSizes sizes,
+            SelectionLimits limits) {
         this.sizes = sizes;
         this.catalog = catalog;
         this.database = database;
@@ -148,6 +169,8 @@ public final class FragmentEvaluator implements AutoCloseable {
         maxResultMib = options.maxResultMib();
         memoryGuard = options.memoryGuard();
         aggregator = new ColumnAggregator(database, catalog, caches, maxAggregationBytes);
+        materialization = new Materialization(
+                catalog, database, memory, new AggregateBuilder(workers, sizes, limits, maxAggregationBytes));
     }
 
     /**
@@ -254,37 +277,59 @@ public final class FragmentEvaluator implements AutoCloseable {
                 .forEach(batch -> output.accept(batch.supplier().get()));
     }
 
+    /**
+     * Moves the materialized aggregates to a version, so that its reads need not. A site that has not reached the version
+     * stays at its own. It blocks, so call it on a virtual thread.
+     */
+    public void advance(ReplicaSource replicas, long version) {
+        materialization.advance(new ComputeContext(catalog, aggregator, caches, null), replicas, version);
+    }
+
+    /** Returns the heap that the materialized aggregates occupy, without the results of fragments. */
+    public long getAggregateBytes() {
+        return materialization.aggregates.getByteCount();
+    }
+
     public ColumnAggregator getAggregator() {
         return aggregator;
     }
 
     @Override
     public void close() {
+        materialization.close();
         caches.clear();
     }
 
     private List<byte[]> evaluateInJava(Request request, RequestTasks tasks) {
         ComputeContext context = new ComputeContext(catalog, aggregator, caches, request.references());
         AggregateDefinition fragment = request.fragment();
-        ColumnarEvaluation evaluation = new ColumnarEvaluation(tasks, sizes, memory, maxAggregationBytes);
+        List<byte[]> chunks = new ArrayList<>();
         if (!request.aggregateRows().isEmpty()) {
             ScanSource source = new ScanSource.SharedAggregateRows(context, request.sharedAggregate());
-            evaluation.addSites(
-                    source,
-                    fragment,
-                    request.aggregateRows().stream()
-                            .map(input -> source.listBlocks(input.siteId(), input.aggregateRows())));
+            chunks.addAll(createEvaluation(context, tasks, tasks::encodeChunk)
+                    .run(() -> ScanPlan.ofSites(
+                            source,
+                            fragment,
+                            request.aggregateRows().stream()
+                                    .map(input -> source.listBlocks(input.siteId(), input.aggregateRows()))
+                                    .toList())));
         }
-        List<byte[]> chunks = new ArrayList<>();
         if (!request.rows().isEmpty()) {
-            switch (fragment.source()) {
-                case Source.Table table ->
-                    addRows(evaluation, new ScanSource.StoredRows(context, table), fragment, request);
-                case Source.Derived derived -> chunks.addAll(evaluateDerived(request, derived, context, tasks));
-            }
+            chunks.addAll(
+                    switch (fragment.source()) {
+                        case Source.Table table ->
+                            evaluateTable(request, new ScanSource.StoredRows(context, table), tasks);
+                        case Source.Derived derived -> evaluateDerived(request, derived, context, tasks);
+                    });
         }
-        chunks.addAll(evaluation.run(tasks::encodeChunk));
         return chunks;
+    }
+
+    private List<byte[]> evaluateTable(Request request, ScanSource.StoredRows table, RequestTasks tasks) {
+        try (TablePlanner planner = caches.isRetaining ? materialization.findPlanner(table, request) : null) {
+            return createEvaluation(table.context(), tasks, tasks::encodeChunk)
+                    .run(planner != null ? planner : () -> planRows(table, request.fragment(), request));
+        }
     }
 
     private List<byte[]> evaluateDerived(
@@ -296,10 +341,9 @@ public final class FragmentEvaluator implements AutoCloseable {
         GroupedRows source = new GroupedRows(context, grouping.definition());
         GroupedRows.RewrittenFragment rewritten =
                 source.rewriteFragment(request.fragment(), derived.columns(), grouping);
-        ColumnarEvaluation evaluation = new ColumnarEvaluation(tasks, sizes, memory, maxAggregationBytes);
-        addRows(evaluation, source, rewritten.definition(), request);
-        List<byte[]> chunks = new ArrayList<>(
-                evaluation.run(aggregateRows -> tasks.encodeChunk(rewritten.restoreColumnOrder(aggregateRows))));
+        ColumnarEvaluation evaluation = createEvaluation(
+                context, tasks, aggregateRows -> tasks.encodeChunk(rewritten.restoreColumnOrder(aggregateRows)));
+        List<byte[]> chunks = new ArrayList<>(evaluation.run(() -> planRows(source, rewritten.definition(), request)));
         List<RowInput> skipped = request.rows().stream()
                 .filter(input -> evaluation.getSkippedSiteIds().contains(input.siteId()))
                 .toList();
@@ -307,13 +351,19 @@ public final class FragmentEvaluator implements AutoCloseable {
         return chunks;
     }
 
-    private static void addRows(
-            ColumnarEvaluation evaluation, ScanSource source, AggregateDefinition fragment, Request request) {
+    private ColumnarEvaluation createEvaluation(
+            ComputeContext context, RequestTasks tasks, Function<ColumnBatch, byte[]> encoder) {
+        return new ColumnarEvaluation(context, tasks, sizes, memory, maxAggregationBytes, encoder);
+    }
+
+    private static ScanPlan planRows(ScanSource source, AggregateDefinition fragment, Request request) {
         String table = ((Source.Table) fragment.source()).name();
-        evaluation.addSites(
+        return ScanPlan.ofSites(
                 source,
                 fragment,
-                request.rows().stream().map(input -> source.listBlocks(input.siteId(), input.getRows(table))));
+                request.rows().stream()
+                        .map(input -> source.listBlocks(input.siteId(), input.getRows(table)))
+                        .toList());
     }
 
     private List<byte[]> evaluateInSql(

@@ -1,5 +1,6 @@
 package dev.carpool.engine.compute;
 
+import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Measure;
@@ -9,6 +10,8 @@ import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.storage.columnar.AggregationPlan;
+import dev.carpool.storage.columnar.Block;
+import dev.carpool.storage.columnar.ColumnBlock;
 import dev.carpool.storage.columnar.LookupTables;
 import dev.carpool.transport.codec.ColumnBatch;
 import java.util.ArrayList;
@@ -19,32 +22,35 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of a derived source that aggregates one table, such as the total of each receipt. Where no group spans two
- * dates or blocks, the summary of a block is a block of those rows.
+ * dates or blocks, the groups of a block are a block of those rows.
  */
 final class GroupedRows implements ScanSource {
     private final StoredRows table;
     private final AggregateDefinition grouping;
-    private final ViewDefinitions definitions;
-    private final ViewReader groups;
+    /** Groups a block by the date too, and leaves out what is constant for a site and a date. */
+    private final AggregateDefinition groups;
 
-    private record GroupsId(Object blockId, long viewId, ReferenceVersions references) {}
+    private final AggregationPlan groupsPlan;
+    private final ReferenceVersions references;
+
+    private record GroupsId(
+            Object blockId, IntRanges dates, AggregateDefinition groups, ReferenceVersions references) {}
 
     GroupedRows(ComputeContext context, AggregateDefinition grouping) {
         this.grouping = grouping;
         table = new StoredRows(context, (Source.Table) grouping.source());
-        definitions = new ViewDefinitions(table.date());
-        groups = new ViewReader(
-                table,
-                table.getView(new AggregateDefinition(
-                        grouping.source(),
-                        definitions.selectVariable(grouping.predicate()),
-                        Stream.concat(
-                                        definitions.selectVariable(grouping.keys()).stream(),
-                                        Stream.ofNullable(table.date()))
-                                .toList(),
-                        grouping.measures().stream()
-                                .filter(measure -> !isConstant(measure))
-                                .toList())));
+        groups = new AggregateDefinition(
+                grouping.source(),
+                Shape.selectVariable(grouping.predicate(), table.date()),
+                Stream.concat(
+                                Shape.selectVariable(grouping.keys(), table.date()).stream(),
+                                Stream.ofNullable(table.date()))
+                        .toList(),
+                grouping.measures().stream()
+                        .filter(measure -> !isConstant(measure))
+                        .toList());
+        groupsPlan = table.plan(groups, context.references());
+        references = ReferenceVersions.of(groups.streamExpressions(), context.references());
     }
 
     /**
@@ -74,7 +80,7 @@ final class GroupedRows implements ScanSource {
         List<Expression> predicate = new ArrayList<>(fromSource.apply(fragment.predicate()));
         query.conjuncts().stream().map(fromAggregateRows).forEach(predicate::add);
         grouping.predicate().stream()
-                .filter(definitions::isConstant)
+                .filter(conjunct -> Shape.isConstant(conjunct, table.date()))
                 .map(this::rewriteKey)
                 .forEach(predicate::add);
         List<Expression> keys = fromSource.apply(fragment.keys());
@@ -102,35 +108,36 @@ final class GroupedRows implements ScanSource {
     }
 
     @Override
-    public Object getId() {
-        return groups.view.id;
-    }
-
-    @Override
     public AggregationPlan plan(AggregateDefinition definition, @Nullable LookupTables tables) {
         verifyLookups(definition);
-        return context().aggregator().plan(Rollup.fromRows(definition, null), groups.getLayout(), tables);
+        return context().aggregator().plan(Rollup.fromRows(definition, null), groupsPlan.getOutputLayout(), tables);
     }
 
     @Override
     public @Nullable List<Split> findPatchedSplits(SiteBlocks site) {
         List<Split> splits = table.findPatchedSplits(site);
-        // A block of groups is only certain to have the summaryDates, so those are its span.
         return Split.isAnyColumnLocal(splits, grouping.keys(), table.date(), true)
-                ? splits.stream()
-                        .map(split -> new Split(
-                                new GroupsId(split.blockId(), groups.view.id, groups.getReferences()),
-                                () -> groups.getAggregateRows(split),
-                                split.dates(),
-                                split.summaryDates(),
-                                split.summaryDates()))
-                        .toList()
+                ? splits.stream().map(this::groupSplit).toList()
                 : null;
     }
 
     @Override
     public @Nullable AggregationPlan findChangesPlan(AggregateDefinition definition) {
         return null;
+    }
+
+    private Split groupSplit(Split split) {
+        GroupsId id = new GroupsId(split.blockId(), split.dates(), groups, references);
+        return new Split(
+                id,
+                () -> ComputeCaches.getOrCompute(context().caches().chunks, id, ColumnBlock.class, () -> {
+                    Block block = split.block().get();
+                    ComputeMetrics.SCANNED_ROWS.increment(block.getDateRuns().countRows(split.dates()));
+                    return groupsPlan.aggregateBlock(block, split.dates()).finishBlock(1);
+                }),
+                split.dates(),
+                split.dates(),
+                split.dates());
     }
 
     private Expression rewriteAggregateRowColumn(int index) {
@@ -141,22 +148,19 @@ final class GroupedRows implements ScanSource {
                     : rewriteKey(grouping.keys().get(index));
         }
         Measure measure = grouping.measures().get(index - keyCount - 1);
-        AggregateDefinition view = groups.view.definition;
         return isConstant(measure)
                 ? rewriteKey(measure.arguments().getFirst())
-                : AggregateRows.getMeasureColumn(view, view.measures().indexOf(measure));
+                : AggregateRows.getMeasureColumn(groups, groups.measures().indexOf(measure));
     }
 
     private Expression rewriteKey(Expression key) {
-        int index = groups.view.definition.keys().indexOf(key);
-        return index >= 0
-                ? AggregateRows.getKeyColumn(groups.view.definition, index)
-                : key.mapChildren(this::rewriteKey);
+        int index = groups.keys().indexOf(key);
+        return index >= 0 ? AggregateRows.getKeyColumn(groups, index) : key.mapChildren(this::rewriteKey);
     }
 
     private boolean isConstant(Measure measure) {
         return (measure.kind() == Measure.Kind.MIN || measure.kind() == Measure.Kind.MAX)
                 && measure.filter().isEmpty()
-                && definitions.isConstant(measure.arguments().getFirst());
+                && Shape.isConstant(measure.arguments().getFirst(), table.date());
     }
 }

@@ -34,14 +34,15 @@ final class PartialAggregateRows {
         this.output = output;
     }
 
-    /** The blocks are never flushed apart, so one of them may subtract rows of another. */
-    void addBlocks(AggregationPlan plan, List<? extends Block> blocks, IntRanges dates) {
-        aggregateBlocks(new Input(plan, false), blocks, dates);
-    }
-
-    void addChanges(AggregationPlan plan, List<? extends Block> changes, IntRanges dates) {
-        if (!changes.isEmpty()) {
-            aggregateBlocks(new Input(plan, true), changes, dates);
+    /** {@code isSigned} tells whether the rows of this or another block of the plan may subtract from others. */
+    void addBlock(AggregationPlan plan, Block block, IntRanges dates, boolean isSigned) {
+        cancellationCheck.run();
+        Input input = new Input(plan, isSigned);
+        Aggregation aggregation = aggregations.computeIfAbsent(input, _ -> plan.start());
+        aggregation.add(block, dates);
+        // A distinct count must see all of a site's values at once.
+        if (aggregation.getByteCount() > flushBytes && !plan.countsDistinctValues()) {
+            flush(input);
         }
     }
 
@@ -53,17 +54,6 @@ final class PartialAggregateRows {
 
     void finish() {
         List.copyOf(aggregations.keySet()).forEach(this::flush);
-    }
-
-    private void aggregateBlocks(Input input, List<? extends Block> blocks, IntRanges dates) {
-        cancellationCheck.run();
-        Aggregation aggregation =
-                aggregations.computeIfAbsent(input, _ -> input.plan().start());
-        blocks.forEach(block -> aggregation.add(block, dates));
-        // A distinct count must see all of a site's values at once.
-        if (aggregation.getByteCount() > flushBytes && !input.plan().countsDistinctValues()) {
-            flush(input);
-        }
     }
 
     private void flush(Input input) {

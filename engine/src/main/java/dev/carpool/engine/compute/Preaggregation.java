@@ -78,8 +78,9 @@ final class Preaggregation {
     List<ColumnBatch> findAggregateRows(FragmentEvaluator.RowInput input, Runnable cancellationCheck) {
         try {
             SiteBlocks site = table.listBlocks(input.siteId(), input.getRows(table.table()));
-            FragmentScan scan = new FragmentScan(table, sharedAggregate, List.of(site));
-            Aggregation merge = scan.planMerge().start();
+            FragmentScan scan = new FragmentScan(table, sharedAggregate);
+            Aggregation merge =
+                    FragmentScan.planMerge(table.context(), scan.directPlan).start();
             PartialAggregateRows aggregateRows =
                     new PartialAggregateRows(MAX_BYTES, MAX_BYTES, cancellationCheck, (block, _) -> {
                         merge.add(block, IntRanges.ALL);

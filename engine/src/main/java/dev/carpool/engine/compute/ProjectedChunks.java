@@ -1,6 +1,7 @@
 package dev.carpool.engine.compute;
 
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.storage.columnar.AggregationPlan;
 import dev.carpool.storage.columnar.Block;
 import dev.carpool.storage.columnar.Sized;
@@ -14,10 +15,9 @@ final class ProjectedChunks {
 
     private final ScanSource source;
     private final AggregationPlan plan;
-    private final long viewId;
     private final ReferenceVersions references;
 
-    private record Key(long viewId, int siteId, Object blockId, IntRanges dates) {}
+    private record Key(AggregateDefinition fragment, int siteId, Object blockId, IntRanges dates) {}
 
     /** A read at other references replaces the entry. */
     private record Entry(List<byte[]> chunks, ReferenceVersions references) implements Sized {
@@ -30,7 +30,6 @@ final class ProjectedChunks {
     ProjectedChunks(ScanSource source, AggregationPlan plan) {
         this.source = source;
         this.plan = plan;
-        viewId = source.getView(plan.getRollup().target()).id;
         references = ReferenceVersions.of(
                 plan.getRollup().streamExpressions(), source.context().references());
     }
@@ -39,7 +38,7 @@ final class ProjectedChunks {
         ComputeCaches caches = source.context().caches();
         for (Split split : Objects.requireNonNull(source.findPatchedSplits(site))) {
             tasks.throwIfStopped();
-            Key key = new Key(viewId, site.siteId, split.blockId(), split.dates());
+            Key key = new Key(plan.getRollup().target(), site.siteId, split.blockId(), split.dates());
             Entry entry = (Entry) caches.chunks.getIfPresent(key);
             if (entry == null || !entry.references().equals(references)) {
                 entry = new Entry(encodeSplit(split), references);

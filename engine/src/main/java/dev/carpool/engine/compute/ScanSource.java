@@ -13,12 +13,7 @@ import dev.carpool.storage.columnar.BlockLayout;
 import dev.carpool.storage.columnar.LookupTables;
 import dev.carpool.storage.columnar.UnsupportedAggregationException;
 import dev.carpool.storage.segment.Segment;
-import java.util.Collections;
-import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Set;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,9 +24,6 @@ sealed interface ScanSource permits ScanSource.StoredRows, ScanSource.SharedAggr
     /** Returns the date column under the name that definitions use, or null if the blocks have no dates. */
     @Nullable
     Column date();
-
-    /** Returns a value that is equal for sources whose blocks have the same meaning. */
-    Object getId();
 
     /** Throws {@link UnsupportedAggregationException} if only DuckDB can compute the definition. */
     AggregationPlan plan(AggregateDefinition definition, @Nullable LookupTables tables);
@@ -60,30 +52,8 @@ sealed interface ScanSource permits ScanSource.StoredRows, ScanSource.SharedAggr
         return false;
     }
 
-    /** Returns a test of whether all blocks of some sites determine a definition. */
-    default Predicate<AggregateDefinition> createCoverageTest(List<SiteBlocks> sites) {
-        Set<List<Column>> columnLists = sites.stream()
-                .flatMap(SiteBlocks::streamSegments)
-                .map(Segment::getColumns)
-                .collect(Collectors.toCollection(() -> Collections.newSetFromMap(new IdentityHashMap<>())));
-        return definition -> definition
-                .streamExpressions()
-                .flatMap(Expressions::streamColumns)
-                .allMatch(column -> column.equals(AggregateRows.SITE)
-                        || columnLists.stream().allMatch(columns -> columns.contains(column)));
-    }
-
     default SiteBlocks listBlocks(int siteId, SiteRows rows) {
         return new SiteBlocks(context().caches(), siteId, rows, date() != null);
-    }
-
-    /** Returns the one view with a definition. */
-    default View getView(AggregateDefinition definition) {
-        return ComputeCaches.getOrCompute(
-                context().caches().summaries,
-                List.of(getId(), definition),
-                View.class,
-                () -> new View(definition, date()));
     }
 
     /** The rows of a table. */
@@ -93,14 +63,13 @@ sealed interface ScanSource permits ScanSource.StoredRows, ScanSource.SharedAggr
             this(context, table.name(), table.findDateColumn(context.catalog()).orElse(null));
         }
 
-        @Override
-        public Object getId() {
-            return table;
+        TableSchema getSchema() {
+            return context.catalog().getTable(table);
         }
 
         @Override
         public boolean hasUniqueKeys(AggregateDefinition definition) {
-            TableSchema schema = context.catalog().getTable(table);
+            TableSchema schema = getSchema();
             // Where a key such as the date and the product recurs at every site, merging the sites' aggregate rows does
             // gain.
             return !schema.primaryKey().isEmpty()
@@ -120,7 +89,7 @@ sealed interface ScanSource permits ScanSource.StoredRows, ScanSource.SharedAggr
             return plan(Rollup.fromRows(definition, null), tables);
         }
 
-        private AggregationPlan plan(Rollup rollup, @Nullable LookupTables tables) {
+        AggregationPlan plan(Rollup rollup, @Nullable LookupTables tables) {
             List<Column> columns = Stream.concat(
                             rollup.streamExpressions().flatMap(Expressions::streamColumns),
                             Stream.ofNullable(rollup.weight()))
@@ -131,7 +100,10 @@ sealed interface ScanSource permits ScanSource.StoredRows, ScanSource.SharedAggr
                     .plan(
                             rollup,
                             context.aggregator()
-                                    .createLayout(columns, date == null ? null : date.name(), column -> column),
+                                    .createLayout(
+                                            columns,
+                                            date == null ? null : date.name(),
+                                            column -> column.equals(GatheredBlock.SITE) ? AggregateRows.SITE : column),
                             tables);
         }
 
@@ -163,22 +135,11 @@ sealed interface ScanSource permits ScanSource.StoredRows, ScanSource.SharedAggr
         }
 
         @Override
-        public Object getId() {
-            return sharedAggregate;
-        }
-
-        @Override
-        public Predicate<AggregateDefinition> createCoverageTest(List<SiteBlocks> sites) {
-            return definition -> Rollup.fromAggregateRows(sharedAggregate, definition, context.catalog())
-                    .isPresent();
-        }
-
-        @Override
         public AggregationPlan plan(AggregateDefinition definition, @Nullable LookupTables tables) {
             return plan(
                     Rollup.fromAggregateRows(sharedAggregate, definition, context.catalog())
-                            .orElseThrow(
-                                    () -> new UnsupportedAggregationException("The cover does not determine a view")),
+                            .orElseThrow(() ->
+                                    new UnsupportedAggregationException("The cover does not determine a definition")),
                     tables);
         }
 

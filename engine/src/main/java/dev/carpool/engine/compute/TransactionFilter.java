@@ -6,6 +6,7 @@ import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.storage.ChunkScan.LazyBatch;
+import dev.carpool.storage.columnar.AggregationPlan;
 import dev.carpool.storage.columnar.Block;
 import dev.carpool.storage.columnar.BlockLayout;
 import dev.carpool.storage.columnar.PackedColumn;
@@ -90,11 +91,14 @@ final class TransactionFilter {
     }
 
     private SemiJoin findTransactions(AggregateDefinition keyQuery, List<Split> splits) {
-        ViewReader reader = new ViewReader(table, table.getView(keyQuery));
+        AggregationPlan plan = table.plan(keyQuery, table.context().references());
         SemiJoin transactions = new SemiJoin();
         for (int index = 0; index < splits.size() && transactions.getValueCount() <= MAX_TRANSACTION_COUNT; index++) {
             transactions.addValues(
-                    reader.getAggregateRows(splits.get(index)),
+                    plan.aggregateBlock(
+                                    splits.get(index).block().get(),
+                                    splits.get(index).dates())
+                            .finishBlock(1),
                     AggregateRows.getKeyColumn(keyQuery, 0).name());
         }
         return transactions;

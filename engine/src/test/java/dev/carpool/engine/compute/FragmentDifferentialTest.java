@@ -1,9 +1,5 @@
 package dev.carpool.engine.compute;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
-import dev.carpool.core.IntRanges;
-import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.config.Settings;
 import dev.carpool.engine.compute.FragmentEvaluator.Request;
 import dev.carpool.engine.compute.TestingReads.Read;
@@ -27,7 +23,6 @@ import org.junit.jupiter.api.Test;
 class FragmentDifferentialTest {
     private static final int QUERY_COUNT = Integer.getInteger("carpool.queryCount", 48);
     private static final int ROUND_COUNT = Integer.getInteger("carpool.roundCount", 4);
-    private static final int SIMILAR_QUERY_COUNT = 12;
 
     private final Random random = new Random(Long.getLong("carpool.seed", 1));
     private final TestingReads reads = new TestingReads(random);
@@ -48,25 +43,13 @@ class FragmentDifferentialTest {
                         Stream.generate(queries::createQuery).limit(QUERY_COUNT)),
                 ROUND_COUNT,
                 this::assertSequentialReadsMatchSql);
-        assertThat(reads.countScannedRows("correction")).isPositive();
-    }
-
-    @Test
-    void fragmentsOfSharedViewsMatchSql() {
-        runRounds(
-                Stream.generate(queries::streamSimilarQueries)
-                        .limit(QUERY_COUNT / 8)
-                        .flatMap(similar -> similar.limit(SIMILAR_QUERY_COUNT)),
-                ROUND_COUNT - 1,
-                this::assertSequentialReadsMatchSql);
-        assertThat(reads.countScannedRows("correction")).isPositive();
     }
 
     /** Each site is a task, each block is flushed, and each merge is partitioned. */
     @Test
     void concurrentDividedRequestsMatchSqlWhileCachesAreEvicted() {
         MemoryPool memory = new MemoryPool(256 << 20);
-        reads.replaceEvaluator(memory, Settings.EMPTY, new TaskSizes(1, 1, 50, 1, 1));
+        reads.replaceEvaluator(memory, Settings.EMPTY, new TaskSizes(1, 1, 1, 50, 1, 1));
         Random evictions = new Random(random.nextLong());
         BooleanSupplier evictingCancellationCheck = () -> {
             if (evictions.nextInt(40) == 0) {
@@ -100,41 +83,18 @@ class FragmentDifferentialTest {
     /** Each round has a new version. Some of its reads have other sites and dates than before, or an earlier version. */
     private void runRounds(Stream<String> statements, int roundCount, Consumer<List<VersionedRead>> checker) {
         List<Read> repeatedReads = statements
-                .flatMap(sql -> reads.compileFragments(sql).map(fragment -> createRead(sql, fragment)))
+                .flatMap(sql -> reads.compileFragments(sql).map(fragment -> reads.chooseRead(random, sql, fragment)))
                 .toList();
         List<Snapshot> snapshots = new ArrayList<>();
         for (int round = 0; round < roundCount; round++) {
             snapshots.add(reads.sites.advance());
             checker.accept(repeatedReads.stream()
                     .map(read -> new VersionedRead(
-                            random.nextInt(4) == 0 ? createRead(read.sql(), read.fragment()) : read,
+                            random.nextInt(4) == 0 ? reads.chooseRead(random, read.sql(), read.fragment()) : read,
                             random.nextInt(5) == 0
                                     ? snapshots.get(random.nextInt(snapshots.size()))
                                     : snapshots.getLast()))
                     .toList());
         }
-    }
-
-    private Read createRead(String sql, AggregateDefinition fragment) {
-        IntRanges siteIds = random.nextBoolean()
-                ? IntRanges.range(1, TestingSites.SITE_COUNT + 1)
-                : IntRanges.from(random.ints(3, 1, TestingSites.SITE_COUNT + 1));
-        boolean isDated =
-                fragment.source().findDatedTable().filter("sales"::equals).isPresent();
-        return new Read(sql, fragment, siteIds, isDated ? chooseDates() : IntRanges.ALL);
-    }
-
-    private IntRanges chooseDates() {
-        int start = TestingSites.FIRST_DATE + random.nextInt(TestingSites.DATE_COUNT);
-        return switch (random.nextInt(6)) {
-            case 0, 1 -> IntRanges.ALL;
-            case 2 -> IntRanges.range(start, Integer.MAX_VALUE);
-            case 3 ->
-                IntRanges.from(random.ints(
-                        random.nextInt(1, 30),
-                        TestingSites.FIRST_DATE,
-                        TestingSites.FIRST_DATE + TestingSites.DATE_COUNT));
-            default -> IntRanges.range(start - random.nextInt(50), start + 1);
-        };
     }
 }

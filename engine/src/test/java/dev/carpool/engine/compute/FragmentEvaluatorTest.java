@@ -94,7 +94,7 @@ class FragmentEvaluatorTest {
 
     /** At site 1, no receipt spans two dates. */
     @Test
-    void commonFragmentsNeedNoSqlAndRepeatWithoutAScan() {
+    void commonFragmentsNeedNoSql() {
         List<Read> commonReads = Stream.of(
                         "SELECT lines, count(*) FROM (SELECT count(*) AS lines FROM sales GROUP BY site_id, receipt) b GROUP BY 1",
                         "SELECT region, avg(total) FROM (SELECT region, sum(discount) AS total" + JOINS
@@ -110,53 +110,8 @@ class FragmentEvaluatorTest {
         for (int round = 0; round < 4; round++) {
             Snapshot snapshot = sites.advance();
             commonReads.forEach(read -> reads.assertMatchesSql(read, snapshot));
-            double rowCount = reads.countScannedRows("segment");
-            commonReads.forEach(read -> reads.evaluator.evaluate(reads.createRequest(read, snapshot), () -> false));
-            assertThat(reads.countScannedRows("segment")).isPositive().isEqualTo(rowCount);
         }
         assertThat(reads.countSqlScans()).isZero();
-    }
-
-    /** Subtracting a product's rows cannot restore a minimum, or the count of values that other rows may have too. */
-    @Test
-    void measuresThatDoNotCancelMatchSqlAfterAProductMoves() {
-        List<Read> repeatedReads = Stream.of(
-                        "SELECT day, category, min(amount) FROM sales JOIN products USING (product) GROUP BY 1, 2",
-                        "SELECT day, category, min(site_id) FROM sales JOIN products USING (product) GROUP BY 1, 2",
-                        "SELECT site_id, category, count(DISTINCT aisle) FROM stock JOIN products USING (product) GROUP BY 1, 2")
-                .map(sql -> new Read(sql, reads.compileFragment(sql), IntRanges.of(1), IntRanges.ALL))
-                .toList();
-        for (int product = 26; product < 35; product++) {
-            sites.moveProduct(product, "k1");
-            Snapshot snapshot = sites.advance();
-            repeatedReads.forEach(read -> reads.assertMatchesSql(read, snapshot));
-        }
-        assertThat(reads.countScannedRows("correction")).isPositive();
-    }
-
-    @Test
-    void sharedViewServesANewFilterValueWithoutAScan() {
-        Snapshot snapshot = sites.advance();
-        double rowCount = 0;
-        for (int channel = 20; channel >= 0; channel--) {
-            rowCount = reads.countScannedRows("segment");
-            String sql = "SELECT sum(amount) FROM sales WHERE channel = 'ch%d'".formatted(channel);
-            reads.assertMatchesSql(new Read(sql, reads.compileFragment(sql), IntRanges.of(1), IntRanges.ALL), snapshot);
-        }
-        assertThat(reads.countScannedRows("segment")).isPositive().isEqualTo(rowCount);
-    }
-
-    @Test
-    void sharedViewWithALookupDoesNotServeARequestWithoutReferences() {
-        Snapshot snapshot = sites.advance();
-        for (int index = 0; index < 24; index++) {
-            String sql = "SELECT sum(amount) FROM sales %s WHERE channel = 'ch%d' GROUP BY %s"
-                    .formatted(
-                            index < 23 ? "JOIN products USING (product)" : "",
-                            23 - index,
-                            index < 23 ? "supplier > 2" : "()");
-            reads.assertMatchesSql(new Read(sql, reads.compileFragment(sql), IntRanges.of(1), IntRanges.ALL), snapshot);
-        }
     }
 
     /** The receipts' ranges on the two dates share only their bound. */

@@ -13,7 +13,6 @@ import dev.carpool.core.query.FragmentFilter;
 import dev.carpool.core.query.QueryContext;
 import dev.carpool.engine.compute.FragmentEvaluator.Request;
 import dev.carpool.engine.compute.FragmentEvaluator.RowInput;
-import dev.carpool.engine.compute.TestingHubData.SiteTable;
 import dev.carpool.engine.memory.MemoryPool;
 import dev.carpool.sql.SqlCompiler;
 import dev.carpool.storage.ChunkScan;
@@ -27,20 +26,25 @@ import io.micrometer.core.instrument.search.Search;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
@@ -50,6 +54,10 @@ import java.util.stream.Collectors;
 public final class TestingEvaluatorBenchmark {
 
     private static final int VERSION_INTERVAL_S = 10;
+
+    /** After this much of the trace, the replay waits for the aggregates that would have been built meanwhile. */
+    private static final int SELECTION_INTERVAL_S = 80;
+
     private static final OperatingSystemMXBean SYSTEM =
             (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
 
@@ -58,12 +66,15 @@ public final class TestingEvaluatorBenchmark {
     private final TestingHubData data;
     private final WorkerPool workers = new WorkerPool(Runtime.getRuntime().availableProcessors());
     private final Random random = new Random(1);
-    private final Map<Long, Map<SiteTable, SiteRows>> rowsBySecond = new HashMap<>();
+
     private final Map<List<Object>, IntRanges> selections = new HashMap<>();
     private final Map<String, Double> previousCounts = new HashMap<>();
-    private FragmentEvaluator evaluator;
+    private final FragmentEvaluator evaluator;
+    private long version;
+    private long maintenanceNanos;
+    private long commitNanos;
 
-    private record Read(String template, String sql, Request request) {}
+    private record Read(String template, String sql, Fragment fragment, long second) {}
 
     private record Answer(Read read, double waitSeconds, long aggregateRowCount) {}
 
@@ -110,34 +121,33 @@ public final class TestingEvaluatorBenchmark {
                 for (Fragment fragment : compiler.compile(sql, new QueryContext(0, "UTC", List.of()))
                         .fragments()) {
                     reads.add(new Read(
-                            query.get("template").asText(),
-                            sql,
-                            createRequest(fragment, second - second % VERSION_INTERVAL_S)));
+                            query.get("template").asText(), sql, fragment, second - second % VERSION_INTERVAL_S));
                 }
             }
         }
-        phases.forEach((name, reads) ->
-                runPhase(name, reads, name.startsWith("between") ? getOption("client_count", 2) : reads.size()));
+        Pattern skipped = Pattern.compile(settings.values().getOrDefault("skip", "^$"));
+        phases.values()
+                .forEach(reads -> reads.removeIf(read -> skipped.matcher(
+                                read.template() + read.fragment().definition().keys())
+                        .find()));
+        phases.forEach((name, reads) -> runPhase(
+                name,
+                reads,
+                name.startsWith("between")
+                        ? getOption("client_count", 2)
+                        : getOption("burst_client_count", reads.size())));
         List<Read> allReads = phases.values().stream().flatMap(List::stream).toList();
         long checkCount = getOption("check_count", 0);
-        long wrongCount = random
-                .ints(checkCount, allReads.size() * 3 / 4, allReads.size())
-                .mapToObj(allReads::get)
-                .toList()
-                .parallelStream()
-                .filter(read -> !matchesSql(read.request()))
-                .count();
+        long wrongCount =
+                random
+                        .ints(checkCount, allReads.size() * 3 / 4, allReads.size())
+                        .mapToObj(allReads::get)
+                        .toList()
+                        .stream()
+                        .map(this::createRequest)
+                        .filter(request -> !matchesSql(request))
+                        .count();
         System.out.printf("checked=%d wrong=%d%n", checkCount, wrongCount);
-        if (getOption("takeover", 1) == 0) {
-            return;
-        }
-        evaluator.close();
-        evaluator = createEvaluator();
-        String lastBurst = phases.keySet().stream()
-                .filter(name -> !name.startsWith("between"))
-                .toList()
-                .getLast();
-        runPhase("empty caches", phases.get(lastBurst), Integer.MAX_VALUE);
     }
 
     private FragmentEvaluator createEvaluator() {
@@ -173,27 +183,24 @@ public final class TestingEvaluatorBenchmark {
 
         long startCpuNanos = SYSTEM.getProcessCpuTime();
         long startNanos = System.nanoTime();
-        Semaphore clients = new Semaphore(clientCount);
-        List<CompletableFuture<Answer>> pending = new ArrayList<>();
-        for (Read read : reads) {
-            clients.acquireUninterruptibly();
-            long submitNanos = System.nanoTime();
-            pending.add(CompletableFuture.supplyAsync(
-                            () -> evaluator.evaluate(read.request(), () -> false), Thread::startVirtualThread)
-                    .thenApply(chunks ->
-                            new Answer(read, (System.nanoTime() - submitNanos) / 1e9, ChunkCodec.getRowCount(chunks)))
-                    .whenComplete((_, _) -> clients.release()));
-        }
-        List<Answer> answers = pending.stream()
-                .map(CompletableFuture::join)
-                .sorted(Comparator.comparingDouble(Answer::waitSeconds))
-                .toList();
+        maintenanceNanos = 0;
+        commitNanos = 0;
+        List<Answer> answers = new ArrayList<>();
+        reads.stream()
+                .collect(Collectors.groupingBy(Read::second, TreeMap::new, Collectors.toList()))
+                .forEach((second, versionReads) -> {
+                    advance(second, name.startsWith("between") && second % SELECTION_INTERVAL_S == 0);
+                    answers.addAll(runReads(versionReads, clientCount));
+                });
+        answers.sort(Comparator.comparingDouble(Answer::waitSeconds));
         System.out.printf(
-                "%-16s fragments=%d wall=%.2fs cpu=%.1fs p50=%.3fs p99=%.3fs max=%.2fs cells=%dM load=%.0f",
+                "%-16s fragments=%d wall=%.2fs cpu=%.1fs maintenance=%.1fs aggregates=%dMB p50=%.3fs p99=%.3fs max=%.2fs cells=%dM load=%.0f",
                 name,
                 answers.size(),
                 (System.nanoTime() - startNanos) / 1e9,
-                (SYSTEM.getProcessCpuTime() - startCpuNanos) / 1e9,
+                (SYSTEM.getProcessCpuTime() - startCpuNanos - commitNanos) / 1e9,
+                maintenanceNanos / 1e9,
+                evaluator.getAggregateBytes() >> 20,
                 answers.get(answers.size() / 2).waitSeconds(),
                 answers.get(answers.size() * 99 / 100).waitSeconds(),
                 answers.getLast().waitSeconds(),
@@ -218,6 +225,45 @@ public final class TestingEvaluatorBenchmark {
         }
     }
 
+    private void advance(long second, boolean awaitsSelection) {
+        while (awaitsSelection && evaluator.materialization.selector.isRunning()) {
+            LockSupport.parkNanos(10_000_000);
+        }
+        if (version != second + 1) {
+            ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+            long startNanos = threads.getCurrentThreadCpuTime();
+            version = data.advance(second);
+            commitNanos += threads.getCurrentThreadCpuTime() - startNanos;
+            long startCpuNanos = SYSTEM.getProcessCpuTime();
+            evaluator.advance(data, version);
+            maintenanceNanos += SYSTEM.getProcessCpuTime() - startCpuNanos;
+        }
+    }
+
+    private List<Answer> runReads(List<Read> reads, int clientCount) {
+        ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+        long startNanos = threads.getCurrentThreadCpuTime();
+        Iterator<Request> requests =
+                reads.stream().map(this::createRequest).toList().iterator();
+        commitNanos += threads.getCurrentThreadCpuTime() - startNanos;
+        Semaphore clients = new Semaphore(clientCount);
+        List<CompletableFuture<Answer>> pending = new ArrayList<>();
+        for (Read read : reads) {
+            clients.acquireUninterruptibly();
+            Request request = requests.next();
+            long submitNanos = System.nanoTime();
+            pending.add(CompletableFuture.supplyAsync(
+                            () -> WorkerPool.callWithPriority(
+                                    new WorkerPool.Priority(false, submitNanos, 0),
+                                    () -> evaluator.evaluate(request, () -> false)),
+                            Thread::startVirtualThread)
+                    .thenApply(chunks ->
+                            new Answer(read, (System.nanoTime() - submitNanos) / 1e9, ChunkCodec.getRowCount(chunks)))
+                    .whenComplete((_, _) -> clients.release()));
+        }
+        return pending.stream().map(CompletableFuture::join).toList();
+    }
+
     private static void printSlowest(List<Answer> answers, long count) {
         answers.stream()
                 .collect(Collectors.groupingBy(
@@ -238,13 +284,10 @@ public final class TestingEvaluatorBenchmark {
                         answer.read().sql()));
     }
 
-    private Request createRequest(Fragment fragment, long second) {
-        TestingHubData.References references =
-                new TestingHubData.References(second / TestingHubData.REASSIGNMENT_INTERVAL_S);
-        Map<SiteTable, SiteRows> rows = rowsBySecond.computeIfAbsent(second, _ -> {
-            data.replaceSegment(random);
-            return data.getRows(second);
-        });
+    private Request createRequest(Read read) {
+        Fragment fragment = read.fragment();
+        long readVersion = read.second() + 1;
+        TestingHubData.References references = data.findReferences(readVersion);
         AggregateDefinition definition = fragment.definition();
         IntRanges dates = evaluateFilter(
                         new FragmentFilter(FragmentFilter.Domain.DATES, fragment.dateFilter()), references)
@@ -255,25 +298,35 @@ public final class TestingEvaluatorBenchmark {
         List<RowInput> inputs =
                 evaluateFilter(new FragmentFilter(FragmentFilter.Domain.SITES, fragment.siteFilter()), references)
                         .stream()
-                        .mapToObj(siteId -> new RowInput(
-                                siteId, tables.stream().collect(Collectors.toUnmodifiableMap(table -> table, table -> {
-                                    SiteRows all = rows.getOrDefault(
-                                            new SiteTable(siteId, table), new SiteRows(List.of(), null, IntRanges.ALL));
-                                    return definition.source().findDatedTable().equals(Optional.of(table))
-                                            ? new SiteRows(all.segments(), all.changes(), dates)
-                                            : all;
-                                }))))
+                        .mapToObj(siteId -> data.findSite(siteId, readVersion))
+                        .map(site -> new RowInput(
+                                site.siteId(),
+                                tables.stream()
+                                        .collect(Collectors.toUnmodifiableMap(
+                                                table -> table,
+                                                table -> site.getTable(table)
+                                                        .readRows(
+                                                                data.catalog.getTable(table),
+                                                                definition
+                                                                                .source()
+                                                                                .findDatedTable()
+                                                                                .equals(Optional.of(table))
+                                                                        ? dates
+                                                                        : IntRanges.ALL,
+                                                                readVersion,
+                                                                0L))),
+                                site))
                         .toList();
-        return new Request(definition, inputs, definition, List.of(), references);
+        return new Request(definition, inputs, definition, List.of(), references, data);
     }
 
     private IntRanges evaluateFilter(FragmentFilter filter, TestingHubData.References references) {
-        long version = filter.streamLookups()
+        long changeVersion = filter.streamLookups()
                 .mapToLong(lookup -> references.getLastChangeVersion(lookup.table(), lookup.column()))
                 .max()
                 .orElse(0);
         return selections.computeIfAbsent(
-                List.of(filter, version),
+                List.of(filter, changeVersion),
                 _ -> FilterQuery.evaluate(
                         data.database, data.catalog, filter, data.siteIds, references::getRelationSql));
     }

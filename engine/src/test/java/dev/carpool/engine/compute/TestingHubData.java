@@ -1,6 +1,7 @@
 package dev.carpool.engine.compute;
 
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.MergeIntervals;
 import dev.carpool.core.SqlText;
 import dev.carpool.core.aggregate.DateRanges;
 import dev.carpool.core.catalog.Catalog;
@@ -8,6 +9,10 @@ import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.config.Settings;
 import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.engine.table.ChangeLog;
+import dev.carpool.engine.table.ColumnSegment;
+import dev.carpool.engine.table.SiteSnapshot;
+import dev.carpool.engine.table.TableReplica;
 import dev.carpool.sql.function.PostgresFunctions;
 import dev.carpool.storage.ChunkIo;
 import dev.carpool.storage.Database;
@@ -26,15 +31,16 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -42,7 +48,7 @@ import java.util.stream.Stream;
  * The data of {@link TestingEvaluatorBenchmark}: the segments of several copies of a generated chain's sites, with the
  * commits of a peak hour. A product and a store are reassigned every 15 seconds.
  */
-final class TestingHubData {
+final class TestingHubData implements ReplicaSource {
     private static final Set<String> REFERENCE_TABLES =
             Set.of("sites", "products", "suppliers", "promotions", "calendar");
     private static final int COPY_ID_STEP = 1000;
@@ -59,6 +65,10 @@ final class TestingHubData {
 
     /** The second of each change, its weight, and the table's columns. */
     private final Map<SiteTable, ColumnBatch> changeLogs = new ConcurrentHashMap<>();
+
+    private final Map<SiteTable, TableReplica> replicas = new HashMap<>();
+    private volatile Map<Integer, SiteSnapshot> heads = Map.of();
+    private long second;
 
     record SiteTable(int siteId, String table) {}
 
@@ -88,7 +98,12 @@ final class TestingHubData {
                                     "products.department",
                                     "sites.store_cluster")
                             .contains(table + "." + column)
-                    ? 1 + reassignmentCount
+                    ? 1
+                            + (table.equals("sites")
+                                    ? reassignmentCount
+                                    : column.equals("supplier_id")
+                                            ? (reassignmentCount + 1) / 2
+                                            : reassignmentCount / 2)
                     : 1;
         }
     }
@@ -123,41 +138,96 @@ final class TestingHubData {
                 });
     }
 
-    /** Returns each table's rows at a time since the start. */
-    Map<SiteTable, SiteRows> getRows(long second) {
-        Map<SiteTable, SiteRows> rows = new HashMap<>();
-        changeLogs.forEach((key, log) -> {
-            int[] committed = IntStream.range(0, log.rowCount())
-                    .filter(row -> ((ColumnVector.Longs) log.columns().getFirst()).get(row) < second)
-                    .toArray();
-            Segment changes = committed.length == 0
-                    ? null
-                    : Segment.of(
-                            Stream.concat(Stream.of(Segment.WEIGHT), getColumns(key).stream())
-                                    .toList(),
-                            findDateName(key).orElse(null),
-                            List.of(new ColumnBatch(
-                                            log.rowCount(),
-                                            log.columns()
-                                                    .subList(1, log.columns().size()))
-                                    .selectRows(committed)));
-            rows.put(key, new SiteRows(List.copyOf(segments.get(key)), changes, IntRanges.ALL));
-        });
-        return rows;
+    /** Appends the commits up to a time since the start to the logs, and returns the version, which is the time plus 1. */
+    long advance(long newSecond) {
+        Map<Integer, Map<String, TableReplica>> tablesBySite = new HashMap<>();
+        siteIds.stream()
+                .forEach(siteId -> catalog.tables().stream()
+                        .filter(table -> !table.isReference())
+                        .forEach(table -> {
+                            SiteTable key = new SiteTable(siteId, table.name());
+                            TableReplica replica = replicas.computeIfAbsent(key, this::createReplica);
+                            ColumnBatch log = changeLogs.getOrDefault(key, new ColumnBatch(0, List.of()));
+                            int[] rows = IntStream.range(0, log.rowCount())
+                                    .filter(row -> {
+                                        long rowSecond = ((ColumnVector.Longs)
+                                                        log.columns().getFirst())
+                                                .get(row);
+                                        return rowSecond >= second && rowSecond < newSecond;
+                                    })
+                                    .toArray();
+                            if (rows.length > 0) {
+                                List<ColumnVector> vectors =
+                                        new ArrayList<>(log.selectRows(rows).columns());
+                                vectors.set(
+                                        0,
+                                        ColumnVector.Longs.of(Arrays.stream(rows)
+                                                .mapToLong(_ -> newSecond + 1)
+                                                .toArray()));
+                                replica = replica.withLog(
+                                        replica.getLog()
+                                                .appendRows(
+                                                        table,
+                                                        second + 1,
+                                                        getColumnNames(key),
+                                                        List.of(new ColumnBatch(rows.length, vectors))),
+                                        newSecond + 1);
+                                replicas.put(key, replica);
+                            }
+                            replica.findChanges(table, newSecond + 1);
+                            tablesBySite
+                                    .computeIfAbsent(siteId, _ -> new HashMap<>())
+                                    .put(table.name(), replica);
+                        }));
+        second = newSecond;
+        heads = tablesBySite.entrySet().stream()
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey,
+                        entry -> new SiteSnapshot(
+                                entry.getKey(), 1, second + 1, MergeIntervals.EMPTY, entry.getValue())));
+        return second + 1;
     }
 
-    /** Gives the last segment of one site's table a new id, as a compaction does. */
-    void replaceSegment(Random random) {
-        List<SiteTable> keys = segments.keySet().stream()
-                .sorted(Comparator.comparing(SiteTable::toString))
-                .toList();
-        List<Segment> held = segments.get(keys.get(random.nextInt(keys.size())));
-        held.set(
-                held.size() - 1,
-                held.getLast()
-                        .selectColumns(held.getLast().getColumns().stream()
-                                .map(Column::name)
-                                .toList()));
+    @Override
+    public List<IntRanges> getShards() {
+        return List.of(siteIds);
+    }
+
+    @Override
+    public SiteSnapshot findSite(int siteId, long version) {
+        SiteSnapshot head = heads.get(siteId);
+        return new SiteSnapshot(siteId, 1, Math.min(version, head.version()), head.merges(), head.tables());
+    }
+
+    @Override
+    public References findReferences(long version) {
+        return new References(version / REASSIGNMENT_INTERVAL_S);
+    }
+
+    /** The segments extend to the next one, and an empty one stands for a table without a file. */
+    private TableReplica createReplica(SiteTable key) {
+        List<Segment> held = segments.getOrDefault(key, List.of());
+        List<Segment> rows = held.isEmpty()
+                ? List.of(Segment.of(getColumns(key), findDateName(key).orElse(null), List.of()))
+                : held;
+        IntUnaryOperator getStart = index -> index == 0
+                ? Integer.MIN_VALUE
+                : index == rows.size()
+                        ? Integer.MAX_VALUE
+                        : rows.get(index).getDateRuns(0).getDate(0);
+        return new TableReplica(
+                IntStream.range(0, rows.size())
+                        .mapToObj(index -> new ColumnSegment(
+                                IntRanges.range(getStart.applyAsInt(index), getStart.applyAsInt(index + 1)),
+                                1,
+                                rows.get(index)))
+                        .toList(),
+                ChangeLog.EMPTY.appendRows(catalog.getTable(key.table()), 0, getColumnNames(key), List.of()),
+                1);
+    }
+
+    private List<String> getColumnNames(SiteTable key) {
+        return getColumns(key).stream().map(Column::name).toList();
     }
 
     private List<Segment> mapSegments(SiteTable key, Path directory) {

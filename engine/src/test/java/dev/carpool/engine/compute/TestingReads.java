@@ -61,6 +61,10 @@ final class TestingReads implements AutoCloseable {
     }
 
     void replaceEvaluator(MemoryPool memory, Settings settings, TaskSizes sizes) {
+        replaceEvaluator(memory, settings, sizes, SelectionLimits.forRepeatCount(2));
+    }
+
+    void replaceEvaluator(MemoryPool memory, Settings settings, TaskSizes sizes, SelectionLimits limits) {
         evaluator.close();
         evaluator = new FragmentEvaluator(
                 sites.catalog,
@@ -68,12 +72,27 @@ final class TestingReads implements AutoCloseable {
                 workers,
                 memory,
                 FragmentEvaluator.Options.from(settings, sites.database),
-                sizes);
+                sizes,
+                limits);
     }
 
     /** {@code source} is segment, summary or correction. */
     double countScannedRows(String source) {
         return meters.counter("carpool.compute.scanned.rows", "source", source).count();
+    }
+
+    double countResultReads() {
+        return meters.counter("carpool.compute.result.reads").count();
+    }
+
+    /** Returns a read of random sites and dates. */
+    Read chooseRead(Random random, String sql, AggregateDefinition fragment) {
+        IntRanges siteIds = random.nextBoolean()
+                ? IntRanges.range(1, TestingSites.SITE_COUNT + 1)
+                : IntRanges.from(random.ints(3, 1, TestingSites.SITE_COUNT + 1));
+        boolean isDated =
+                fragment.source().findDatedTable().filter("sales"::equals).isPresent();
+        return new Read(sql, fragment, siteIds, isDated ? chooseDates(random) : IntRanges.ALL);
     }
 
     double countSqlScans() {
@@ -223,5 +242,19 @@ final class TestingReads implements AutoCloseable {
         return index < 0
                 ? null
                 : AggregateRows.getKeyColumn(sharedAggregate, index).name();
+    }
+
+    private static IntRanges chooseDates(Random random) {
+        int start = TestingSites.FIRST_DATE + random.nextInt(TestingSites.DATE_COUNT);
+        return switch (random.nextInt(6)) {
+            case 0, 1 -> IntRanges.ALL;
+            case 2 -> IntRanges.range(start, Integer.MAX_VALUE);
+            case 3 ->
+                IntRanges.from(random.ints(
+                        random.nextInt(1, 30),
+                        TestingSites.FIRST_DATE,
+                        TestingSites.FIRST_DATE + TestingSites.DATE_COUNT));
+            default -> IntRanges.range(start - random.nextInt(50), start + 1);
+        };
     }
 }

@@ -200,7 +200,8 @@ final class SharedAggregateReader implements ShardReader.SharedAggregateLease {
         List<AggregateRowInput> aggregateRows =
                 inputs.stream().flatMap(input -> input.aggregateRows().stream()).toList();
         List<byte[]> chunks = evaluator.evaluate(
-                new FragmentEvaluator.Request(slice.definition(), rows, readSharedAggregate, aggregateRows, references),
+                new FragmentEvaluator.Request(
+                        slice.definition(), rows, readSharedAggregate, aggregateRows, references, sites.getReplicas()),
                 context::isClosed);
         String source = inputs.stream().anyMatch(SiteInput::neededSite)
                 ? "site"

@@ -332,7 +332,7 @@ final class SiteReader {
                                     context.version(),
                                     clock.getNanos()));
         }
-        return Optional.of(new RowInput(siteId, tables));
+        return Optional.of(new RowInput(siteId, tables, state.getSnapshot(siteId, context.version())));
     }
 
     private synchronized CompletableFuture<SharedAggregateAccess> openSharedAggregate() {

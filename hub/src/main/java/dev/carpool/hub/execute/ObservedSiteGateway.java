@@ -14,6 +14,7 @@ import dev.carpool.transport.protocol.ColumnRequest;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -87,6 +88,11 @@ public final class ObservedSiteGateway implements SiteGateway {
                 var _ = future.thenAccept(snapshot -> recordConfirmation(
                         SiteLink.REFERENCE_SITE_ID, snapshot.getFreshness().completeAtNanos()));
                 return future;
+            }
+
+            @Override
+            public Optional<ReferenceSnapshot> findHeldSnapshot(long version) {
+                return references.findHeldSnapshot(version);
             }
 
             @Override

@@ -112,6 +112,17 @@ final class ReplicatedReferenceStore implements ReferenceStore {
     }
 
     @Override
+    public Optional<ReferenceSnapshot> findHeldSnapshot(long version) {
+        try {
+            Snapshot snapshot = createSnapshot(version);
+            snapshot.source().getMerges().checkReadable(REFERENCE_SITE_ID, version);
+            return Optional.of(snapshot);
+        } catch (CarpoolException e) {
+            return Optional.empty();
+        }
+    }
+
+    @Override
     public long getHeadVersion() {
         return local.getToVersion();
     }

@@ -142,6 +142,8 @@ public final class HubStore implements AggregateStore, AutoCloseable {
         Metrics.gauge("carpool.store.held.bytes", store.diskBudget, DiskBudget::getHeldBytes);
         Metrics.gauge("carpool.store.limit.bytes", store.diskBudget, DiskBudget::getLimitBytes);
         topology.subscribe(current -> store.clusterSites = current.getSiteIds());
+        Metrics.gauge(
+                "carpool.compute.aggregate.bytes", dependencies.evaluator(), FragmentEvaluator::getAggregateBytes);
         ValueReporter<Boolean> useReporter = ReportHubUse.createReporter(handlers);
         store.scheduleTask(() -> useReporter.reportValue(store.useTracker.isUsed()), USE_REPORT_INTERVAL, () -> true);
         if (services.settings().isRetaining()) {
@@ -166,7 +168,7 @@ public final class HubStore implements AggregateStore, AutoCloseable {
 
     @Override
     public CompletableFuture<?> advanceSites(IntRanges siteIds, long version) {
-        return CompletableFuture.allOf(sites.getSites().stream()
+        CompletableFuture<?> advanced = CompletableFuture.allOf(sites.getSites().stream()
                 .map(RetainedSite::store)
                 .filter(site -> services.settings().isRetaining()
                         && siteIds.contains(site.siteId)
@@ -175,6 +177,10 @@ public final class HubStore implements AggregateStore, AutoCloseable {
                         .thenCompose(state -> services.workers().submit(0, () -> prepareChanges(state, version)))
                         .exceptionally(_ -> false))
                 .toArray(CompletableFuture<?>[]::new));
+        return advanced.runAfterBothAsync(
+                services.references().open(version).handle((_, _) -> true),
+                () -> runLogged(() -> services.evaluator().advance(sites.getReplicas(), version)),
+                Thread::startVirtualThread);
     }
 
     @Override
@@ -278,7 +284,7 @@ public final class HubStore implements AggregateStore, AutoCloseable {
         shards.subscribe(current -> {
             setRoles(new SiteRoles(
                     Shard.getSites(current.stream().filter(shards::isPrimary)), Shard.getSites(current.stream())));
-            sites.getPolicies().setShards(current.stream().map(Shard::sites).toList());
+            sites.setShards(current.stream().map(Shard::sites).toList());
         });
         ShardReplicator started = new ShardReplicator(
                 shards,

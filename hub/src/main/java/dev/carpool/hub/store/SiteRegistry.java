@@ -5,6 +5,7 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.HeldColumns;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.config.SiteLink;
+import dev.carpool.engine.compute.ReplicaSource;
 import dev.carpool.storage.segment.SegmentDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -25,11 +26,13 @@ public final class SiteRegistry {
     private final ColumnEstimator estimator;
     private final ShardPolicies policies;
     private final Map<Integer, RetainedSite> sites = new ConcurrentHashMap<>();
+    private final HubReplicas replicas;
 
     SiteRegistry(StoreServices services, Path directory, DiskBudget diskBudget) {
         this.services = services;
         this.directory = directory;
         this.diskBudget = diskBudget;
+        this.replicas = new HubReplicas(sites, services.references());
         this.policies = new ShardPolicies(services.settings(), services.clock(), diskBudget);
         this.estimator = new ColumnEstimator(
                 services.catalog(),
@@ -53,6 +56,15 @@ public final class SiteRegistry {
     public RetainedSite getSite(int siteId) {
         RetainedSite site = sites.get(siteId);
         return site != null ? site : sites.computeIfAbsent(siteId, this::createSite);
+    }
+
+    public ReplicaSource getReplicas() {
+        return replicas;
+    }
+
+    void setShards(List<IntRanges> shards) {
+        policies.setShards(shards);
+        replicas.setShards(shards);
     }
 
     public ShardPolicies getPolicies() {

@@ -4,6 +4,7 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.MergeIntervals;
 import dev.carpool.core.aggregate.ColumnDemand;
 import dev.carpool.engine.table.ChangedDates;
+import dev.carpool.engine.table.SiteSnapshot;
 import dev.carpool.engine.table.TableReplica;
 import dev.carpool.hub.aggregate.MaterializedAggregate;
 import dev.carpool.hub.aggregate.SiteAggregates;
@@ -61,6 +62,11 @@ public record SiteState(
 
     public TableReplica getTable(String name) {
         return tables.getOrDefault(name, TableReplica.EMPTY);
+    }
+
+    /** Returns the tables at a version that is not after the head version. */
+    public SiteSnapshot getSnapshot(int siteId, long version) {
+        return new SiteSnapshot(siteId, incarnation, version, merges, tables);
     }
 
     /** Returns how current a version is at the site, if this state can be read at that version without asking it. */

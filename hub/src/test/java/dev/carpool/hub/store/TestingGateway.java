@@ -33,6 +33,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -237,6 +238,11 @@ final class TestingGateway implements SiteGateway, ReferenceStore {
                 return new Freshness(version, version, IntRanges.EMPTY);
             }
         });
+    }
+
+    @Override
+    public Optional<ReferenceSnapshot> findHeldSnapshot(long version) {
+        return Optional.of(open(version).join());
     }
 
     private List<byte[]> countBytes(List<byte[]> chunks) {

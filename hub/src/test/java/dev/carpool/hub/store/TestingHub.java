@@ -62,8 +62,12 @@ final class TestingHub implements AutoCloseable {
     private final TestingSources sources;
     private final Database database = Database.openInMemory();
     private final WorkerPool workers = new WorkerPool(3);
-    private final FragmentEvaluator evaluator =
-            new FragmentEvaluator(catalog, database, workers, new MemoryPool(256 << 20), Settings.EMPTY);
+    private final FragmentEvaluator evaluator = new FragmentEvaluator(
+            catalog,
+            database,
+            workers,
+            new MemoryPool(256 << 20),
+            new Settings(Map.of("hub.aggregate_repeat_count", "100000")));
 
     TestingHub(TestingSources sources, StoreSettings settings, Path directory) {
         this(sources, settings, directory, TestingDefinitions.CATALOG);

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The columns that a scan finds in a set of blocks besides {@link AggregateRows#SITE}, and their dictionaries. */
@@ -82,6 +83,31 @@ public final class BlockLayout {
                 names,
                 values,
                 index -> used[index],
+                dateName == null ? -1 : names.indexOf(dateName));
+    }
+
+    /**
+     * Returns the rows of a block in this layout's representations, and sorted by its date.
+     *
+     * @param sourceNames for each column, its name in the block
+     */
+    public ColumnBlock convertBlock(Block block, List<String> sourceNames) {
+        int[] rows = IntStream.range(0, block.getRowCount()).toArray();
+        List<long[]> values = new ArrayList<>();
+        for (int index = 0; index < names.size(); index++) {
+            values.add(block.readRows(
+                    new ColumnForm(
+                            sourceNames.get(index),
+                            null,
+                            getForm(names.get(index)).dictionary()),
+                    rows));
+        }
+        return ColumnBlock.pack(
+                block.getSiteId(),
+                rows.length,
+                names,
+                values,
+                index -> getForm(names.get(index)).dictionary(),
                 dateName == null ? -1 : names.indexOf(dateName));
     }
 

@@ -1,0 +1,29 @@
+package dev.carpool.engine.compute;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import java.time.Duration;
+
+/** A sum in which each term loses half of its weight every half hour. It is thread-safe. */
+final class DecayingSum {
+    private static final Duration HALF_LIFE = Duration.ofMinutes(30);
+
+    @GuardedBy("this")
+    private double sum;
+
+    @GuardedBy("this")
+    private long updateNanos = System.nanoTime();
+
+    /** Returns the weight that a term keeps after some time. */
+    static double getWeight(long elapsedNanos) {
+        return Math.pow(0.5, (double) elapsedNanos / (double) HALF_LIFE.toNanos());
+    }
+
+    synchronized void add(double term) {
+        sum = get() + term;
+        updateNanos = System.nanoTime();
+    }
+
+    synchronized double get() {
+        return sum * getWeight(System.nanoTime() - updateNanos);
+    }
+}

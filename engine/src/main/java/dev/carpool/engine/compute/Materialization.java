@@ -1,0 +1,80 @@
+package dev.carpool.engine.compute;
+
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.Source;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.engine.memory.MemoryPool;
+import dev.carpool.engine.table.SiteSnapshot;
+import dev.carpool.storage.Database;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Connects the evaluator to the materialized aggregates. docs/internals/materialized-aggregates.md describes them. It is thread-safe. */
+final class Materialization {
+    final MaterializedAggregates aggregates;
+    final AggregateSelector selector;
+
+    private final Database database;
+    private final AggregateBuilder builder;
+
+    Materialization(Catalog catalog, Database database, MemoryPool memory, AggregateBuilder builder) {
+        this.database = database;
+        this.builder = builder;
+        aggregates = new MaterializedAggregates(catalog, memory);
+        selector = new AggregateSelector(aggregates, builder, builder.limits());
+    }
+
+    /** Returns null if no aggregate can serve the request's rows of a table. */
+    @Nullable
+    TablePlanner findPlanner(ScanSource.StoredRows table, FragmentEvaluator.Request request) {
+        AggregateDefinition fragment = request.fragment();
+        ReplicaSource replicas = request.replicas();
+        if (replicas == null
+                || table.hasUniqueKeys(fragment)
+                || !AggregateFormat.isMaintainable(table, fragment.measures())) {
+            return null;
+        }
+        Map<Integer, SiteSnapshot> snapshots = new HashMap<>();
+        Map<Integer, SiteRows> rowsBySite = new LinkedHashMap<>();
+        long version = 0;
+        for (FragmentEvaluator.RowInput input : request.rows()) {
+            SiteSnapshot snapshot = input.snapshot();
+            if (snapshot == null) {
+                return null;
+            }
+            version = snapshot.version();
+            snapshots.put(input.siteId(), snapshot);
+            rowsBySite.put(input.siteId(), input.getRows(table.table()));
+        }
+        // An aggregate may look up more than the fragment does.
+        ScanSource.StoredRows withReferences = request.references() != null
+                ? table
+                : createInputs(table, replicas, version).table();
+        return new TablePlanner(
+                aggregates,
+                selector,
+                builder.limits(),
+                builder.sizes(),
+                new Inputs(withReferences, database, version, snapshots, replicas),
+                fragment,
+                rowsBySite);
+    }
+
+    void advance(ComputeContext context, ReplicaSource replicas, long version) {
+        aggregates.advance(
+                version,
+                table -> createInputs(new ScanSource.StoredRows(context, new Source.Table(table)), replicas, version),
+                builder.workers());
+    }
+
+    void close() {
+        selector.close();
+        aggregates.clear();
+    }
+
+    private Inputs createInputs(ScanSource.StoredRows table, ReplicaSource replicas, long version) {
+        return new Inputs(table, database, version, Map.of(), replicas).moveTo(version);
+    }
+}

@@ -1,0 +1,257 @@
+package dev.carpool.engine.compute;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.engine.table.ColumnSegment;
+import dev.carpool.engine.table.SiteSnapshot;
+import dev.carpool.engine.table.TableReplica;
+import dev.carpool.storage.columnar.Block;
+import dev.carpool.storage.columnar.DateRuns;
+import dev.carpool.storage.columnar.UnsupportedAggregationException;
+import dev.carpool.storage.columnar.ValueSet;
+import dev.carpool.storage.segment.Segment;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One table at the snapshots of some sites, and the selections of its rows that maintenance needs. All aggregates that move
+ * to these snapshots share the selections. It is thread-safe.
+ */
+final class ShardRows {
+    private static final AtomicLong NEXT_ID = new AtomicLong();
+
+    final TableSchema table;
+    final List<SiteSnapshot> sites;
+    final List<SiteVersion> versions;
+    final IntRanges siteIds;
+
+    private final long id = NEXT_ID.incrementAndGet();
+    private final ComputeCaches caches;
+
+    @GuardedBy("this")
+    private @Nullable List<StoredBlock> blocks;
+
+    private volatile @Nullable RowCounts rowCounts;
+
+    /** Identifies the rows of a site. */
+    record SiteVersion(int siteId, long incarnation, long version) {
+        static SiteVersion of(SiteSnapshot site) {
+            return new SiteVersion(site.siteId(), site.incarnation(), site.version());
+        }
+    }
+
+    /** A block of a segment, or of the changes that the segments lack. */
+    private record StoredBlock(Block block, List<Column> columns) {}
+
+    private record RowCounts(IntRanges dates, Map<Integer, Long> countsByDate) {}
+
+    private record SelectionKey(long rowsId, Object selection) {}
+
+    ShardRows(ComputeCaches caches, TableSchema table, List<SiteSnapshot> sites) {
+        this.caches = caches;
+        this.table = table;
+        this.sites = sites;
+        versions = sites.stream().map(SiteVersion::of).toList();
+        siteIds = IntRanges.from(sites.stream().mapToInt(SiteSnapshot::siteId));
+    }
+
+    /** Returns a site's rows on some dates. Unlike a query's read, it does not protect them from eviction. */
+    SiteRows readRows(SiteSnapshot site, IntRanges readDates) {
+        TableReplica replica = site.getTable(table.name());
+        return new SiteRows(
+                replica.getSegments().stream().map(ColumnSegment::getRows).toList(),
+                replica.findChanges(table, site.version()).orElse(null),
+                readDates);
+    }
+
+    /** Returns the dates on which every site has some columns. */
+    IntRanges getReadableDates(Set<String> columnNames) {
+        return sites.stream()
+                .map(site -> site.getTable(table.name()).getReadableDates(columnNames, site.version()))
+                .reduce(IntRanges.ALL, IntRanges::intersect);
+    }
+
+    /** Returns a finite superset of the dates that have rows. */
+    IntRanges getDates() {
+        return getRowCounts().dates();
+    }
+
+    /** Estimates the rows on a date. */
+    long countRows(int date) {
+        return getRowCounts().countsByDate().getOrDefault(date, 0L);
+    }
+
+    /** Returns an estimator that samples one of the latest large blocks with some columns. */
+    GroupEstimator createEstimator(Set<String> columnNames) {
+        List<StoredBlock> candidates = getBlocks().stream()
+                .filter(stored ->
+                        stored.columns().stream().map(Column::name).toList().containsAll(columnNames))
+                .toList();
+        int maxRowCount = candidates.stream()
+                .mapToInt(stored -> stored.block().getRowCount())
+                .max()
+                .orElseThrow(() -> new UnsupportedAggregationException("No block has columnNames=" + columnNames));
+        StoredBlock chosen = candidates.stream()
+                .filter(stored -> stored.block().getRowCount() > maxRowCount / 4)
+                .max(Comparator.comparingInt(
+                                (StoredBlock stored) -> stored.columns().contains(Segment.WEIGHT)
+                                        ? 0
+                                        : stored.columns().size())
+                        .thenComparingInt(stored -> stored.block().getDateRuns().getDate(0)))
+                .orElseThrow();
+        return new GroupEstimator(chosen.block(), chosen.columns());
+    }
+
+    /** Returns whether the logs have every change of some columns between other versions of the same sites and these. */
+    boolean hasChangesFrom(List<SiteVersion> otherVersions, Set<String> columnNames) {
+        return IntStream.range(0, sites.size()).allMatch(index -> {
+            SiteSnapshot site = sites.get(index);
+            SiteVersion other = otherVersions.get(index);
+            return other.equals(versions.get(index))
+                    || (other.incarnation() == site.incarnation()
+                            && site.isExactAt(other.version())
+                            && site.isExactAt(site.version())
+                            && site.getTable(table.name()).getLog().getStartVersion(columnNames)
+                                    <= Math.min(other.version(), site.version()));
+        });
+    }
+
+    /** Returns the net signed rows that lead from other versions, for which {@link #hasChangesFrom} holds, to these. */
+    GatheredBlock getChanges(List<SiteVersion> fromVersions) {
+        return getSelection(fromVersions, () -> {
+            List<GatheredBlock.Part> parts = new ArrayList<>();
+            for (int index = 0; index < sites.size(); index++) {
+                SiteSnapshot site = sites.get(index);
+                long fromVersion = fromVersions.get(index).version();
+                TableReplica replica = site.getTable(table.name());
+                if (fromVersion != site.version() && Math.min(fromVersion, site.version()) < replica.getLastVersion()) {
+                    listBlocks(site.siteId(), replica.computeNetRows(table, fromVersion, site.version()), true)
+                            .forEach(stored -> parts.add(new GatheredBlock.Part(
+                                    stored.block(),
+                                    IntStream.range(0, stored.block().getRowCount())
+                                            .toArray(),
+                                    1,
+                                    stored.columns())));
+                }
+            }
+            return new GatheredBlock(parts);
+        });
+    }
+
+    /** Returns signed rows whose sum is the rows, on some dates, that have one of some changed keys. */
+    GatheredBlock selectKeys(List<ChangedKeys> keys, IntRanges selectedDates) {
+        return getSelection(List.of(keys, selectedDates), () -> {
+            Map<Column, ValueSet> values =
+                    keys.stream().collect(Collectors.toMap(ChangedKeys::column, ChangedKeys::toValueSet));
+            return selectRows(
+                    selectedDates,
+                    stored -> values.entrySet().stream()
+                            .filter(entry -> stored.columns().contains(entry.getKey()))
+                            .map(entry -> stored.block().findRows(entry.getKey().name(), entry.getValue()))
+                            .reduce((first, second) -> IntStream.concat(Arrays.stream(first), Arrays.stream(second))
+                                    .sorted()
+                                    .distinct()
+                                    .toArray())
+                            .orElse(new int[0]));
+        });
+    }
+
+    /**
+     * Returns signed rows whose sum is the rows, on some dates, that share their site and their value of a column of
+     * integers with one of some rows.
+     *
+     * @param rows a result of this object
+     */
+    GatheredBlock selectClusters(GatheredBlock rows, Column cluster, IntRanges selectedDates) {
+        return getSelection(List.of(rows, cluster, selectedDates), () -> {
+            Map<Integer, ValueSet> values = rows.selectDates(selectedDates).collectValuesBySite(cluster.name());
+            return selectRows(selectedDates, stored -> {
+                ValueSet siteValues = values.get(stored.block().getSiteId());
+                return (siteValues == null || !stored.columns().contains(cluster))
+                        ? new int[0]
+                        : stored.block().findRows(cluster.name(), siteValues);
+            });
+        });
+    }
+
+    private GatheredBlock selectRows(IntRanges selectedDates, Function<StoredBlock, int[]> finder) {
+        List<GatheredBlock.Part> parts = new ArrayList<>();
+        for (StoredBlock stored : getBlocks()) {
+            DateRuns runs = stored.block().getDateRuns();
+            if (runs.getSpan().intersects(selectedDates)) {
+                parts.add(new GatheredBlock.Part(
+                        stored.block(), retainDates(finder.apply(stored), runs, selectedDates), 1, stored.columns()));
+            }
+        }
+        return new GatheredBlock(parts);
+    }
+
+    private static int[] retainDates(int[] rows, DateRuns runs, IntRanges selectedDates) {
+        int count = 0;
+        int run = 0;
+        for (int row : rows) {
+            while (row >= runs.getStart(run + 1)) {
+                run++;
+            }
+            rows[count] = row;
+            count += runs.isSelected(run, selectedDates) ? 1 : 0;
+        }
+        return Arrays.copyOf(rows, count);
+    }
+
+    private synchronized GatheredBlock getSelection(Object selection, Supplier<GatheredBlock> computation) {
+        return ComputeCaches.getOrCompute(
+                caches.temporary, new SelectionKey(id, selection), GatheredBlock.class, computation);
+    }
+
+    private RowCounts getRowCounts() {
+        RowCounts counts = rowCounts;
+        if (counts == null) {
+            Map<Integer, Long> countsByDate = new HashMap<>();
+            for (StoredBlock stored : getBlocks()) {
+                DateRuns runs = stored.block().getDateRuns();
+                for (int run = 0; run < runs.getRunCount(); run++) {
+                    countsByDate.merge(
+                            runs.getDate(run), (long) runs.getStart(run + 1) - runs.getStart(run), Long::sum);
+                }
+            }
+            counts = new RowCounts(IntRanges.from(countsByDate.keySet().stream().mapToInt(date -> date)), countsByDate);
+            rowCounts = counts;
+        }
+        return counts;
+    }
+
+    private synchronized List<StoredBlock> getBlocks() {
+        if (blocks == null) {
+            List<StoredBlock> found = new ArrayList<>();
+            for (SiteSnapshot site : sites) {
+                SiteRows rows = readRows(site, IntRanges.ALL);
+                rows.segments().forEach(segment -> found.addAll(listBlocks(site.siteId(), segment, false)));
+                if (rows.changes() != null) {
+                    found.addAll(listBlocks(site.siteId(), rows.changes(), true));
+                }
+            }
+            blocks = found;
+        }
+        return blocks;
+    }
+
+    private List<StoredBlock> listBlocks(int siteId, Segment segment, boolean isTemporary) {
+        return CachedBlock.listBlocks(caches, siteId, segment, IntRanges.ALL, isTemporary).stream()
+                .map(block -> new StoredBlock(block, segment.getColumns()))
+                .toList();
+    }
+}

@@ -1,0 +1,154 @@
+package dev.carpool.engine.compute;
+
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.storage.columnar.ValueRanges;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Plans one request's read of a table from its kept result, from materialized aggregates, and from rows. */
+final class TablePlanner implements ScanPlan.Planner, AutoCloseable {
+    private final MaterializedAggregates aggregates;
+    private final AggregateSelector selector;
+    private final SelectionLimits limits;
+    private final TaskSizes sizes;
+    private final Inputs inputs;
+    private final ScanSource.StoredRows table;
+    private final AggregateDefinition fragment;
+    private final Map<Integer, SiteRows> rowsBySite;
+
+    private volatile long generation;
+    private volatile @Nullable ObservedRead observed;
+
+    /** The inputs have a snapshot of each site that has rows. */
+    TablePlanner(
+            MaterializedAggregates aggregates,
+            AggregateSelector selector,
+            SelectionLimits limits,
+            TaskSizes sizes,
+            Inputs inputs,
+            AggregateDefinition fragment,
+            Map<Integer, SiteRows> rowsBySite) {
+        this.aggregates = aggregates;
+        this.selector = selector;
+        this.limits = limits;
+        this.sizes = sizes;
+        this.inputs = inputs;
+        this.table = inputs.table();
+        this.fragment = fragment;
+        this.rowsBySite = rowsBySite;
+    }
+
+    @Override
+    public ScanPlan createPlan() {
+        table.verifyLookups(fragment);
+        generation = aggregates.getGeneration();
+        List<SiteBlocks> sites = new ArrayList<>();
+        List<ReadPlan.Region> regions = groupSites(sites);
+        boolean hasOneRegion = regions.size() == 1 && sites.isEmpty();
+        Shape shape = Shape.of(fragment, table.date());
+        DateGroups dateGroups = new DateGroups(table, fragment);
+        ReadPlan plan = ReadPlan.create(
+                inputs, aggregates.getAggregates(table.table()), fragment, shape, dateGroups::selectPeriods, regions);
+        List<SiteBlocks> remaining =
+                plan.listRemainingBlocks(table, siteId -> Objects.requireNonNull(rowsBySite.get(siteId)));
+        long cost =
+                plan.reads().stream().mapToLong(ReadPlan.AggregateRead::getCost).sum()
+                        + remaining.stream().mapToLong(SiteBlocks::countRows).sum();
+        sites.addAll(remaining);
+        ResultRecorder recorder = null;
+        if (hasOneRegion && cost >= limits.minResultRows()) {
+            MaterializedAggregates.ResultKey key = new MaterializedAggregates.ResultKey(fragment, regions.getFirst());
+            MaterializedAggregate result = aggregates.findResult(key);
+            Revision revision = result == null ? null : result.findRevision(inputs);
+            if (result != null && revision != null && !revision.dates().isEmpty()) {
+                ComputeMetrics.RESULT_READS.increment();
+                ReadPlan.AggregateRead read = new ReadPlan.AggregateRead(
+                        result, result.siteIds, revision.pieces(), Revision.countRows(revision.pieces()));
+                return new ScanPlan(
+                        new ReadPlan(List.of(read), List.of()).createScans(table, fragment, List.of(), Long.MAX_VALUE),
+                        null);
+            }
+            recorder = new ResultRecorder(aggregates, key, inputs, cost);
+        }
+        ScanPlan scans = new ScanPlan(
+                plan.createScans(
+                        table, recorder == null ? fragment : recorder.format.definition, sites, sizes.minTaskRows()),
+                recorder);
+        plan.reads().forEach(ReadPlan.AggregateRead::recordSavings);
+        if (observed == null && cost >= limits.minObservedRows()) {
+            ObservedRead read =
+                    new ObservedRead(inputs, shape, ReadPlan.readsSite(fragment), dateGroups, regions, cost);
+            observed = read;
+            selector.addRead(read);
+        }
+        return scans;
+    }
+
+    @Override
+    public ScanPlan revisePlan(ScanPlan plan) {
+        close();
+        return generation == aggregates.getGeneration() ? plan : createPlan();
+    }
+
+    @Override
+    public void close() {
+        ObservedRead read = observed;
+        if (read != null) {
+            selector.finishWaiting(read);
+        }
+    }
+
+    /** Returns the sites with equal dates as one region, except for those whose distinct counts do not add up over dates. */
+    private List<ReadPlan.Region> groupSites(List<SiteBlocks> otherSites) {
+        Column counted = (table.date() == null || fragment.keys().contains(table.date()))
+                ? null
+                : AggregateFormat.findCountedColumn(fragment.measures());
+        Map<IntRanges, IntStream.Builder> sitesByDates = new LinkedHashMap<>();
+        rowsBySite.forEach((siteId, rows) -> {
+            SiteBlocks blocks = counted == null ? null : table.listBlocks(siteId, rows);
+            if (counted != null && blocks != null && !isLocalToDates(blocks, counted)) {
+                otherSites.add(blocks);
+            } else if (!rows.dates().isEmpty()) {
+                sitesByDates
+                        .computeIfAbsent(
+                                table.date() == null ? Periods.UNDATED : rows.dates(), _ -> IntStream.builder())
+                        .add(siteId);
+            }
+        });
+        return sitesByDates.entrySet().stream()
+                .map(entry ->
+                        new ReadPlan.Region(IntRanges.from(entry.getValue().build()), entry.getKey()))
+                .toList();
+    }
+
+    /** Returns true only if no value of a column occurs on two dates. It also counts the values of removed rows. */
+    private static boolean isLocalToDates(SiteBlocks site, Column column) {
+        IntRanges changedDates = site.changes.stream()
+                .map(block -> Periods.getDates(block.getDateRuns()))
+                .reduce(IntRanges.EMPTY, IntRanges::union)
+                .intersect(site.dates);
+        IntRanges otherDates = site.dates.subtract(changedDates);
+        List<ValueRanges.Range> ranges = new ArrayList<>();
+        site.bases.forEach(block -> block.getValueRanges(column.name()).collectRanges(otherDates, ranges));
+        changedDates.stream().forEach(date -> {
+            List<ValueRanges.Range> dateRanges = new ArrayList<>();
+            Stream.concat(site.bases.stream(), site.changes.stream())
+                    .filter(block -> block.getDateRuns().findRun(date) >= 0)
+                    .forEach(
+                            block -> block.getValueRanges(column.name()).collectRanges(IntRanges.of(date), dateRanges));
+            dateRanges.stream()
+                    .reduce((first, second) -> new ValueRanges.Range(
+                            Math.min(first.minimum(), second.minimum()), Math.max(first.maximum(), second.maximum())))
+                    .ifPresent(ranges::add);
+        });
+        return ValueRanges.areDisjoint(ranges);
+    }
+}

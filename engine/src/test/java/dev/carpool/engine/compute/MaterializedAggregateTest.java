@@ -1,0 +1,259 @@
+package dev.carpool.engine.compute;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.Source;
+import dev.carpool.core.config.Settings;
+import dev.carpool.engine.compute.FragmentEvaluator.Request;
+import dev.carpool.engine.compute.TestingReads.Read;
+import dev.carpool.engine.memory.MemoryPool;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Compares reads of materialized aggregates with plain SQL, while rows, reference tables and replicas change. The
+ * properties carpool.seed, carpool.queryCount and carpool.roundCount select another run.
+ */
+class MaterializedAggregateTest {
+    private static final int QUERY_COUNT = Integer.getInteger("carpool.queryCount", 30);
+    private static final int ROUND_COUNT = Integer.getInteger("carpool.roundCount", 6);
+    private static final String JOINS = TestingQueries.JOINS;
+    private static final IntRanges ALL_SITES = TestingReplicas.ALL_SITES;
+    private static final long NEVER = Long.MAX_VALUE;
+    private static final String BY_CATEGORY = "SELECT region, category, sum(amount)" + JOINS + " GROUP BY 1, 2";
+
+    private static final List<String> EXAMPLES = List.of(
+            BY_CATEGORY,
+            "SELECT sum(amount), count(*) FROM sales",
+            "SELECT date_trunc('week', day), country, sum(quantity)" + JOINS + " GROUP BY 1, 2",
+            "SELECT extract(month FROM day), sum(amount) FILTER (WHERE day >= DATE '2024-11-05')" + JOINS
+                    + " WHERE supplier = 1 GROUP BY 1",
+            "SELECT product, sum(amount), sum(quantity * list_price)" + JOINS + " WHERE category = 'k2' GROUP BY 1",
+            "SELECT channel, min(amount), max(sold_at), max(day), sum(discount) FROM sales GROUP BY 1",
+            "SELECT category, max(discount), min(quantity)" + JOINS + " GROUP BY 1",
+            "SELECT day, count(DISTINCT (site_id, receipt)) FROM sales GROUP BY 1",
+            "SELECT category, count(DISTINCT (site_id, receipt))" + JOINS + " GROUP BY 1",
+            "SELECT day, category, count(DISTINCT (site_id, receipt))" + JOINS + " WHERE channel = 'ch1' GROUP BY 1, 2",
+            "SELECT category, sum(on_hand), max(on_hand) FROM stock JOIN products USING (product) GROUP BY 1",
+            "SELECT aisle, sum(on_hand) FROM stock JOIN products USING (product) WHERE supplier < 3 GROUP BY 1");
+
+    private final Random random = new Random(Long.getLong("carpool.seed", 1));
+    private final TestingReads reads = new TestingReads(random);
+    private final TestingQueries queries = new TestingQueries(random);
+    private final TestingReplicas replicas = new TestingReplicas(reads.sites);
+    private long incarnation = 1;
+
+    @AfterEach
+    void close() {
+        reads.close();
+    }
+
+    @Test
+    void aggregatesMatchSql() {
+        replaceEvaluator(256 << 20, TaskSizes.DEFAULT, NEVER);
+
+        runRounds(1);
+
+        assertThat(reads.countScannedRows("summary")).isPositive();
+        assertThat(reads.countScannedRows("correction")).isPositive();
+    }
+
+    @Test
+    void resultsMatchSql() {
+        reads.replaceEvaluator(
+                new MemoryPool(256 << 20),
+                Settings.EMPTY,
+                TaskSizes.DEFAULT,
+                new SelectionLimits(NEVER, 0, NEVER, 1, 1, false));
+
+        runRounds(1);
+
+        assertThat(reads.countResultReads()).isGreaterThan(QUERY_COUNT);
+    }
+
+    /** Each scan is a task, each block is flushed, each merge is partitioned, and the aggregates compete for memory. */
+    @Test
+    void concurrentDividedReadsMatchSqlInASmallPool() {
+        replaceEvaluator(6 << 20, new TaskSizes(1, 1, 1, 50, 1, 1), 500);
+
+        runRounds(8);
+
+        assertThat(reads.countScannedRows("summary")).isPositive();
+    }
+
+    @Test
+    void newFragmentsOfAKnownShapeReadNoRowsAfterChanges() {
+        replaceEvaluator(256 << 20, TaskSizes.DEFAULT, NEVER);
+        materialize(BY_CATEGORY);
+        reads.sites.moveProduct(1, "moved");
+        replicas.advance(ALL_SITES);
+        replicas.replaceSegment(1, 1, Set.of());
+        reads.evaluator.advance(replicas, replicas.getVersion());
+        double scannedCount = reads.countScannedRows("segment");
+        double correctedCount = reads.countScannedRows("correction");
+
+        assertMatchesSql(
+                createRead(
+                        "SELECT site_id, count(*), sum(amount) FILTER (WHERE category = 'moved')" + JOINS
+                                + " GROUP BY 1",
+                        IntRanges.of(1, 3)),
+                replicas.getVersion());
+
+        assertThat(reads.countScannedRows("segment")).isEqualTo(scannedCount);
+        assertThat(reads.countScannedRows("correction")).isEqualTo(correctedCount);
+    }
+
+    @Test
+    void offlineSiteStaysReadableAtItsVersionWithoutAScan() {
+        replaceEvaluator(256 << 20, TaskSizes.DEFAULT, NEVER);
+        materialize(BY_CATEGORY);
+        long offlineVersion = replicas.getVersion();
+        IntRanges onlineSites = IntRanges.of(1, 2, 4);
+        for (int step = 0; step < 5; step++) {
+            replicas.advance(onlineSites);
+            reads.evaluator.advance(replicas, replicas.getVersion());
+        }
+        double scannedCount = reads.countScannedRows("segment");
+
+        assertMatchesSql(createRead(BY_CATEGORY, onlineSites), replicas.getVersion());
+        assertMatchesSql(createRead(BY_CATEGORY, ALL_SITES), offlineVersion);
+        replicas.advance(ALL_SITES);
+        assertMatchesSql(createRead(BY_CATEGORY, ALL_SITES), replicas.getVersion());
+
+        assertThat(reads.countScannedRows("segment")).isEqualTo(scannedCount);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"new incarnation", "trimmed log", "merged commits"})
+    void aggregateDoesNotOutliveTheHistoryOfASite(String event) {
+        replaceEvaluator(256 << 20, TaskSizes.DEFAULT, NEVER);
+        replicas.advance(ALL_SITES);
+        materialize(BY_CATEGORY);
+        replicas.advance(ALL_SITES);
+
+        switch (event) {
+            case "new incarnation" -> replicas.copySite(2, 2);
+            case "trimmed log" -> replicas.trimLog(2);
+            default -> replicas.mergeCommits(2);
+        }
+
+        assertMatchesSql(createRead(BY_CATEGORY, ALL_SITES), replicas.getVersion());
+    }
+
+    /** Subtracting a product's rows cannot restore a minimum, or the count of values that other rows may have too. */
+    @Test
+    void measuresThatDoNotCancelMatchSqlAfterAProductMoves() {
+        replaceEvaluator(256 << 20, TaskSizes.DEFAULT, 0);
+        List<Read> repeatedReads = Stream.of(
+                        "SELECT day, category, min(amount) FROM sales JOIN products USING (product) GROUP BY 1, 2",
+                        "SELECT category, min(amount), max(sold_at) FROM sales JOIN products USING (product) GROUP BY 1",
+                        "SELECT day, category, min(site_id) FROM sales JOIN products USING (product) GROUP BY 1, 2",
+                        "SELECT site_id, category, count(DISTINCT aisle) FROM stock JOIN products USING (product) GROUP BY 1, 2")
+                .map(sql -> createRead(sql, IntRanges.of(1)))
+                .toList();
+        for (int product = 26; product < 35; product++) {
+            reads.sites.moveProduct(product, "k1");
+            replicas.advance(ALL_SITES);
+            repeatedReads.forEach(read -> assertMatchesSql(read, replicas.getVersion()));
+        }
+        assertThat(reads.countScannedRows("correction")).isPositive();
+    }
+
+    private void replaceEvaluator(long poolBytes, TaskSizes sizes, long minResultRows) {
+        reads.replaceEvaluator(
+                new MemoryPool(poolBytes),
+                Settings.EMPTY,
+                sizes,
+                new SelectionLimits(0, minResultRows, NEVER, 600, 500, false));
+    }
+
+    /** A read by day needs an aggregate by day, which serves all others. */
+    private void materialize(String sql) {
+        assertMatchesSql(createRead(sql.replace("SELECT", "SELECT day,") + ", 3", ALL_SITES), replicas.getVersion());
+        reads.evaluator.materialization.selector.buildForHistory(() -> false);
+        assertThat(reads.evaluator.getAggregateBytes()).isPositive();
+    }
+
+    private Read createRead(String sql, IntRanges siteIds) {
+        return new Read(sql, reads.compileFragment(sql), siteIds, IntRanges.ALL);
+    }
+
+    private void assertMatchesSql(Read read, long version) {
+        reads.assertMatchesSql(
+                read,
+                replicas.getSnapshot(version),
+                reads.evaluator.evaluate(replicas.findRequest(read, version), () -> false));
+    }
+
+    /** Each round has a new version. Some of its reads have other sites and dates than before, or an earlier version. */
+    private void runRounds(int concurrency) {
+        List<Read> repeatedReads = Stream.of(
+                        EXAMPLES.stream(),
+                        EXAMPLES.stream(),
+                        Stream.generate(queries::createQuery).limit(QUERY_COUNT / 2),
+                        Stream.generate(queries::streamSimilarQueries)
+                                .limit(QUERY_COUNT / 6)
+                                .flatMap(similar -> similar.limit(3)))
+                .flatMap(statements -> statements)
+                .flatMap(sql -> reads.compileFragments(sql)
+                        .filter(fragment -> fragment.source() instanceof Source.Table)
+                        .map(fragment -> reads.chooseRead(random, sql, fragment)))
+                .toList();
+        record Call(Read read, long version, Request request) {}
+        for (int round = 0; round < ROUND_COUNT; round++) {
+            List<Call> calls = new ArrayList<>();
+            for (Read repeated : repeatedReads) {
+                Read read = random.nextInt(4) == 0
+                        ? reads.chooseRead(random, repeated.sql(), repeated.fragment())
+                        : repeated;
+                List<Long> versions = replicas.listVersions(read.siteIds());
+                if (!versions.isEmpty()) {
+                    long version =
+                            random.nextInt(5) == 0 ? versions.get(random.nextInt(versions.size())) : versions.getLast();
+                    Optional.ofNullable(replicas.findRequest(read, version))
+                            .ifPresent(request -> calls.add(new Call(read, version, request)));
+                }
+            }
+            CompletableFuture<Void> selection = CompletableFuture.runAsync(
+                    () -> reads.evaluator.materialization.selector.buildForHistory(() -> false),
+                    concurrency > 1 ? Thread::startVirtualThread : Runnable::run);
+            Iterator<List<byte[]>> results = calls.stream()
+                    .gather(Gatherers.mapConcurrent(
+                            concurrency, call -> reads.evaluator.evaluate(call.request(), () -> false)))
+                    .toList()
+                    .iterator();
+            selection.join();
+            calls.forEach(
+                    call -> reads.assertMatchesSql(call.read(), replicas.getSnapshot(call.version()), results.next()));
+            changeReplicas();
+        }
+    }
+
+    private void changeReplicas() {
+        int siteId = 1 + random.nextInt(TestingSites.SITE_COUNT);
+        replicas.advance(random.nextInt(4) == 0 ? ALL_SITES.subtract(IntRanges.of(siteId)) : ALL_SITES);
+        if (random.nextBoolean()) {
+            reads.evaluator.advance(replicas, replicas.getVersion());
+        }
+        switch (random.nextInt(16)) {
+            case 0 -> replicas.copySite(siteId, ++incarnation);
+            case 1, 2 -> replicas.trimLog(siteId);
+            case 3, 4, 5 ->
+                replicas.replaceSegment(
+                        siteId, random.nextInt(3), Set.of(random.nextBoolean() ? "product" : "quantity"));
+            default -> replicas.replaceSegment(siteId, random.nextInt(3), Set.of());
+        }
+    }
+}
