@@ -49,6 +49,12 @@ public record TableStatistics(
      * The distribution of one column, with NULL counted as a value.
      *
      * @param entropyBits the Shannon entropy of the values, which captures their skew
+     * @param gapBits the mean base-2 logarithm of the gaps between successive values of an integer column, and otherwise
+     *     0. A transfer pays it for each distinct value, so it is most of the size of a set of sparse identifiers.
      */
-    public record ColumnStatistics(long distinctCount, double entropyBits, double nullFraction) {}
+    public record ColumnStatistics(long distinctCount, double entropyBits, double nullFraction, double gapBits) {
+        public ColumnStatistics(long distinctCount, double entropyBits, double nullFraction) {
+            this(distinctCount, entropyBits, nullFraction, 0);
+        }
+    }
 }

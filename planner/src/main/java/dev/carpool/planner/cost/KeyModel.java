@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * @param distribution their joint distribution over all dates, if they were independent
  * @param computedKeys the joint distribution of the keys that are not columns, whose aggregate rows no correction reduces
  * @param valueBits the bits that identify one combination of values
+ * @param gapBits the further bits of each distinct value of the finest key, if that is a sparse column
  * @param logClustering the logarithm of measured over modelled values of the finest column in one day's rows
  * @param logDependence the logarithm of the further factor by which the other columns' dependence on it reduces aggregate rows
  * @param spanDays the number of days over which clustering vanishes, and dependence is halved
@@ -17,6 +18,7 @@ record KeyModel(
         Distribution distribution,
         Distribution computedKeys,
         double valueBits,
+        double gapBits,
         double logClustering,
         double logDependence,
         int spanDays,

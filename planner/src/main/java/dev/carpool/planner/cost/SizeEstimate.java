@@ -114,6 +114,7 @@ public final class SizeEstimate {
         double keyBits =
                 keys.valueBits() - Distribution.log2(Math.max(1, regroupRows * selection.aggregateRowFraction)) + 1;
         double aggregateRowBits = Math.max(1, keyBits)
+                + keys.gapBits() * unpredictedShare
                 + (1 + magnitudeBits)
                 + Math.min(1, measureCount)
                         * (FIRST_MEASURE_BITS + UNPREDICTED_FIRST_BITS * unpredictedShare + magnitudeBits)

@@ -30,6 +30,7 @@ public final class StatisticsCodec {
                 output.writeUnsigned(column.distinctCount());
                 output.writeUnsigned(Math.round(column.entropyBits() * ENTROPY_SCALE));
                 output.writeUnsigned(Math.round(column.nullFraction() * FRACTION_SCALE));
+                output.writeUnsigned(Math.round(column.gapBits() * ENTROPY_SCALE));
             }
             output.writeList(statistics.determinant(), (out, name) -> out.writeElement(names, name));
             output.writeList(statistics.determinedColumns(), (out, name) -> out.writeElement(names, name));
@@ -55,7 +56,8 @@ public final class StatisticsCodec {
                         new ColumnStatistics(
                                 input.readUnsigned(),
                                 input.readUnsigned() / ENTROPY_SCALE,
-                                input.readUnsigned() / FRACTION_SCALE));
+                                input.readUnsigned() / FRACTION_SCALE,
+ input.readUnsigned() / ENTROPY_SCALE));
             }
             List<String> determinant = input.readList(in -> in.readElement(names));
             List<String> determinedColumns = input.readList(in -> in.readElement(names));
