@@ -1,5 +1,9 @@
 package dev.carpool.hub.store;
 
+import java.util.function.Supplier;
+import java.util.function.BooleanSupplier;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.Semaphore;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
@@ -49,6 +53,10 @@ final class ColumnFetcher {
      */
     private static final int MAX_BACKGROUND_TRANSFERS = 2;
 
+    /** Decoding a range holds a worker for about 0.3 s, so transfers that no query awaits leave half of the cores free. */
+    private static final Semaphore BACKGROUND_PERMITS =
+            new Semaphore(Math.max(1, Runtime.getRuntime().availableProcessors() / 2), true);
+
     private final Catalog catalog;
     private final Database database;
     private final SiteGateway gateway;
@@ -69,7 +77,8 @@ final class ColumnFetcher {
             CompletableFuture<Boolean> start,
             CompletableFuture<Long> result,
             TransferConsumers consumers,
-            boolean isBackground) {}
+            boolean isBackground,
+            AtomicBoolean isAwaited) {}
 
     private record ColumnStep(List<String> givenColumns, List<String> addedColumns) {}
 
@@ -165,6 +174,7 @@ final class ColumnFetcher {
                     streamTransfers(table, entry.getKey()).toList();
             for (RunningTransfer transfer : overlapping) {
                 transfer.consumers().addConsumer();
+                transfer.isAwaited().set(true);
                 transfer.start().complete(true);
             }
             awaited.addAll(overlapping);
@@ -183,16 +193,17 @@ final class ColumnFetcher {
                 TransferConsumers consumers = new TransferConsumers();
                 consumers.addConsumer();
                 CompletableFuture<Boolean> start = new CompletableFuture<>();
+                boolean isBackground = context.getQueryIds(site.siteId).isEmpty();
+                AtomicBoolean isAwaited = new AtomicBoolean(!isBackground);
                 RunningTransfer transfer = new RunningTransfer(
                         start,
                         BlockingTasks.startTask(() -> {
                             CompletableFuture.anyOf(start, consumers.abandoned).join();
                             return consumers.abandoned.isDone()
                                     ? 0
-                                    : runTransfer(state, request, ranges, context, consumers);
+                                    : runTransfer(state, request, ranges, context, consumers, isAwaited::get);
                         }),
-                        consumers,
-                        context.getQueryIds(site.siteId).isEmpty());
+                        consumers, isBackground, isAwaited);
                 scheduleStart(transfer);
                 awaited.add(transfer);
                 transfers.put(request, transfer);
@@ -263,7 +274,7 @@ final class ColumnFetcher {
             ColumnRequest request,
             List<RequestedDates> ranges,
             ReadContext context,
-            TransferConsumers consumers) {
+            TransferConsumers consumers, BooleanSupplier isAwaited) {
         Transfer transfer;
         try {
             transfer = consumers.awaitRequest(
@@ -286,7 +297,7 @@ final class ColumnFetcher {
                     request.table(),
                     request.addedColumns(),
                     request.ranges().stream().reduce(IntRanges.EMPTY, IntRanges::union),
-                    addSegments(state, request, ranges, transfer),
+                    addSegments(state, request, ranges, transfer, isAwaited),
                     byteCount,
                     estimatedBytes,
                     context.getQueryIds(site.siteId).size());
@@ -295,14 +306,15 @@ final class ColumnFetcher {
     }
 
     /** Returns the number of rows. */
-    private long addSegments(SiteState state, ColumnRequest request, List<RequestedDates> ranges, Transfer transfer) {
+    private long addSegments(SiteState state, ColumnRequest request, List<RequestedDates> ranges, Transfer transfer, BooleanSupplier isAwaited) {
         TableSchema table = catalog.getTable(request.table());
         TableReplica replica = state.getTable(request.table());
         ColumnTransferDecoder decoder = new ColumnTransferDecoder(database, table, request, transfer.chunks());
         long rowCount = 0;
         for (RequestedDates range : ranges) {
             try {
-                Segment rows = workers.call(
+                Segment rows = callDecoder(
+ isAwaited.getAsBoolean(),
                         range.estimatedBytes(),
                         () -> decoder.decodeRange(range.given()
                                 .map(given -> replica.applyChanges(table, given, request.version()))
@@ -326,5 +338,17 @@ final class ColumnFetcher {
             }
         }
         return rowCount;
+    }
+
+    private Segment callDecoder(boolean isAwaited, long byteCount, Supplier<Segment> decoder) {
+        if (isAwaited) {
+            return workers.call(byteCount, decoder);
+        }
+        BACKGROUND_PERMITS.acquireUninterruptibly();
+        try {
+            return workers.call(byteCount, decoder);
+        } finally {
+            BACKGROUND_PERMITS.release();
+        }
     }
 }

@@ -1,5 +1,7 @@
 package dev.carpool.hub.store;
 
+import io.micrometer.core.instrument.Metrics;
+import io.micrometer.core.instrument.Counter;
 import dev.carpool.core.IntRanges;
 import dev.carpool.hub.store.policy.MaterializationPolicy;
 import dev.carpool.hub.store.policy.PolicySite;
@@ -25,6 +27,7 @@ public final class ShardPolicies {
     private final Map<Integer, Materializer> sites = new ConcurrentSkipListMap<>();
     private final Map<IntRanges, ShardState> statesByShard = new ConcurrentHashMap<>();
     private final Map<IntRanges, Reads> readsBySites = new ConcurrentHashMap<>();
+    private final Counter savedByteCounter = Metrics.counter("carpool.store.saved.bytes");
     private volatile List<IntRanges> shards = List.of();
 
     private record Reads(long count, long savedBytes) {
@@ -44,6 +47,7 @@ public final class ShardPolicies {
 
     /** Records reads of a fragment, and the bytes that they have saved on the links of its sites together. */
     public void recordReads(IntRanges siteIds, int count, long savedBytes) {
+        savedByteCounter.increment((double) savedBytes);
         if (settings.materialization() == StoreSettings.Materialization.ADAPTIVE) {
             readsBySites.merge(siteIds, new Reads(count, savedBytes), Reads::add);
         }

@@ -41,7 +41,7 @@ public final class MaterializationPolicy {
     private static final double BREAK_EVEN_SHARE = 0.8;
 
     /** The predicted bytes of future misses for each byte of recent ones. */
-    private static final double PREDICTION_FACTOR = 2;
+    private static final double PREDICTION_FACTOR = 3;
 
     /** Long transfers compress better, so steps with this share of a sufficient gain join one that starts. */
     private static final double JOINING_SHARE = 0.5;
