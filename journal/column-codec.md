@@ -94,6 +94,9 @@ The aim was 300 ns a row to read and encode, and 200 ns to decode. Both were mis
 
 Coding all columns of one key in one pass would share the sort, the lookup and the state. It was not built.
 
+A later profile, with 1.2 us a row to encode and 1.8 to decode in two steps, was still flat: no method had over 7%. Reading from DuckDB took 22% of
+the encoder's time, and writing segments 44% of the decoder's.
+
 ## Result
 
 `bench/links/ColumnBenchmark.java` measured these. For store 1 of `carpool generate --stores 8 --days 430 --products 40000 --lines-per-day 25000`:

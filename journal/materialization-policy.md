@@ -28,6 +28,18 @@ payloads. Single runs; `none` took 10.9 MB in the first 15 minutes.
 
 The bound decides the time. The copy and the misses take 23 MB, so `none` must have reached 11.5 MB, which the burst at 15 minutes does.
 
+Key queries make `none` cheaper, and so the budget smaller. The next runs count a top N as 400 bytes, as the planner does, and leave out
+the queries that bound only a timestamp.
+
+| Change | Effect |
+| --- | --- |
+| The cost model charges the gaps between sparse keys | The sets of customers in 1,000 s, which take 5.3 MB, were estimated at 1.7 MB, and now at 3.2. Each saved byte buys two of columns. |
+| A batch is at least a fifth of the earlier ones, not half | Reads that needed the site from minute 15 to 24: 0.2% against 2.7%, for the same 23.6 MB. I expected the extra transfers to cost more. |
+
+A central copy of that store takes about 19.4 MB, so the total is 1.21 times that. Misses are 2.9 MB of the excess, and the models that each
+transfer learns again 1.2 MB. The first burst alone costs 1.1 to 2.1 MB without sharing, so the bound forbids serving it from a copy, and its
+1.4 MB of aggregates are 7% of the copy.
+
 | Rejected on paper | Why |
 | --- | --- |
 | A budget for each link, with savings attributed by row count | Aggregates grow far more slowly than rows, so the bound would be nominal, and sites would still diverge while it binds. |

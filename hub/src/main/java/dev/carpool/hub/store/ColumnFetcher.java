@@ -1,9 +1,5 @@
 package dev.carpool.hub.store;
 
-import java.util.function.Supplier;
-import java.util.function.BooleanSupplier;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.Semaphore;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
@@ -34,6 +30,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -203,7 +203,9 @@ final class ColumnFetcher {
                                     ? 0
                                     : runTransfer(state, request, ranges, context, consumers, isAwaited::get);
                         }),
-                        consumers, isBackground, isAwaited);
+                        consumers,
+                        isBackground,
+                        isAwaited);
                 scheduleStart(transfer);
                 awaited.add(transfer);
                 transfers.put(request, transfer);
@@ -274,7 +276,8 @@ final class ColumnFetcher {
             ColumnRequest request,
             List<RequestedDates> ranges,
             ReadContext context,
-            TransferConsumers consumers, BooleanSupplier isAwaited) {
+            TransferConsumers consumers,
+            BooleanSupplier isAwaited) {
         Transfer transfer;
         try {
             transfer = consumers.awaitRequest(
@@ -306,7 +309,12 @@ final class ColumnFetcher {
     }
 
     /** Returns the number of rows. */
-    private long addSegments(SiteState state, ColumnRequest request, List<RequestedDates> ranges, Transfer transfer, BooleanSupplier isAwaited) {
+    private long addSegments(
+            SiteState state,
+            ColumnRequest request,
+            List<RequestedDates> ranges,
+            Transfer transfer,
+            BooleanSupplier isAwaited) {
         TableSchema table = catalog.getTable(request.table());
         TableReplica replica = state.getTable(request.table());
         ColumnTransferDecoder decoder = new ColumnTransferDecoder(database, table, request, transfer.chunks());
@@ -314,7 +322,7 @@ final class ColumnFetcher {
         for (RequestedDates range : ranges) {
             try {
                 Segment rows = callDecoder(
- isAwaited.getAsBoolean(),
+                        isAwaited.getAsBoolean(),
                         range.estimatedBytes(),
                         () -> decoder.decodeRange(range.given()
                                 .map(given -> replica.applyChanges(table, given, request.version()))

@@ -1,10 +1,10 @@
 package dev.carpool.hub.store;
 
-import io.micrometer.core.instrument.Metrics;
-import io.micrometer.core.instrument.Counter;
 import dev.carpool.core.IntRanges;
 import dev.carpool.hub.store.policy.MaterializationPolicy;
 import dev.carpool.hub.store.policy.PolicySite;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;

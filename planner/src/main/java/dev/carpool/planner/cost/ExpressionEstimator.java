@@ -62,7 +62,10 @@ final class ExpressionEstimator {
                     Math.max(
                             joint.getEntropyBits() + 2 * logDependence / Math.log(2),
                             Math.max(domainBits, computedKeys.getEntropyBits())),
-                    finest.filter(Column.class::isInstance).flatMap(this::findStatistics).map(ColumnStatistics::gapBits).orElse(0.0),
+                    finest.filter(Column.class::isInstance)
+                            .flatMap(this::findStatistics)
+                            .map(ColumnStatistics::gapBits)
+                            .orElse(0.0),
                     logClustering,
                     logDependence,
                     profile.getSpanDays(),

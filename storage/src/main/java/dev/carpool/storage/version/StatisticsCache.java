@@ -247,7 +247,8 @@ final class StatisticsCache {
                 SELECT sum(n), count(*), count(*) FILTER (n = 1), sum(n * log2(n)),
                     coalesce(sum(n) FILTER (v IS NULL), 0), count(*) FILTER (n = 2), avg(log2(greatest(1, gap)))
                 FROM (SELECT *, %s AS gap FROM (SELECT %s AS v, count(*) AS n FROM temp.sampled_rows GROUP BY 1))""".formatted(
-                column.type().isInteger() ? "v::DOUBLE - lag(v::DOUBLE) OVER (ORDER BY v)" : "1", quoteIdentifier(column.name()));
+                        column.type().isInteger() ? "v::DOUBLE - lag(v::DOUBLE) OVER (ORDER BY v)" : "1",
+                        quoteIdentifier(column.name()));
         return Database.query(connection, sql, row -> {
                     double sampleCount = Math.max(1, row.getDouble(1));
                     double seenCount = row.getDouble(2);
@@ -268,8 +269,10 @@ final class StatisticsCache {
                                 * log2((distinctCount - seenCount + singletonCount) / singletonCount);
                     }
                     return new ColumnStatistics(
-                            Math.round(distinctCount), Math.max(0, entropyBits), row.getDouble(5) / sampleCount,
- Math.max(0, row.getDouble(7) - log2(Math.max(1, distinctCount / Math.max(1, seenCount)))));
+                            Math.round(distinctCount),
+                            Math.max(0, entropyBits),
+                            row.getDouble(5) / sampleCount,
+                            Math.max(0, row.getDouble(7) - log2(Math.max(1, distinctCount / Math.max(1, seenCount)))));
                 })
                 .getFirst();
     }

@@ -57,7 +57,7 @@ public final class StatisticsCodec {
                                 input.readUnsigned(),
                                 input.readUnsigned() / ENTROPY_SCALE,
                                 input.readUnsigned() / FRACTION_SCALE,
- input.readUnsigned() / ENTROPY_SCALE));
+                                input.readUnsigned() / ENTROPY_SCALE));
             }
             List<String> determinant = input.readList(in -> in.readElement(names));
             List<String> determinedColumns = input.readList(in -> in.readElement(names));

@@ -47,7 +47,7 @@ public final class MaterializationPolicy {
     private static final double JOINING_SHARE = 0.5;
 
     /** While the limit holds steps back, a batch has this share of the table's earlier copies, so there are few. */
-    private static final double MIN_BATCH_SHARE = 0.5;
+    private static final double MIN_BATCH_SHARE = 0.2;
 
     /** A site takes part in a table's copies if its misses cost this share of those of the most missed site. */
     private static final double MIN_SITE_SHARE = 0.125;

@@ -1,0 +1,44 @@
+# Sharing sets of customers
+
+## Problem
+
+An exact count of distinct customers across stores needs each store's set. A month of one typical store has 23,000 customers at 21 bits
+each: 14 for the gap to the next card number, and 6 for the row count. The sets grow with the store, while aggregates by product saturate, so they
+are most of what a large store sends.
+
+## Method
+
+The production planner, store and codecs ran in one process, as in [materialization-policy.md](materialization-policy.md), on the 8,048 queries of 8
+hours of `dashboards` that group or count by customer. The store was a typical one, with the rules for small tables and break-even turned off, as they
+are in effect for ten years of a dense one. Multiply by 12 for 300,000 lines a day. Single runs; MB of encoded payloads.
+
+| Policy | First hour | 8 hours |
+| --- | --- | --- |
+| `none` | 19.2 | 167 |
+| Each distinct fragment once | 10.1 | |
+| Columns once recent misses equal their size | 10.0 | 22.2 |
+| Columns once they reach a third of it (chosen) | 12.2 | 15.1 |
+
+So the columns are what shares the sets: 150 days, of this year and the same weeks of last year, serve nine tenths of the reads. Nothing older is copied.
+
+## A shared dictionary, not built
+
+Both ends would keep the sorted values of a key that have crossed the link, and a transfer would send ranks and the new values. The first hour's
+transfers were encoded again in that way.
+
+| Transfers | Now | Ranks and dictionary |
+| --- | --- | --- |
+| Each distinct fragment once | 10.0 | 5.8 + 0.2 |
+| The chosen policy's aggregates | 4.4 | 2.6 + 0.2 |
+| A typical store until it is copied | 1.5 | 0.8 + 0.2 |
+
+I expected a factor of three. The largest transfers are by customer and category, where a card number is already shared by 19 cells. The gain is 11% of
+a large store's 8 hours and 2% of a typical store's, for a state that both ends must agree on across spools, concurrent transfers and failovers.
+
+A first hour at a third of `none`, which is 6.4, needs the dictionary *and* no columns in that hour. The columns then come an hour later, and the total rises.
+
+## Reference changes
+
+Fetching a moved product's rows once, in place of a diff for each aggregate, was rejected on paper for large stores. A product has 27,000 rows on average
+in ten years, or about 100 kB, and one moves every 15 s: 24 MB an hour. A diff costs about 100 bytes, and only when its aggregate is read: under 1 MB an hour.
+Bringing all retained aggregates up to date before each version would cost a diff for each of up to 4,096, every 10 s.
