@@ -52,6 +52,23 @@ final class PartitionedFollowerTest {
     }
 
     @Test
+    void leaderDescribesNothingOnceItsFollowersAreGone(@TempDir Path directory) throws Exception {
+        try (TestingCoordinators cluster = new TestingCoordinators(directory, 3, Map.of())) {
+            int leader = cluster.getLeaderIndex(0);
+            try (Connection reader = cluster.connect(leader, "")) {
+                listViews(reader);
+                cluster.stopNode((leader + 1) % 3);
+                cluster.stopNode((leader + 2) % 3);
+
+                assertThatThrownBy(() -> listViews(reader))
+                        .isInstanceOfSatisfying(
+                                SQLException.class,
+                                e -> assertThat(e.getSQLState()).isEqualTo("57P03"));
+            }
+        }
+    }
+
+    @Test
     void signOutIsRetriableAtAFollowerThatLacksTheSession(@TempDir Path directory) throws Exception {
         try (TestingCoordinators cluster = new TestingCoordinators(directory, 3, Map.of())) {
             int follower = (cluster.getLeaderIndex(0) + 1) % 3;

@@ -1,6 +1,10 @@
 package dev.carpool.protocol;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.type.TypeReference;
+import com.fasterxml.jackson.databind.JsonSerializable;
+import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.jsontype.TypeSerializer;
 import com.github.luben.zstd.Zstd;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
@@ -58,9 +62,14 @@ public record ResultPage(Key key, int checksum, byte[] payload) {
         return new ResultPage(key, computeChecksum(key, digest, payload), payload);
     }
 
+    /** Returns whether this is the page {@code expectedKey} of the given digest. */
+    public boolean isIntact(Key expectedKey, long digest) {
+        return checksum == computeChecksum(expectedKey, digest, payload);
+    }
+
     /** Returns the rows. Throws DATA_CORRUPTED unless this is the page {@code expectedKey} of the given digest. */
     public List<List<@Nullable String>> decodeRows(Key expectedKey, long digest) {
-        if (checksum != computeChecksum(expectedKey, digest, payload)) {
+        if (!isIntact(expectedKey, digest)) {
             throw new CarpoolException(
                     ErrorCode.DATA_CORRUPTED,
                     "Result page checksum mismatch: result_id=%s, page_index=%d"
@@ -70,7 +79,7 @@ public record ResultPage(Key key, int checksum, byte[] payload) {
     }
 
     /** The rows of a page. They are decoded at their first use, so that a reader can reserve their memory before. */
-    public static final class Rows extends AbstractList<List<@Nullable String>> {
+    public static final class Rows extends AbstractList<List<@Nullable String>> implements JsonSerializable {
         private final byte[] payload;
         private volatile @Nullable List<List<@Nullable String>> decoded;
 
@@ -92,11 +101,27 @@ public record ResultPage(Key key, int checksum, byte[] payload) {
             return getDecoded().size();
         }
 
+        /** Copies the page's JSON without parsing it. */
+        @Override
+        public void serialize(JsonGenerator generator, SerializerProvider provider) throws IOException {
+            generator.writeRawValue(new String(decompressPayload(), StandardCharsets.UTF_8));
+        }
+
+        @Override
+        public void serializeWithType(JsonGenerator generator, SerializerProvider provider, TypeSerializer serializer)
+                throws IOException {
+            serialize(generator, provider);
+        }
+
+        private byte[] decompressPayload() {
+            return Zstd.decompress(payload, Math.toIntExact(getJsonLength()));
+        }
+
         private List<List<@Nullable String>> getDecoded() {
             List<List<@Nullable String>> rows = decoded;
             if (rows == null) {
                 try {
-                    rows = Json.MAPPER.readValue(Zstd.decompress(payload, Math.toIntExact(getJsonLength())), ROWS_TYPE);
+                    rows = Json.MAPPER.readValue(decompressPayload(), ROWS_TYPE);
                 } catch (IOException e) {
                     throw new UncheckedIOException(e);
                 }

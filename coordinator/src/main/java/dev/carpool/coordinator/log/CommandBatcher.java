@@ -16,7 +16,7 @@ import java.util.concurrent.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Group commit: the commands that arrive during one append form the next log entry. */
+/** Group commit: the commands that arrive during one request to the leader form the next request. */
 final class CommandBatcher implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CommandBatcher.class);
     private static final int MAX_QUEUE_LENGTH = 100_000;
@@ -28,7 +28,13 @@ final class CommandBatcher implements AutoCloseable {
 
     private final BlockingQueue<PendingCommand> queue = new LinkedBlockingQueue<>(MAX_QUEUE_LENGTH);
     private final RaftNode raft;
+    private final Sender sender;
     private final Thread thread;
+
+    /** Sends one request, which is an append or a read, and returns its log index. */
+    interface Sender {
+        CompletableFuture<RaftNode.LogIndex> send(String leaderName, byte[] entry);
+    }
 
     private static final class PendingCommand {
         final CompletableFuture<Long> index = new CompletableFuture<>();
@@ -39,9 +45,10 @@ final class CommandBatcher implements AutoCloseable {
         }
     }
 
-    CommandBatcher(RaftNode raft) {
+    CommandBatcher(RaftNode raft, String threadName, Sender sender) {
         this.raft = raft;
-        thread = Thread.ofPlatform().daemon().name("query-log-batcher").start(this::appendBatches);
+        this.sender = sender;
+        thread = Thread.ofPlatform().daemon().name(threadName).start(this::appendBatches);
     }
 
     /** Returns the log index at which the command committed. It is retried through leader changes until the timeout. */
@@ -113,7 +120,7 @@ final class CommandBatcher implements AutoCloseable {
         }
         byte[] entry = LogFormat.encodeEntry(
                 batch.stream().map(command -> command.bytes).toList());
-        CompletableFuture<RaftNode.LogIndex> reply = raft.append(leader.get(), entry);
+        CompletableFuture<RaftNode.LogIndex> reply = sender.send(leader.get(), entry);
         // A paused or partitioned leader never replies, so the wait ends as soon as this node stops following it.
         while (raft.findLeader().equals(leader)) {
             try {

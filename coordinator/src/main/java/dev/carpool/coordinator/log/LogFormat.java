@@ -3,6 +3,8 @@ package dev.carpool.coordinator.log;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
@@ -25,11 +27,14 @@ final class LogFormat {
             .disable(JsonGenerator.Feature.AUTO_CLOSE_TARGET)
             .disable(JsonParser.Feature.AUTO_CLOSE_SOURCE);
 
+    private static final ObjectWriter COMMAND_WRITER = MAPPER.writerFor(Command.class);
+    private static final ObjectReader COMMAND_READER = MAPPER.readerFor(Command.class);
+
     private LogFormat() {}
 
     static byte[] encodeCommand(Command command) {
         try {
-            return MAPPER.writerFor(Command.class).writeValueAsBytes(command);
+            return COMMAND_WRITER.writeValueAsBytes(command);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -44,7 +49,7 @@ final class LogFormat {
 
     static List<Command> decodeEntry(InputStream input) throws IOException {
         checkVersion(input);
-        return MAPPER.readerFor(Command.class).<Command>readValues(input).readAll();
+        return COMMAND_READER.<Command>readValues(input).readAll();
     }
 
     static void writeSnapshot(QueryTable.Snapshot snapshot, OutputStream output) throws IOException {

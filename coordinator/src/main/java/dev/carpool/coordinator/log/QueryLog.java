@@ -62,6 +62,7 @@ public final class QueryLog implements AutoCloseable {
     private final RestoreDetector restoreDetector;
     private final RaftNode raft;
     private final CommandBatcher batcher;
+    private final CommandBatcher readBatcher;
     private final Thread recoveryThread =
             Thread.ofPlatform().daemon().name("query-log-monitor").unstarted(this::runMonitor);
     private volatile @Nullable String waitReason = "Reading the query log";
@@ -126,7 +127,8 @@ public final class QueryLog implements AutoCloseable {
                 marker,
                 isRestored);
         restoreDetector.renewStamp();
-        batcher = new CommandBatcher(raft);
+        batcher = new CommandBatcher(raft, "query-log-batcher", raft::append);
+        readBatcher = new CommandBatcher(raft, "query-log-reader", (leaderName, _) -> raft.readIndex(leaderName));
     }
 
     /** Opens the log in the node's data directory and starts catching up with the other coordinators. */
@@ -157,7 +159,19 @@ public final class QueryLog implements AutoCloseable {
         if (refusal.isPresent()) {
             return CompletableFuture.failedFuture(new CarpoolException(ErrorCode.CANNOT_CONNECT_NOW, refusal.get()));
         }
-        return batcher.append(command, appendTimeout)
+        return submitCommand(batcher, command);
+    }
+
+    /**
+     * Blocks until this node has applied every entry that was committed before the call, or throws CANNOT_CONNECT_NOW. A
+     * node that has caught up appends nothing for it.
+     */
+    public void awaitCommittedEntries() {
+        CarpoolException.joinOrThrow(submitCommand(hasCaughtUp() ? readBatcher : batcher, new Command.Barrier()));
+    }
+
+    private CompletableFuture<?> submitCommand(CommandBatcher target, Command command) {
+        return target.append(command, appendTimeout)
                 .thenCompose(this::awaitApplied)
                 .orTimeout(appendTimeout.toNanos(), TimeUnit.NANOSECONDS)
                 .exceptionally(error -> {
@@ -333,6 +347,7 @@ public final class QueryLog implements AutoCloseable {
     @Override
     public void close() {
         batcher.close();
+        readBatcher.close();
         try (marker) {
             raft.close();
         } catch (IOException e) {

@@ -33,6 +33,7 @@ public final class QueryTable {
     private final Map<UserKey, Long> queryIdsByKey = new HashMap<>();
     private final Map<String, Integer> activeSlotsByUser = new HashMap<>();
     private final OutcomeMemory outcomeMemory = new OutcomeMemory();
+    private int activeSlotCount;
     private long nextQueryId = 1;
     private UserState users = UserState.INITIAL;
     private volatile SessionState sessions = SessionState.INITIAL;
@@ -174,6 +175,11 @@ public final class QueryTable {
         return new HashMap<>(activeSlotsByUser);
     }
 
+    /** Returns the sum of {@link #getActiveSlotsByUser}. */
+    public synchronized int getActiveSlotCount() {
+        return activeSlotCount;
+    }
+
     public synchronized UserState getUsers() {
         return users;
     }
@@ -230,6 +236,7 @@ public final class QueryTable {
         finishedQueries.clear();
         queryIdsByKey.clear();
         activeSlotsByUser.clear();
+        activeSlotCount = 0;
         outcomeMemory.clear();
         nextQueryId = snapshot.nextQueryId();
         users = Objects.requireNonNullElse(snapshot.users(), UserState.INITIAL);
@@ -385,6 +392,7 @@ public final class QueryTable {
     }
 
     private void addSlots(String userName, int slotCount) {
+        activeSlotCount += slotCount;
         if (activeSlotsByUser.merge(userName, slotCount, Integer::sum) == 0) {
             activeSlotsByUser.remove(userName);
         }

@@ -11,6 +11,7 @@ import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.QueryLogSettings;
 import dev.carpool.protocol.CommitIndexStore;
 import dev.carpool.protocol.CommitMark;
+import dev.carpool.transport.rpc.Empty;
 import dev.carpool.transport.rpc.MethodId;
 import dev.carpool.transport.rpc.Priority;
 import dev.carpool.transport.rpc.RpcMethod;
@@ -66,11 +67,15 @@ final class RaftNode implements AutoCloseable {
             RaftGroupId.valueOf(UUID.nameUUIDFromBytes("carpool-query-log".getBytes(StandardCharsets.UTF_8)));
     private static final RpcMethod<Payload, LogIndex> APPEND =
             new RpcMethod<>(MethodId.RAFT_FORWARD, Payload.class, LogIndex.class, Priority.DELTA);
+    private static final RpcMethod<Empty, LogIndex> READ_INDEX =
+            new RpcMethod<>(MethodId.RAFT_READ_INDEX, Empty.class, LogIndex.class, Priority.CONTROL);
     private static final RpcMethod<StoredSnapshot, LogRollbackDetector.Report> GET_POSITION = new RpcMethod<>(
             MethodId.RAFT_GET_POSITION, StoredSnapshot.class, LogRollbackDetector.Report.class, Priority.CONTROL);
     private static final Duration CANDIDACY_SUSPENSION = Duration.ofSeconds(5);
     private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration TERM_CHECK_TIMEOUT = Duration.ofSeconds(1);
+    private static final StoredSnapshot NO_SNAPSHOT = new StoredSnapshot(0, 0, RaftLog.INVALID_LOG_INDEX);
     private static final long MAX_FIRST_ELECTION_TIMEOUT_MS = 600;
     private static final Instant CLOCK_EPOCH = Instant.parse("2026-01-01T00:00:00Z");
     /** Above the average rate of queries that any cluster sustains. */
@@ -192,6 +197,7 @@ final class RaftNode implements AutoCloseable {
         }
         transport.registerHandlers(server, stateMachine, this::isStalled);
         peers.getHandlers().registerAsync(APPEND, (request, call) -> appendLocally(request.bytes()));
+        peers.getHandlers().registerAsync(READ_INDEX, (_, _) -> readIndexLocally());
     }
 
     /** Asks the peers for their positions, if the node still needs them, and returns why it must not start yet. */
@@ -341,6 +347,13 @@ final class RaftNode implements AutoCloseable {
                 : peers.call(leaderName, APPEND, new Payload(entry), CALL_TIMEOUT);
     }
 
+    /** Returns an index at or after every entry that was committed before the call. It writes nothing. */
+    CompletableFuture<LogIndex> readIndex(String leaderName) {
+        return leaderName.equals(config.name())
+                ? readIndexLocally()
+                : peers.call(leaderName, READ_INDEX, Empty.INSTANCE, CALL_TIMEOUT);
+    }
+
     @Override
     public synchronized void close() throws IOException {
         isClosed = true;
@@ -427,6 +440,41 @@ final class RaftNode implements AutoCloseable {
             return CompletableFuture.failedFuture(
                     new CarpoolException(ErrorCode.CANNOT_CONNECT_NOW, "The query log is not running: " + e, e));
         }
+    }
+
+    /**
+     * Raft's ReadIndex: a later leader would have raised the term of a majority. Only nodes that have caught up count,
+     * since one with an old disk may have forgotten its term.
+     */
+    private CompletableFuture<LogIndex> readIndexLocally() {
+        OptionalLong term = findLeaderTerm();
+        if (term.isEmpty()) {
+            return CompletableFuture.failedFuture(createLeadershipError());
+        }
+        LogIndex index = new LogIndex(findDivision().orElseThrow().getRaftLog().getLastCommittedIndex());
+        MajorityVote vote = new MajorityVote(getVoterSets());
+        for (String voter : vote.getPendingVoters()) {
+            if (voter.equals(config.name())) {
+                vote.addVote(voter, hasCaughtUp && findLeaderTerm().equals(term));
+            } else {
+                var _ = peers.call(voter, GET_POSITION, NO_SNAPSHOT, TERM_CHECK_TIMEOUT)
+                        .whenComplete((report, _) -> vote.addVote(
+                                voter,
+                                report != null
+                                        && report.hasCaughtUp()
+                                        && report.position().currentTerm() <= term.getAsLong()));
+            }
+        }
+        return vote.getResult().thenApply(isConfirmed -> {
+            if (!isConfirmed) {
+                throw createLeadershipError();
+            }
+            return index;
+        });
+    }
+
+    private static CarpoolException createLeadershipError() {
+        return new CarpoolException(ErrorCode.CANNOT_CONNECT_NOW, "No majority confirms that this coordinator leads");
     }
 
     private static void checkReply(RaftClientReply reply) {

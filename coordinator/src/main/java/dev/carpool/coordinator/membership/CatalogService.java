@@ -67,7 +67,7 @@ public final class CatalogService {
 
     /** Waits until this node has applied everything that was acknowledged before the call, the catalog included. */
     public void synchronizeWithLeader() {
-        log.commit(new Command.Barrier());
+        log.awaitCommittedEntries();
         log.checkNotRestored();
         var _ = applyLoggedCatalog();
     }

@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -25,11 +26,13 @@ final class AdmissionController {
     private final int maxSlotCount;
     private final Duration maxBacklog;
     private final Duration targetBacklog;
+    private final IntSupplier activeSlotCount;
     private final Supplier<Map<String, Integer>> activeSlotsByUser;
     private final Map<String, Integer> reservedSlotsByUser = new HashMap<>();
     private final BacklogEstimator estimator = new BacklogEstimator();
     private final OverloadDetector detector;
 
+    private int reservedCount;
     private Load load;
     private Duration backlog = Duration.ZERO;
     private boolean isOverloaded;
@@ -44,11 +47,16 @@ final class AdmissionController {
      */
     record Load(long timeNanos, long finishedCount, int blockedCount, List<Long> activeQueryIds) {}
 
-    AdmissionController(Settings settings, Supplier<Map<String, Integer>> activeSlotsByUser, Load initialLoad) {
+    AdmissionController(
+            Settings settings,
+            IntSupplier activeSlotCount,
+            Supplier<Map<String, Integer>> activeSlotsByUser,
+            Load initialLoad) {
         this.maxSlotCount = settings.get(QuerySettings.ADMISSION_MAX_ACTIVE_QUERIES);
         this.maxBacklog = settings.get(QuerySettings.ADMISSION_MAX_BACKLOG);
         this.targetBacklog = settings.get(QuerySettings.ADMISSION_TARGET_BACKLOG);
         this.detector = new OverloadDetector(settings);
+        this.activeSlotCount = activeSlotCount;
         this.activeSlotsByUser = activeSlotsByUser;
         this.load = initialLoad;
     }
@@ -57,12 +65,11 @@ final class AdmissionController {
     synchronized void observeLoad(Load observed) {
         long nowNanos = observed.timeNanos;
         // Reservations are left out: a query that is committed but not yet released would count twice.
-        int queryCount = Math.max(0, countSlots(activeSlotsByUser.get()) - observed.blockedCount);
+        int queryCount = Math.max(0, activeSlotCount.getAsInt() - observed.blockedCount);
         estimator.recordInterval(
                 Duration.ofNanos(nowNanos - load.timeNanos), queryCount, observed.finishedCount - load.finishedCount);
         load = observed;
         backlog = estimator.estimateBacklog(queryCount);
-        int reservedCount = countSlots(reservedSlotsByUser);
         boolean areSubmissionsQueued =
                 reservedCount > Math.max(MIN_CAPACITY, estimator.estimateQueryCount(MAX_SUBMISSION_QUEUE));
         boolean isExcessive = estimator
@@ -101,9 +108,7 @@ final class AdmissionController {
 
     /** Counts a submission against its user until {@link #release}, or throws {@link OverloadException}. */
     synchronized void reserve(String userName, int slotCount) {
-        Map<String, Integer> slotsByUser = getSlotsByUser();
-        int totalSlots = countSlots(slotsByUser);
-        int userSlots = slotsByUser.getOrDefault(userName, 0);
+        int totalSlots = activeSlotCount.getAsInt() + reservedCount;
         if (totalSlots + slotCount > maxSlotCount) {
             throw createRefusal(
                     "The cluster has %d active queries; the limit is %d".formatted(totalSlots, maxSlotCount));
@@ -113,7 +118,9 @@ final class AdmissionController {
         if (isOverloaded) {
             capacity = Math.min(capacity, (double) load.blockedCount + getRunningLimit());
         }
-        if (totalSlots >= capacity && userSlots > 0) {
+        Map<String, Integer> slotsByUser = totalSlots >= capacity ? getSlotsByUser() : Map.of();
+        int userSlots = slotsByUser.getOrDefault(userName, 0);
+        if (userSlots > 0) {
             // While a backlog above the capacity drains, the users that did not cause it are still admitted.
             double share = Math.max(
                     computeFairShare(slotsByUser.values(), capacity), Collections.max(slotsByUser.values()) / 2.0);
@@ -122,10 +129,12 @@ final class AdmissionController {
                         .formatted(userName, userSlots, (long) Math.ceil(share)));
             }
         }
+        reservedCount += slotCount;
         reservedSlotsByUser.merge(userName, slotCount, Integer::sum);
     }
 
     synchronized void release(String userName, int slotCount) {
+        reservedCount -= slotCount;
         if (reservedSlotsByUser.merge(userName, -slotCount, Integer::sum) == 0) {
             reservedSlotsByUser.remove(userName);
         }
@@ -135,10 +144,6 @@ final class AdmissionController {
         Map<String, Integer> slotsByUser = new HashMap<>(activeSlotsByUser.get());
         reservedSlotsByUser.forEach((name, count) -> slotsByUser.merge(name, count, Integer::sum));
         return slotsByUser;
-    }
-
-    private static int countSlots(Map<String, Integer> slotsByUser) {
-        return slotsByUser.values().stream().mapToInt(Integer::intValue).sum();
     }
 
     /** Returns the limit per user at which the demands, each cut to that limit, add up to capacity. */

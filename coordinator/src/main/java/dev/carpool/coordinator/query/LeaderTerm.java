@@ -12,14 +12,17 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.config.Membership;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.ResultColumn;
+import dev.carpool.protocol.ResultPage;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,6 +43,7 @@ final class LeaderTerm implements AutoCloseable {
     private final InstantSource clock;
     private final BooleanSupplier isReconciled;
     private final RetentionLimit retentionLimit;
+    private final Consumer<ResultPage> firstPageListener;
     private long lastStartedQueryId;
     private volatile boolean isClosed;
 
@@ -51,7 +55,9 @@ final class LeaderTerm implements AutoCloseable {
             CompilerPool compiler,
             InstantSource clock,
             BooleanSupplier isReconciled,
-            RetentionLimit retentionLimit) {
+            RetentionLimit retentionLimit,
+            Consumer<ResultPage> firstPageListener) {
+        this.firstPageListener = firstPageListener;
         this.retentionLimit = retentionLimit;
         this.isReconciled = isReconciled;
         this.term = term;
@@ -155,6 +161,7 @@ final class LeaderTerm implements AutoCloseable {
         List<ResultColumn> columns = ExplainPrefix.getResultColumns(submission.explainMode(), compiled.columns());
         return execution.thenApply(completion -> {
             retentionLimit.checkOutcome(columns);
+            Optional.ofNullable(completion.firstPage()).ifPresent(firstPageListener);
             return createFinish(
                     query,
                     completion.membershipVersion(),

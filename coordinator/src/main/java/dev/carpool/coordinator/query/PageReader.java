@@ -1,10 +1,13 @@
 package dev.carpool.coordinator.query;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.carpool.coordinator.log.Outcome;
 import dev.carpool.coordinator.schedule.ResultHandle;
 import dev.carpool.coordinator.schedule.ResultReader;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.protocol.ResultPage;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +33,18 @@ final class PageReader {
     /** How often one result may lose its hubs and be computed again. */
     private static final int MAX_REPLACEMENT_COUNT = 8;
 
+    private static final Duration FIRST_PAGE_EXPIRY = Duration.ofSeconds(10);
+    private static final long MAX_FIRST_PAGE_BYTES = 16 << 20;
+    private static final int PAGE_OVERHEAD_BYTES = 256;
+
+    /** The pages that came with the hubs' replies, until their first read. Only a committed outcome names their keys. */
+    private final Cache<ResultPage.Key, ResultPage> firstPages = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .expireAfterWrite(FIRST_PAGE_EXPIRY)
+            .maximumWeight(MAX_FIRST_PAGE_BYTES)
+            .weigher((ResultPage.Key _, ResultPage page) -> PAGE_OVERHEAD_BYTES + page.payload().length)
+            .build();
+
     private final Map<String, Long> failedAtNanosByHub = new ConcurrentHashMap<>();
     private final ResultReader resultReader;
     private final LongSupplier nanoClock;
@@ -37,6 +52,10 @@ final class PageReader {
     PageReader(ResultReader resultReader, LongSupplier nanoClock) {
         this.nanoClock = nanoClock;
         this.resultReader = resultReader;
+    }
+
+    void addFirstPage(ResultPage page) {
+        firstPages.put(page.key(), page);
     }
 
     /** Like {@link #readPage}, but if no reachable hub holds the page, it reads the identical result that {@code recomputer} returns. */
@@ -62,6 +81,11 @@ final class PageReader {
 
     /** Returns one page in PostgreSQL's text format, or throws OBJECT_NOT_IN_PREREQUISITE_STATE if it is gone. */
     List<List<@Nullable String>> readPage(ResultHandle result, int pageIndex) {
+        ResultPage.Key key = new ResultPage.Key(result.resultId(), pageIndex);
+        ResultPage firstPage = firstPages.asMap().remove(key);
+        if (firstPage != null && firstPage.isIntact(key, result.digest())) {
+            return firstPage.decodeRows(key, result.digest());
+        }
         long startNanos = nanoClock.getAsLong();
         long retryNanos = haveFailedRecently(result.hubs(), startNanos) ? -1 : PAGE_RETRY_PERIOD.toNanos();
         try {

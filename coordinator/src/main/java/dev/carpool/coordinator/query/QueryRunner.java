@@ -5,11 +5,13 @@ import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.coordinator.schedule.QueryScheduler;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.config.Membership;
+import dev.carpool.protocol.ResultPage;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,7 +23,7 @@ final class QueryRunner implements AutoCloseable {
 
     private final QueryLog log;
     private final CompilerPool compiler;
-    private final Precompiler precompiler;
+    private final Consumer<ResultPage> firstPageListener;
     private final QueryScheduler.Factory schedulerFactory;
     private final InstantSource clock;
     private final BooleanSupplier isReconciled;
@@ -37,14 +39,14 @@ final class QueryRunner implements AutoCloseable {
             QueryScheduler.Factory schedulerFactory,
             InstantSource clock,
             Duration retention,
-            BooleanSupplier isOverloaded,
+            Consumer<ResultPage> firstPageListener,
             BooleanSupplier isReconciled,
             RetentionLimit retentionLimit) {
         this.retentionLimit = retentionLimit;
         this.isReconciled = isReconciled;
         this.log = log;
         this.compiler = compiler;
-        this.precompiler = new Precompiler(log, compiler, isOverloaded);
+        this.firstPageListener = firstPageListener;
         this.schedulerFactory = schedulerFactory;
         this.clock = clock;
         this.expiry = new ExpirySchedule(retention);
@@ -86,7 +88,6 @@ final class QueryRunner implements AutoCloseable {
                 || membership == null
                 || !log.getTable().findCatalog().map(catalog::equals).orElse(true)) {
             endTerm();
-            precompiler.compileNewQueries();
             return;
         }
         // A change of the catalog advances the membership's version, which fences the attempts and runs under the old
@@ -110,7 +111,8 @@ final class QueryRunner implements AutoCloseable {
                     compiler,
                     clock,
                     isReconciled,
-                    retentionLimit);
+                    retentionLimit,
+                    firstPageListener);
             leaderTerm = current;
         }
         current.updateMembership(membership);

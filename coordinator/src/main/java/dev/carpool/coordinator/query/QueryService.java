@@ -74,8 +74,11 @@ public final class QueryService implements AutoCloseable {
         this.clock = clock;
         RetentionLimit retentionLimit =
                 new RetentionLimit(log.getTable(), settings.get(QueryLogSettings.QUERY_MAX_RETAINED));
-        AdmissionController admission =
-                new AdmissionController(settings, log.getTable()::getActiveSlotsByUser, LoadPoller.createLoad(log, 0));
+        AdmissionController admission = new AdmissionController(
+                settings,
+                log.getTable()::getActiveSlotCount,
+                log.getTable()::getActiveSlotsByUser,
+                LoadPoller.createLoad(log, 0));
         compiler = new CompilerPool(config.catalog());
         namespaces = new Namespaces(
                 config.catalog(),
@@ -89,7 +92,7 @@ public final class QueryService implements AutoCloseable {
                 schedulerFactory,
                 clock,
                 retention,
-                admission::isOverloaded,
+                pageReader::addFirstPage,
                 isReconciled,
                 retentionLimit);
         RawRowAdmission rawRowAdmission = new RawRowAdmission(config.name(), log, runner, peers);
@@ -168,7 +171,7 @@ public final class QueryService implements AutoCloseable {
 
     /**
      * The read barrier: waits until this node has every query state, view and schema change that any coordinator
-     * acknowledged before the call. It takes one log append, and throws CANNOT_CONNECT_NOW without a majority.
+     * acknowledged before the call. It takes one round trip to a majority, and throws CANNOT_CONNECT_NOW without a majority.
      */
     public void synchronizeWithLeader() {
         catalog.synchronizeWithLeader();

@@ -22,8 +22,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 class AdmissionControllerTest {
     private final Map<String, Integer> activeSlots = new HashMap<>();
     private final Deque<Query> queue = new ArrayDeque<>();
-    private final AdmissionController admission =
-            new AdmissionController(Settings.EMPTY, () -> activeSlots, new Load(0, 0, 0, List.of()));
+    private final AdmissionController admission = new AdmissionController(
+            Settings.EMPTY,
+            () -> activeSlots.values().stream().mapToInt(Integer::intValue).sum(),
+            () -> activeSlots,
+            new Load(0, 0, 0, List.of()));
     private long elapsedSeconds;
     private long finishedCount;
     private int blockedCount;

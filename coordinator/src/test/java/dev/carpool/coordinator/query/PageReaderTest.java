@@ -10,6 +10,8 @@ import dev.carpool.coordinator.schedule.ResultReader;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.Json;
+import dev.carpool.protocol.ResultPage;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +27,23 @@ class PageReaderTest {
 
     private final AtomicLong nowNanos = new AtomicLong();
     private final AtomicInteger attemptCount = new AtomicInteger();
+
+    @Test
+    void intactFirstPageIsServedOnceWithoutAHub() {
+        PageReader reader = createReader(Duration.ZERO, 0);
+        ResultPage.Key key = new ResultPage.Key(RESULT.resultId(), 0);
+        List<List<String>> rows = List.of(List.of("first \"page\" \uD83D\uDE00"));
+
+        reader.addFirstPage(ResultPage.create(key, RESULT.digest(), ResultPage.encodeRows(rows)));
+        List<List<String>> page = reader.readPage(RESULT, 0);
+        assertThat(page).isEqualTo(rows);
+        assertThat(Json.fromText(Json.toText(page), Object.class)).isEqualTo(rows);
+        assertThat(attemptCount).hasValue(0);
+        assertThat(reader.readPage(RESULT, 0)).isEqualTo(ROWS);
+
+        reader.addFirstPage(ResultPage.create(key, RESULT.digest() + 1, ResultPage.encodeRows(rows)));
+        assertThat(reader.readPage(RESULT, 0)).isEqualTo(ROWS);
+    }
 
     @Test
     void readSurvivesAPauseThatClosesTheHubConnections() {

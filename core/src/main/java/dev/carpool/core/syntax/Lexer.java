@@ -8,12 +8,13 @@ import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Splits a statement into tokens by PostgreSQL's lexical rules, with {@code standard_conforming_strings} on. */
@@ -37,9 +38,12 @@ public final class Lexer {
 
     /** Returns the tokens, without END. */
     public static List<Token> tokenize(String sql) {
-        return Stream.generate(new Lexer(checkCharacters(sql))::readToken)
-                .takeWhile(token -> token.type() != Token.Type.END)
-                .toList();
+        Lexer lexer = new Lexer(checkCharacters(sql));
+        List<Token> tokens = new ArrayList<>();
+        for (Token token = lexer.readToken(); token.type() != Token.Type.END; token = lexer.readToken()) {
+            tokens.add(token);
+        }
+        return Collections.unmodifiableList(tokens);
     }
 
     /** Returns the next token, or END. */
@@ -68,8 +72,12 @@ public final class Lexer {
     }
 
     public static String checkCharacters(String text) {
-        if (text.codePoints().anyMatch(code -> code == 0 || Character.getType(code) == Character.SURROGATE)) {
-            throw createEncodingError();
+        for (int index = 0; index < text.length(); ) {
+            int code = text.codePointAt(index);
+            if (code == 0 || (code >= Character.MIN_SURROGATE && code <= Character.MAX_SURROGATE)) {
+                throw createEncodingError();
+            }
+            index += Character.charCount(code);
         }
         return text;
     }

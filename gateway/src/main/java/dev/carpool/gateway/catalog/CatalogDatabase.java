@@ -131,7 +131,7 @@ public final class CatalogDatabase implements AutoCloseable {
                 return true;
             }
             hasSessionFunction |= token.type() == Token.Type.WORD
-                    && (SESSION_KEYWORDS.contains(name) || name.matches("reg(class|type)"));
+                    && (SESSION_KEYWORDS.contains(name) || name.equals("regclass") || name.equals("regtype"));
         }
         return hasSessionFunction && !hasUserTable;
     }
