@@ -4,10 +4,10 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.engine.compute.WorkerPool;
+import dev.carpool.hub.store.StandbyProtocol.Listing;
 import dev.carpool.hub.store.StandbyProtocol.ManifestRequest;
 import dev.carpool.hub.store.StandbyProtocol.SegmentPage;
 import dev.carpool.hub.store.StandbyProtocol.SegmentRequest;
-import dev.carpool.hub.store.StandbyProtocol.StampedManifest;
 import dev.carpool.storage.segment.Segment;
 import dev.carpool.transport.rpc.RpcCaller;
 import java.lang.foreign.MemorySegment;
@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -40,6 +41,9 @@ final class StandbyCopier {
     private final DiskBudget diskBudget;
     private final Supplier<RpcCaller> peer;
     private final Map<Integer, Long> stamps = new HashMap<>();
+
+    private final Map<Integer, Long> listingIds = new HashMap<>();
+    private final Map<Integer, SiteManifest> manifests = new HashMap<>();
 
     /** The aggregates in each site's last manifest. One that this hub has dropped since is not copied again. */
     private final Map<Integer, Set<List<Long>>> listedAggregates = new HashMap<>();
@@ -75,6 +79,8 @@ final class StandbyCopier {
     void copySites(IntRanges siteIds, long bytesPerSecond) {
         fillBytesPerSecond = bytesPerSecond;
         copiedSites = copiedSites.intersect(siteIds);
+        manifests.keySet().removeIf(siteId -> !siteIds.contains(siteId));
+        listingIds.keySet().retainAll(manifests.keySet());
         if (siteIds.isEmpty()) {
             unfilledSites = IntRanges.EMPTY;
             return;
@@ -88,21 +94,20 @@ final class StandbyCopier {
         try {
             // Ages count back from the request, so network delay can only increase them.
             long requestedAtNanos = clock.getNanos();
-            List<StampedManifest> manifests = WorkerPool.await(peer.get()
+            List<Listing> listings = WorkerPool.await(peer.get()
                             .call(
                                     StandbyProtocol.LIST_MANIFESTS,
-                                    new ManifestRequest(siteIds, Map.copyOf(stamps)),
+                                    new ManifestRequest(siteIds, Map.copyOf(stamps), Map.copyOf(listingIds)),
                                     LIST_TIMEOUT))
-                    .manifests();
+                    .listings();
             isListed = true;
-            IntRanges pendingSites = unfilledSites.intersect(IntRanges.from(
-                    manifests.stream().mapToInt(entry -> entry.manifest().siteId())));
-            for (StampedManifest entry : manifests) {
+            IntRanges pendingSites =
+                    unfilledSites.intersect(IntRanges.from(listings.stream().mapToInt(Listing::siteId)));
+            for (Listing listing : listings) {
                 unfilledSites = pendingSites;
-                copySite(entry.manifest(), requestedAtNanos);
-                stamps.put(entry.manifest().siteId(), entry.stamp());
-                pendingSites =
-                        pendingSites.subtract(IntRanges.of(entry.manifest().siteId()));
+                copySite(readManifest(listing), requestedAtNanos);
+                stamps.put(listing.siteId(), listing.stamp());
+                pendingSites = pendingSites.subtract(IntRanges.of(listing.siteId()));
             }
         } catch (CarpoolException e) {
             if (e.getCode() != ErrorCode.CONNECTION_FAILURE) {
@@ -114,6 +119,15 @@ final class StandbyCopier {
             copiedSites = completedSites;
             unfilledSites = IntRanges.EMPTY;
         }
+    }
+
+    private SiteManifest readManifest(Listing listing) {
+        SiteManifest manifest = listing.change() == null
+                ? Objects.requireNonNull(listing.manifest())
+                : listing.change().applyTo(Objects.requireNonNull(manifests.get(listing.siteId())));
+        manifests.put(listing.siteId(), manifest);
+        listingIds.put(listing.siteId(), listing.id());
+        return manifest;
     }
 
     private void copySite(SiteManifest manifest, long requestedAtNanos) {

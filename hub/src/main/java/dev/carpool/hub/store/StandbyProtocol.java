@@ -6,6 +6,7 @@ import dev.carpool.transport.rpc.Priority;
 import dev.carpool.transport.rpc.RpcMethod;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The calls with which a hub copies what another hub holds of its sites. */
 final class StandbyProtocol {
@@ -16,12 +17,22 @@ final class StandbyProtocol {
 
     private StandbyProtocol() {}
 
-    /** Asks for the manifests of some sites whose stamps differ from the given ones, or that have none. */
-    record ManifestRequest(IntRanges sites, Map<Integer, Long> stamps) {}
+    /**
+     * Asks for the manifests of some sites whose stamps differ from the given ones, or that have none.
+     *
+     * @param listingIds by site id, that of the last manifest which the caller has received
+     */
+    record ManifestRequest(IntRanges sites, Map<Integer, Long> stamps, Map<Integer, Long> listingIds) {}
 
-    record ManifestList(List<StampedManifest> manifests) {}
+    record ManifestList(List<Listing> listings) {}
 
-    record StampedManifest(long stamp, SiteManifest manifest) {}
+    /** One site's manifest: either whole, or as its change from the caller's last one. */
+    record Listing(
+            int siteId,
+            long id,
+            long stamp,
+            @Nullable SiteManifest manifest,
+            @Nullable ManifestChange change) {}
 
     record SegmentRequest(int siteId, List<Long> segmentIds) {}
 

@@ -10,6 +10,8 @@ import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.TlsFiles;
 import dev.carpool.hub.link.Freshness;
 import dev.carpool.hub.link.SitesUnavailableException;
+import dev.carpool.hub.store.StandbyProtocol.Listing;
+import dev.carpool.hub.store.StandbyProtocol.ManifestRequest;
 import dev.carpool.hub.store.TestingGateway.Fetch;
 import dev.carpool.transport.rpc.RpcClient;
 import dev.carpool.transport.rpc.RpcHandlers;
@@ -19,6 +21,7 @@ import dev.carpool.transport.security.CertificateAuthority;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -171,7 +174,30 @@ class StandbyTest {
         return new TestingHub(sources, settings, directory.resolve(name));
     }
 
-    private void copy(TestingHub from, TestingHub to) {
+    @Test
+    void laterListingsCarryOnlyTheChanges() {
+        settings = TestingHub.COLUMNS;
+        try (TestingHub primary = createHub("primary");
+                TestingHub standby = createHub("standby")) {
+            readWhileCommitting(primary, 1);
+            StandbyService service = primary.store.createStandbyService(TestingHub.PAGE_BYTES);
+            Listing first = service.listManifests(new ManifestRequest(IntRanges.of(1), Map.of(), Map.of()))
+                    .listings()
+                    .getFirst();
+
+            copy(primary, standby, () -> readWhileCommitting(primary, 2));
+
+            assertThat(service.listManifests(new ManifestRequest(IntRanges.of(1), Map.of(), Map.of(1, first.id())))
+                            .listings())
+                    .singleElement()
+                    .matches(listing -> listing.manifest() == null && listing.change() != null);
+            standby.gateway.connectedSites = IntRanges.EMPTY;
+            standby.verifyRead(SHARED_AGGREGATES.getFirst(), sources.getVersion());
+        }
+    }
+
+    /** Copies once, and again after each step. */
+    private void copy(TestingHub from, TestingHub to, Runnable... steps) {
 
         TlsFiles tls = CertificateAuthority.loadOrCreate(directory.resolve("ca"))
                 .issue("hub-1", List.of("127.0.0.1"), directory.resolve("tls"));
@@ -184,7 +210,12 @@ class StandbyTest {
                         options,
                         new RpcHandlers())) {
             client.awaitConnection(Duration.ofSeconds(60)).join();
-            to.store.createCopier(() -> client).copySites(SITES);
+            StandbyCopier copier = to.store.createCopier(() -> client);
+            copier.copySites(SITES);
+            for (Runnable step : steps) {
+                step.run();
+                copier.copySites(SITES);
+            }
         }
     }
 }

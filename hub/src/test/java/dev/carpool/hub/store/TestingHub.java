@@ -59,6 +59,7 @@ final class TestingHub implements AutoCloseable {
     final TestingGateway gateway;
     final StoreServices services;
     final HubStore store;
+    private final Map<TestingHub, StandbyCopier> copiers = new HashMap<>();
     private final TestingSources sources;
     private final Database database = Database.openInMemory();
     private final WorkerPool workers = new WorkerPool(3);
@@ -131,28 +132,31 @@ final class TestingHub implements AutoCloseable {
 
     /** Copies from another hub by direct calls. */
     void copyFrom(TestingHub peer) {
+        copiers.computeIfAbsent(peer, this::createCopier).copySites(SITES);
+    }
+
+    private StandbyCopier createCopier(TestingHub peer) {
         StandbyService service = peer.store.createStandbyService(PAGE_BYTES);
-        store.createCopier(() -> new RpcCaller() {
-                    @Override
-                    public String getPeerName() {
-                        return "hub-2";
-                    }
+        return store.createCopier(() -> new RpcCaller() {
+            @Override
+            public String getPeerName() {
+                return "hub-2";
+            }
 
-                    @Override
-                    public <Q, R> CompletableFuture<R> call(RpcMethod<Q, R> method, Q request, CallOptions options) {
-                        return CompletableFuture.completedFuture(method.responseType()
-                                .cast(
-                                        request instanceof StandbyProtocol.ManifestRequest listing
-                                                ? service.listManifests(listing)
-                                                : service.readSegments((StandbyProtocol.SegmentRequest) request)));
-                    }
+            @Override
+            public <Q, R> CompletableFuture<R> call(RpcMethod<Q, R> method, Q request, CallOptions options) {
+                return CompletableFuture.completedFuture(method.responseType()
+                        .cast(
+                                request instanceof StandbyProtocol.ManifestRequest listing
+                                        ? service.listManifests(listing)
+                                        : service.readSegments((StandbyProtocol.SegmentRequest) request)));
+            }
 
-                    @Override
-                    public <Q> CompletableFuture<Void> send(RpcMethod<Q, ?> method, Q request, CallOptions options) {
-                        throw new UnsupportedOperationException();
-                    }
-                })
-                .copySites(SITES);
+            @Override
+            public <Q> CompletableFuture<Void> send(RpcMethod<Q, ?> method, Q request, CallOptions options) {
+                throw new UnsupportedOperationException();
+            }
+        });
     }
 
     /** Reads a slice as its own shared aggregate, and compares the aggregate rows with a recomputation. */
