@@ -97,6 +97,10 @@ Coding all columns of one key in one pass would share the sort, the lookup and t
 A later profile, with 1.2 us a row to encode and 1.8 to decode in two steps, was still flat: no method had over 7%. Reading from DuckDB took 22% of
 the encoder's time, and writing segments 44% of the decoder's.
 
+A second, fast codec for columns was not built. `FAST` chunks take about 7 bytes a row against 1.9, so at every link speed from 20 to 200 Mbit/s they
+would win the time and lose the byte targets by a factor of 3.7. CPU time enters the policy instead: copies run in the background, and a query waits for
+over a million rows only if each saves half a byte.
+
 ## Result
 
 `bench/links/ColumnBenchmark.java` measured these. For store 1 of `carpool generate --stores 8 --days 430 --products 40000 --lines-per-day 25000`:

@@ -40,6 +40,8 @@ A central copy of that store takes about 19.4 MB, so the total is 1.21 times tha
 transfer learns again 1.2 MB. The first burst alone costs 1.1 to 2.1 MB without sharing, so the bound forbids serving it from a copy, and its
 1.4 MB of aggregates are 7% of the copy.
 
+On a cluster of four hotels, 100 random distinct queries took 370 kB, against 361 kB with `none`, and no column was copied.
+
 | Rejected on paper | Why |
 | --- | --- |
 | A budget for each link, with savings attributed by row count | Aggregates grow far more slowly than rows, so the bound would be nominal, and sites would still diverge while it binds. |

@@ -67,10 +67,7 @@ final class ColumnEstimator {
 
     /** Returns the sizes of a site's table, which include some columns. It may wait for the site. */
     TableSizes getSizes(int siteId, SiteState state, String table, Set<String> columnNames) {
-        DateHistogram histogram = awaitShared(
-                histograms,
-                new SiteTable(siteId, state.incarnation(), table),
-                () -> requestHistogram(siteId, state.headVersion(), table));
+        DateHistogram histogram = getHistogram(siteId, state, table);
         return new TableSizes(
                 table,
                 histogram,
@@ -78,6 +75,14 @@ final class ColumnEstimator {
                 getCorrectionFactor(table),
                 settings.segmentRowCount(),
                 MAX_SEGMENT_FACTOR * maxChangeBytes);
+    }
+
+    /** It may wait for the site. */
+    DateHistogram getHistogram(int siteId, SiteState state, String table) {
+        return awaitShared(
+                histograms,
+                new SiteTable(siteId, state.incarnation(), table),
+                () -> requestHistogram(siteId, state.headVersion(), table));
     }
 
     /** Corrects later estimates by the outcome of a transfer. */

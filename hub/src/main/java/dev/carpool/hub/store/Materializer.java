@@ -27,7 +27,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -107,7 +108,10 @@ public final class Materializer implements PolicySite {
 
         /** Returns false if the columns are to replace an aggregate of the size that the site has announced. */
         public boolean shouldDownload(long byteCount) {
-            return !decide(byteCount, columnBytes -> policies.shouldReplace(site.siteId, byteCount, columnBytes));
+            return !decide(
+                    byteCount,
+                    partitions -> policies.shouldReplace(
+                            site.siteId, byteCount, ColumnPartition.sumBytes(partitions), countRows(partitions)));
         }
 
         /** Records the finished transfer. */
@@ -126,9 +130,9 @@ public final class Materializer implements PolicySite {
 
         /**
          * A busy site gives a background transfer a tenth of its time. So a query waits for one only if its aggregate
-         * is larger than the columns, whose size shouldReplace tests.
+         * is larger than the columns.
          */
-        private boolean decide(long aggregateBytes, LongPredicate shouldReplace) {
+        private boolean decide(long aggregateBytes, Predicate<List<ColumnPartition>> shouldReplace) {
             if (columns.isEmpty() || isSuspended()) {
                 return false;
             }
@@ -138,7 +142,7 @@ public final class Materializer implements PolicySite {
             return !partitions.isEmpty()
                     && diskBudget.hasSpaceForColumns(columnBytes)
                     && (aggregateBytes >= columnBytes || !fetcher.overlapsBackgroundTransfer(partitions))
-                    && shouldReplace.test(columnBytes);
+                    && shouldReplace.test(partitions);
         }
     }
 
@@ -285,6 +289,18 @@ public final class Materializer implements PolicySite {
                                 .stream())
                         .distinct()
                         .toList();
+    }
+
+    private long countRows(List<ColumnPartition> partitions) {
+        SiteState state = site.getState();
+        return partitions.stream()
+                .collect(Collectors.toMap(ColumnPartition::table, ColumnPartition::dates, IntRanges::union))
+                .entrySet()
+                .stream()
+                .mapToLong(entry -> estimator
+                        .getHistogram(site.siteId, state, entry.getKey())
+                        .countRows(entry.getValue()))
+                .sum();
     }
 
     private boolean isSuspended() {

@@ -64,9 +64,9 @@ public final class ShardPolicies {
     }
 
     /** Returns whether a site's missing columns are to be transferred in place of an aggregate. */
-    boolean shouldReplace(int siteId, long aggregateBytes, long columnBytes) {
+    boolean shouldReplace(int siteId, long aggregateBytes, long columnBytes, long rowCount) {
         IntRanges shard = findShard(siteId);
-        return getState(shard).policy().shouldReplace(findSites(shard), aggregateBytes, columnBytes);
+        return getState(shard).policy().shouldReplace(findSites(shard), aggregateBytes, columnBytes, rowCount);
     }
 
     /** Adds the recorded reads to the accounts of their sites. */

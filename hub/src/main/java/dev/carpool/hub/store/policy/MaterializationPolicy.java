@@ -55,6 +55,11 @@ public final class MaterializationPolicy {
     /** A query waits for columns only if they are at most this many times its aggregate. */
     private static final int MAX_FOREGROUND_RATIO = 4;
 
+    /** Coding a row takes both ends about 3 us. A waiting query accepts this many rows, and values each further one. */
+    private static final long FREE_FOREGROUND_ROWS = 1_000_000;
+
+    private static final double WAIT_BYTES_PER_ROW = 0.5;
+
     private final int segmentRowCount;
     private final LongPredicate hasDiskSpace;
 
@@ -70,9 +75,11 @@ public final class MaterializationPolicy {
         this.hasDiskSpace = hasDiskSpace;
     }
 
-    /** Returns whether missing columns are to be transferred in place of an aggregate of a known size. */
-    public boolean shouldReplace(List<? extends PolicySite> sites, long aggregateBytes, long columnBytes) {
-        return columnBytes <= aggregateBytes
+    /** Returns whether the missing columns of rowCount rows are to be transferred in place of an aggregate of a known size. */
+    public boolean shouldReplace(
+            List<? extends PolicySite> sites, long aggregateBytes, long columnBytes, long rowCount) {
+        double waitBytes = WAIT_BYTES_PER_ROW * (double) Math.max(0, rowCount - FREE_FOREGROUND_ROWS);
+        return (double) columnBytes + waitBytes <= (double) aggregateBytes
                 || (columnBytes <= MAX_FOREGROUND_RATIO * aggregateBytes
                         && sum(sites, LinkAccount::missedBytes) + aggregateBytes
                                 >= Math.max(copyBytes, sumCopiedBytes(sites) + columnBytes));

@@ -95,6 +95,18 @@ class MaterializationPolicyTest {
     }
 
     @Test
+    void queryWaitsForManyRowsOnlyIfTheyAreFarSmallerThanItsAggregate() {
+        sites = createSites(300_000);
+        readVersion(sites, 40, 100, 1);
+
+        assertThat(policy.shouldReplace(sites, 300_000, 250_000, 900_000)).isTrue();
+        assertThat(policy.shouldReplace(sites, 3_000_000, 2_500_000, 12_000_000))
+                .isFalse();
+        assertThat(policy.shouldReplace(sites, 30_000_000, 2_500_000, 12_000_000))
+                .isTrue();
+    }
+
+    @Test
     void rarelyReadSiteIsNotCopiedWithABusyOne() {
         readVersion(sites, 1, 1_000, 1);
         for (int step = 0; step < 20; step++) {
