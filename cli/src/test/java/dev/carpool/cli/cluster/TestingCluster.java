@@ -40,20 +40,21 @@ final class TestingCluster implements AutoCloseable {
     }
 
     void start(int coordinatorCount, int hubCount, int... siteIds) throws IOException, InterruptedException {
+        for (int siteId : siteIds) {
+            writeSite(siteId, siteId);
+        }
+        start(coordinatorCount, hubCount, Map.of("snapshot.interval_ms", "200"));
+    }
+
+    /** Starts the sites whose directories have been written. */
+    void start(int coordinatorCount, int hubCount, Map<String, String> settings)
+            throws IOException, InterruptedException {
         Path schemaFile = Files.writeString(directory.resolve("schema.sql"), """
                 CREATE TABLE products (product_id integer PRIMARY KEY, name text NOT NULL);
                 CREATE TABLE sales (site_id integer, sale_id integer, amount bigint, PRIMARY KEY (site_id, sale_id));
                 """);
-        for (int siteId : siteIds) {
-            writeSite(siteId, siteId);
-        }
         cluster.configure(new LocalClusterOptions(
-                schemaFile,
-                directory.resolve("the data"),
-                coordinatorCount,
-                hubCount,
-                null,
-                Map.of("snapshot.interval_ms", "200")));
+                schemaFile, directory.resolve("the data"), coordinatorCount, hubCount, null, settings));
         cluster.start();
     }
 

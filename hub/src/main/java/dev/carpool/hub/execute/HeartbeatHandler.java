@@ -67,7 +67,12 @@ final class HeartbeatHandler {
         this.isDiskStalled = isDiskStalled;
         this.nanoClock = nanoClock;
         versions = new VersionAdvancer(store, references);
-        inventory = new HubInventory(gateway, store);
+        inventory = new HubInventory(
+                gateway::getStatistics,
+                store::getRetained,
+                store::getHeldColumns,
+                nanoClock,
+                Thread::startVirtualThread);
     }
 
     void registerMethods(RpcHandlers handlers, LiveTopology topology, ExitCause previousExit) {
