@@ -113,6 +113,8 @@ def corrupt_site_database(cluster: LocalCluster) -> None:
     is_right = cached["rows"] == expected_rows if describe_outcome(cached) == "succeeded" else describe_outcome(cached) != ""
     cluster.require(is_right, "a query over a corrupt, open site.duckdb gets the exact answer or an error")
     cluster.kill("site-1")
+    # The segments would answer the query without the database.
+    shutil.rmtree(Path(cluster.get_node("site-1")["data_directory"]) / "segments")
     with contextlib.suppress(RuntimeError):
         cluster.start("site-1")
     outcome = cluster.run_query("SELECT max(md5(s::text)) FROM (SELECT sold_at AS s FROM sales) t", 20_000)

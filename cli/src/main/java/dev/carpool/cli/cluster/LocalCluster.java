@@ -14,7 +14,7 @@ import dev.carpool.core.config.Role;
 import dev.carpool.core.config.Settings;
 import dev.carpool.core.config.SiteLink;
 import dev.carpool.site.postgres.PostgresSource;
-import dev.carpool.site.preaggregate.PreaggregateMaintenance;
+import dev.carpool.site.segment.SegmentScheduler;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -252,7 +252,7 @@ public final class LocalCluster {
 
     private static boolean isWorking(String unhealthyReason) {
         return unhealthyReason.equals(ClusterClient.STARTING)
-                || unhealthyReason.equals(PreaggregateMaintenance.BUILDING_REASON)
+                || unhealthyReason.equals(SegmentScheduler.BUILDING_REASON)
                 || PostgresSource.isCopying(unhealthyReason);
     }
 

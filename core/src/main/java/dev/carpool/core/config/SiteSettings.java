@@ -22,8 +22,6 @@ public final class SiteSettings {
             "twice the heap, 256 to 2048",
             _ -> Math.clamp(2 * getHeapMib(), 256L, 2048L));
     public static final Setting<Integer> SITE_SCAN_THREADS = GROUP.define("site.scan_threads", ofInteger(1, 1024), "2");
-    public static final Setting<Long> SITE_BLOCK_CACHE_MIB =
-            GROUP.define("site.block_cache_mib", ofMebibytes(0), "2048");
     public static final Setting<Long> SITE_PREAGGREGATE_MIN_ROWS =
             GROUP.define("site.preaggregate_min_rows", ofCount(0), "1000000");
     public static final Setting<Duration> SITE_HISTORY_RETENTION =

@@ -96,6 +96,7 @@ public final class ReferenceReplica {
     /** Returns the reference data of a transfer, after reading what is missing from {@code hub}. It blocks. */
     public ReferenceView openView(TransferKey key, Function<ProjectionRequest, ProjectionChanges> hub) {
         List<ReferenceProjection> projections = ReferenceProjection.findAll(key.definition(), catalog);
+        long epoch = verificationEpoch.get();
         List<CompletableFuture<ReferenceView.Part>> parts = new ArrayList<>();
         for (int index = 0; index < projections.size(); index++) {
             Slot slot = slots.computeIfAbsent(projections.get(index), Slot::new);
@@ -106,7 +107,7 @@ public final class ReferenceReplica {
                     Thread::startVirtualThread));
         }
         return new ReferenceView(
-                catalog, parts.stream().map(CompletableFuture::join).toList());
+                catalog, parts.stream().map(CompletableFuture::join).toList(), epoch);
     }
 
     private final class Slot {

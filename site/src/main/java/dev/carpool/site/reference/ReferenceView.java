@@ -7,8 +7,16 @@ import dev.carpool.transport.protocol.ReferenceProjection;
 import java.util.List;
 import java.util.stream.Collectors;
 
-/** The reference columns of one transfer, readable at each of its versions. */
-public record ReferenceView(Catalog catalog, List<Part> parts) {
+/**
+ * The reference columns of one transfer, readable at each of its versions.
+ *
+ * @param epoch changes whenever the replica may be replaced by one that has other rows at the same versions
+ */
+public record ReferenceView(Catalog catalog, List<Part> parts, long epoch) {
+    public ReferenceView(Catalog catalog, List<Part> parts) {
+        this(catalog, parts, 0);
+    }
+
     /** A replicated projection, and the version of its last change up to the transfer's later version. */
     public record Part(ReferenceProjection projection, HistoryTable table, long lastChangeVersion) {}
 
@@ -41,6 +49,11 @@ public record ReferenceView(Catalog catalog, List<Part> parts) {
                 .mapToLong(Part::lastChangeVersion)
                 .min()
                 .orElseThrow();
+    }
+
+    public boolean hasColumn(String table, String column) {
+        return getParts(table).stream()
+                .anyMatch(part -> part.projection().columns().contains(column));
     }
 
     private List<Part> getParts(String table) {

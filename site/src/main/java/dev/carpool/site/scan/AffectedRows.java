@@ -17,7 +17,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -38,25 +37,9 @@ final class AffectedRows {
         this.changedDatesByTable = changedDatesByTable;
     }
 
-    /** Returns the affected rows of other dates. */
-    AffectedRows withDates(IntRanges dates) {
-        AffectedRows rows = new AffectedRows(
-                inputs,
-                new TransferKey(key.definition(), dates, key.fromVersion(), key.toVersion(), key.stamp()),
-                changedDatesByTable);
-        rows.changedKeysSqlByTable.putAll(changedKeysSqlByTable);
-        return rows;
-    }
-
-    /** Returns the key and the changed keys of each lookup that has any. These determine the affected rows. */
-    Set<Map.Entry<List<Expression>, String>> getChangedLookups() {
-        return streamLookups()
-                .flatMap(lookup -> findChangedKeysSql(lookup.table()).map(sql -> Map.entry(lookup.key(), sql)).stream())
-                .collect(Collectors.toSet());
-    }
-
-    boolean isEmpty() {
-        return getChangedDates().isEmpty() && !haveLookupsChanged();
+    /** Returns whether a table that some expressions look up may have changed. It runs no statement. */
+    boolean haveLookupsChanged(Stream<Expression> expressions) {
+        return expressions.flatMap(Expressions::streamLookups).anyMatch(lookup -> hasChanged(lookup.table()));
     }
 
     /** Returns the affected rows of a table source as they are at one of the two versions. */
@@ -74,22 +57,9 @@ final class AffectedRows {
                 : changedSql;
     }
 
-    /** Returns the dates of the affected rows. */
+    /** Returns a superset of the dates of the affected rows. */
     IntRanges getDates() {
-        if (!haveLookupsChanged()) {
-            return getChangedDates();
-        }
-        if (key.definition().source() instanceof Source.Derived) {
-            return key.dates();
-        }
-        String sql = "SELECT DISTINCT %s FROM %s AS r"
-                .formatted(
-                        DateRanges.toDateSql(inputs.catalog()
-                                .getTable(getSourceTable())
-                                .findDateColumn()
-                                .orElseThrow()),
-                        getRowsSql(key.fromVersion()));
-        return queryDates(sql).union(getChangedDates());
+        return haveLookupsChanged() ? key.dates() : getChangedDates();
     }
 
     private String getSourceTable() {

@@ -6,7 +6,6 @@ import dev.carpool.core.aggregate.Measure.Kind;
 import dev.carpool.core.expression.Expression.Column;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -28,11 +27,6 @@ final class AggregateRowAlgebra {
         String getSql(int operand) {
             String sql = "min(CASE WHEN operand = %d THEN c.%s END)".formatted(operand, column.name());
             return isExtremum() ? sql : "coalesce(" + sql + ", 0)";
-        }
-
-        /** Returns the comparison by which an added extremum replaces a removed one. An equal one may differ in text. */
-        String getReplacementOperator() {
-            return (kind == Kind.MIN ? "<" : ">") + (column.type().hasDistinctEqualValues() ? "" : "=");
         }
 
         String getIdentitySql(int operand) {
@@ -64,36 +58,6 @@ final class AggregateRowAlgebra {
                 values.stream()
                         .map(value -> value.getIdentitySql(0) + " IS DISTINCT FROM " + value.getIdentitySql(1))
                         .collect(Collectors.joining(" OR ")));
-    }
-
-    /**
-     * Returns the aggregate rows that result from replacing some rows. It is right only if {@link #findLostExtremaSql} has no
-     * rows.
-     *
-     * @param operands the aggregate rows of: all old rows; the removed rows; the added rows; and, if there is a distinct count,
-     *     the old and the new rows that have the counted values of a removed or added row
-     */
-    String getUpdatedAggregateRowsSql(List<String> operands) {
-        Function<Value, String> updatedSql = value -> switch (value.kind()) {
-            case SUM, COUNT -> "%s - %s + %s".formatted(value.getSql(0), value.getSql(1), value.getSql(2));
-            case COUNT_DISTINCT -> "%s - %s + %s".formatted(value.getSql(0), value.getSql(3), value.getSql(4));
-            case MIN -> "least(%s, %s)".formatted(value.getSql(0), value.getSql(2));
-            case MAX -> "greatest(%s, %s)".formatted(value.getSql(0), value.getSql(2));
-        };
-        return combineOperands(operands, updatedSql, updatedSql.apply(values.getFirst()) + " > 0");
-    }
-
-    /** Returns the aggregate rows in which a removed row held a minimum or a maximum that no added row reaches. */
-    Optional<String> findLostExtremaSql(String oldSql, String removedSql, String addedSql) {
-        String conditionSql = values.stream()
-                .filter(Value::isExtremum)
-                .map(value -> "(%1$s = %2$s AND (%3$s %4$s %1$s) IS NOT TRUE)"
-                        .formatted(value.getSql(0), value.getSql(1), value.getSql(2), value.getReplacementOperator()))
-                .collect(Collectors.joining(" OR "));
-        return conditionSql.isEmpty()
-                ? Optional.empty()
-                : Optional.of(
-                        combineOperands(List.of(oldSql, removedSql, addedSql), value -> value.getSql(0), conditionSql));
     }
 
     private String combineOperands(List<String> operands, Function<Value, String> valueSql, String havingSql) {

@@ -14,7 +14,6 @@ import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Lookup;
 import dev.carpool.core.expression.Expressions;
-import dev.carpool.site.preaggregate.KeyDependencies;
 import dev.carpool.site.reference.ReferenceView;
 import dev.carpool.storage.version.StoreReader;
 import dev.carpool.storage.version.VersionedStore;
@@ -86,12 +85,12 @@ final class DependencyVerifier {
         }
     }
 
-    /** Returns true only if some columns of a table determine its date at both versions of a diff. It scans no table. */
-    boolean isDateProven(ScanInputs inputs, TransferKey diff, String table, List<String> columns) {
+    /** Returns true only if some columns of a table determine its date at each version of a transfer. It scans no table. */
+    boolean isDateProven(ScanInputs inputs, TransferKey key, String table, List<String> columns) {
         return inputs.catalog()
                 .getTable(table)
                 .findDateColumn()
-                .filter(date -> Stream.of(diff.fromVersion(), diff.toVersion())
+                .filter(date -> Stream.of(key.getEarlierVersion(), key.getLaterVersion())
                         .allMatch(version -> proofs.isProven(table, columns, List.of(date.name()), version)))
                 .isPresent();
     }
@@ -137,7 +136,7 @@ final class DependencyVerifier {
                 || parts.stream().anyMatch(part -> part.lastChangeVersion() > transfer.toVersion());
         long incarnation = inputs.reader().getIncarnation();
         return isSpecificToVersion
-                ? List.of(incarnation, transfer.stamp().incarnation(), transfer.toVersion())
+                ? List.of(LookupVersions.History.of(inputs, transfer), transfer.toVersion())
                 : List.of(incarnation, parts);
     }
 

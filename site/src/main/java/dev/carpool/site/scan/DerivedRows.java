@@ -2,68 +2,48 @@ package dev.carpool.site.scan;
 
 import static dev.carpool.core.SqlText.quoteIdentifier;
 
-import dev.carpool.core.CarpoolException;
-import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.LookupJoins;
 import dev.carpool.core.aggregate.Measure;
-import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
-import dev.carpool.site.preaggregate.Preaggregates;
-import dev.carpool.site.preaggregate.Preaggregates.OpenAggregateRows;
-import dev.carpool.site.scan.ScanRoute.Scope;
-import dev.carpool.site.scan.SharedPasses.Target;
 import dev.carpool.storage.ChunkScan;
-import dev.carpool.storage.columnar.LookupTables;
 import dev.carpool.transport.codec.ColumnBatch;
-import dev.carpool.transport.protocol.TransferKey;
-import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BooleanSupplier;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Lets the columnar engine do the first aggregation of a derived source. A source that is one aggregate gets its output
- * rows, and one that only sums some columns gets partial sums in the shape of its table's rows. The relations stay readable until it is closed.
+ * Computes the first aggregation of a derived source from a base aggregate. A source that is one aggregate gets its
+ * output rows, and one that only sums some columns gets partial sums in the shape of its table's rows. The relations
+ * stay readable until it is closed.
  */
 final class DerivedRows implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(DerivedRows.class);
-
-    private final Context context;
-    private final Connection connection;
-    private final long incarnation;
-    private final TransferKey key;
-    private final BooleanSupplier isAbandoned;
+    private final SegmentInputs segmentInputs;
+    private final SegmentEvaluator evaluator;
+    private final ScanTask task;
+    private final BiConsumer<SegmentScan.Input, RuntimeException> errorHandler;
     private final List<ChunkScan> scans = new ArrayList<>();
 
-    /** What the scans of one site share. */
-    record Context(
-            int siteId,
-            Catalog catalog,
-            Preaggregates preaggregates,
-            SharedPasses passes,
-            RowScans rowScans,
-            LookupVersions lookupVersions) {}
-
-    DerivedRows(Context context, Connection connection, ScanTask task) {
-        this.key = task.getKey();
-        this.isAbandoned = task::isAbandoned;
-        this.context = context;
-        this.connection = connection;
-        this.incarnation = task.getIncarnation();
+    /** {@code errorHandler} learns why the table's rows serve instead. */
+    DerivedRows(
+            SegmentInputs segmentInputs,
+            SegmentEvaluator evaluator,
+            ScanTask task,
+            BiConsumer<SegmentScan.Input, RuntimeException> errorHandler) {
+        this.segmentInputs = segmentInputs;
+        this.evaluator = evaluator;
+        this.task = task;
+        this.errorHandler = errorHandler;
     }
 
     /** Returns the aggregate whose aggregate rows can replace the rows of a source's dated table. */
@@ -91,12 +71,9 @@ final class DerivedRows implements AutoCloseable {
 
     /** Returns a relation with the columns that the source reads of its dated table, if the engine can sum them. */
     Optional<String> findRowsSql(ScanInputs inputs, long version, IntRanges dates) {
-        return findDefinition(inputs.definition().source(), context.catalog())
-                .filter(definition -> context.preaggregates()
-                        .findMatch(incarnation, definition)
-                        .isPresent())
+        return findDefinition(inputs.definition().source(), inputs.catalog())
                 .flatMap(definition -> computeAggregateRows(inputs, definition, version, dates)
-                        .map(aggregateRows -> openRelation(definition, aggregateRows)));
+                        .map(aggregateRows -> openRelation(inputs, definition, aggregateRows)));
     }
 
     /** Returns the output of a source that is one aggregate of its dated table, if the engine can compute that. */
@@ -132,29 +109,21 @@ final class DerivedRows implements AutoCloseable {
 
     private Optional<List<ColumnBatch>> computeAggregateRows(
             ScanInputs inputs, AggregateDefinition definition, long version, IntRanges dates) {
-        Scope scope = new Scope(incarnation, key.stamp().incarnation(), definition.source());
-        LookupTables tables = context.lookupVersions().createTables(scope, key.getLaterVersion(), inputs, version);
-        AtomicReference<List<ColumnBatch>> result = new AtomicReference<>();
-        try (OpenAggregateRows aggregateRows = context.preaggregates()
-                .findMatch(incarnation, definition)
-                .flatMap(match -> context.preaggregates().openAggregateRows(match.id(), version))
-                .orElse(null)) {
-            if (aggregateRows != null) {
-                Target target =
-                        new Target(aggregateRows.createRollup(definition), dates, tables, isAbandoned, result::set);
-                context.passes().run(connection, scope, aggregateRows, List.of(target));
-            } else if (context.rowScans().isShortCachedScan(definition, dates)) {
-                Target target = new Target(Rollup.fromRows(definition, null), dates, tables, isAbandoned, result::set);
-                context.rowScans().scanRows(scope, inputs.withDefinition(definition), version, List.of(target));
-            }
-        } catch (CarpoolException e) {
-            if (e.getCode() != ErrorCode.IO_ERROR) {
-                throw e;
-            }
-            // The block cache's file is corrupt, or was dropped during the pass. The table's rows serve instead.
-            LOG.info("Cannot aggregate source={}: {}", definition.source(), e.getMessage());
+        SegmentScan.Input input = segmentInputs
+                .openInput(inputs.withDefinition(definition), task)
+                .filter(opened -> opened.match() != null && opened.hasDates(dates))
+                .orElse(null);
+        if (input == null) {
+            return Optional.empty();
         }
-        return Optional.ofNullable(result.get());
+        try {
+            ColumnBatch rows =
+                    evaluator.runScan(new SegmentScan(input, dates, version)).mergeRows();
+            return Optional.of(rows.rowCount() == 0 ? List.of() : List.of(rows));
+        } catch (RuntimeException e) {
+            errorHandler.accept(input, e);
+            return Optional.empty();
+        }
     }
 
     private String openAggregateRows(AggregateDefinition definition, List<ColumnBatch> aggregateRows) {
@@ -163,12 +132,12 @@ final class DerivedRows implements AutoCloseable {
         return scan.getRelationSql();
     }
 
-    private String openRelation(AggregateDefinition definition, List<ColumnBatch> aggregateRows) {
-        TableSchema table = context.catalog().getTable(((Source.Table) definition.source()).name());
+    private String openRelation(ScanInputs inputs, AggregateDefinition definition, List<ColumnBatch> aggregateRows) {
+        TableSchema table = inputs.catalog().getTable(((Source.Table) definition.source()).name());
         String siteColumn = Objects.requireNonNull(table.siteColumn());
         List<String> outputs = new ArrayList<>(List.of("CAST(%d AS %s) AS %s"
                 .formatted(
-                        context.siteId(),
+                        inputs.siteId(),
                         table.getColumn(siteColumn).type().getDuckDbType(),
                         quoteIdentifier(siteColumn))));
         for (int index = 0; index < definition.keys().size(); index++) {

@@ -2,19 +2,29 @@ package dev.carpool.site.scan;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import dev.carpool.site.scan.ScanRoute.Scope;
 import dev.carpool.storage.columnar.LookupTables;
+import dev.carpool.transport.protocol.TransferKey;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Remembers the ranges of versions in which a looked-up column was constant. A request names only the last change up to
  * its later version, and the engine's code maps of the earlier version are found by the change before that.
  */
 final class LookupVersions {
+    private static final int MAX_HISTORY_COUNT = 16;
     private static final int MAX_COLUMN_COUNT = 1024;
     private static final int MAX_RANGE_COUNT = 1024;
+
+    private final AtomicLong lastHistoryId = new AtomicLong();
+
+    /** The engine knows each history by an id that is never reused. */
+    private final Cache<History, Long> historyIds = Caffeine.newBuilder()
+            .maximumSize(MAX_HISTORY_COUNT)
+            .executor(Runnable::run)
+            .build();
 
     /** For each column, the last version of each range by its first. The map's monitor guards it. */
     private final Cache<ColumnKey, NavigableMap<Long, Long>> ranges = Caffeine.newBuilder()
@@ -22,10 +32,21 @@ final class LookupVersions {
             .executor(Runnable::run)
             .build();
 
-    private record ColumnKey(long incarnation, long referenceIncarnation, String table, String column) {}
+    /** The histories of the site and of the reference tables. Within them, a version identifies the content of a table. */
+    record History(long incarnation, long referenceIncarnation, long referenceEpoch) {
+        static History of(ScanInputs inputs, TransferKey key) {
+            return new History(
+                    inputs.reader().getIncarnation(),
+                    key.stamp().incarnation(),
+                    inputs.references().epoch());
+        }
+    }
 
-    /** Returns a task's looked-up tables at one of its two versions. */
-    LookupTables createTables(Scope scope, long laterVersion, ScanInputs inputs, long version) {
+    private record ColumnKey(long historyId, String table, String column) {}
+
+    /** Returns a transfer's looked-up tables at one of its two versions. */
+    LookupTables createTables(ScanInputs inputs, TransferKey key, long version) {
+        long historyId = historyIds.get(History.of(inputs, key), _ -> lastHistoryId.incrementAndGet());
         return new LookupTables() {
             @Override
             public String getRelationSql(String table) {
@@ -33,12 +54,22 @@ final class LookupVersions {
             }
 
             @Override
+            public boolean hasColumn(String table, String column) {
+                return inputs.references().hasColumn(table, column);
+            }
+
+            @Override
             public long getLastChangeVersion(String table, String column) {
-                ColumnKey key = new ColumnKey(scope.incarnation(), scope.referenceIncarnation(), table, column);
                 long lastChangeVersion = inputs.catalog().getTable(table).isReference()
                         ? inputs.references().getLastChangeVersion(table, column)
                         : inputs.reader().getLastChangeVersion(table);
-                return findRangeStart(key, lastChangeVersion, laterVersion, version);
+                return findRangeStart(
+                        new ColumnKey(historyId, table, column), lastChangeVersion, key.getLaterVersion(), version);
+            }
+
+            @Override
+            public long getIncarnation() {
+                return historyId;
             }
         };
     }

@@ -12,11 +12,14 @@ import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.site.reference.ReferenceView;
+import dev.carpool.storage.ChunkIo;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.DuckDbErrors;
 import dev.carpool.storage.version.StoreReader;
+import dev.carpool.transport.codec.Compression;
 import java.sql.SQLException;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
 
@@ -59,13 +62,6 @@ record ScanInputs(
         return addSiteColumn(relationSql, predicate);
     }
 
-    /** Returns a SELECT of the non-empty aggregate rows of a roll-up from finer aggregate rows, with its lookups at a version. */
-    String getRollupSql(Rollup rollup, String aggregateRowsSql, long lookupVersion) {
-        return "SELECT * FROM (%s) WHERE row_count > 0"
-                .formatted(rollup.toSql(
-                        addSiteColumn(aggregateRowsSql, "true"), catalog, table -> getTableSql(table, lookupVersion)));
-    }
-
     /** Returns a SELECT of the definition's aggregate rows over some rows, with its lookups at a version. */
     String getAggregateRowsSql(String rowsSql, long lookupVersion) {
         return Rollup.fromRows(definition, null).toSql(rowsSql, catalog, table -> getTableSql(table, lookupVersion));
@@ -85,6 +81,11 @@ record ScanInputs(
         }
     }
 
+    /** Encodes a SELECT of the definition's aggregate rows for a link. */
+    void exportAggregateRows(String selectSql, Compression compression, Consumer<byte[]> output) {
+        call(_ -> ChunkIo.exportAggregateRows(connection, selectSql, definition, compression, output));
+    }
+
     boolean hasRows(String selectSql) {
         return !call(_ -> Database.query(connection, "SELECT 1 FROM (" + selectSql + ") LIMIT 1", _ -> true))
                 .isEmpty();
@@ -95,10 +96,6 @@ record ScanInputs(
     }
 
     Optional<Column> findDateColumn() {
-        return findDateColumn(definition, catalog);
-    }
-
-    static Optional<Column> findDateColumn(AggregateDefinition definition, Catalog catalog) {
         return definition.source() instanceof Source.Table table
                 ? catalog.getTable(table.name())
                         .findDateColumn()

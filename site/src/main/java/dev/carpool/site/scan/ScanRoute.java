@@ -1,8 +1,5 @@
 package dev.carpool.site.scan;
 
-import dev.carpool.core.aggregate.Source;
-import dev.carpool.core.expression.Expression;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,21 +16,13 @@ public record ScanRoute(@Nullable Batch batch, long estimatedNanos) {
         return estimatedNanos > MAX_LIGHT_NANOS;
     }
 
-    /** The tasks that read one input at the same versions. {@code fromVersion} is 0 for full scans. */
-    public record Batch(Scope scope, long fromVersion, long toVersion, Input input) {}
-
-    /** The histories to which versions belong. */
-    public record Scope(long incarnation, long referenceIncarnation, Source source) {}
-
-    /** What a batch reads. */
-    public sealed interface Input {
-        /** The aggregate rows of a pre-aggregate. */
-        record AggregateRows(long preaggregateId) implements Input {}
-
-        /** Rows of the source. Outside the row cache, scans by other keys get a pass of their own. */
-        record Rows(Set<Expression> keys) implements Input {}
-
-        /** The rows that differ between the versions. */
-        record Changes(boolean isAdditive) implements Input {}
+    /**
+     * The tasks that read one input at the same versions.
+     *
+     * @param aggregateIndex the table's base aggregate, or {@link #ROWS}
+     * @param fromVersion 0 for full scans
+     */
+    public record Batch(long incarnation, String table, int aggregateIndex, long fromVersion, long toVersion) {
+        public static final int ROWS = -1;
     }
 }

@@ -15,7 +15,12 @@ public interface ScanTask {
 
     boolean isAbandoned();
 
-    /** Blocks for a bounded time while more urgent work needs the core. A pass calls it between blocks. */
+    /** Returns whether the task's work yields the engine's workers to that of other tasks. */
+    default boolean isHeavy() {
+        return false;
+    }
+
+    /** Blocks for a bounded time while more urgent work needs the core. A pass calls it between its steps. */
     default void yieldCore() {}
 
     /** Ends the task with the chunks that {@code producer} passes on. If this throws, the task has not ended. */

@@ -1,8 +1,8 @@
 package dev.carpool.site.scan;
 
 import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.DateRanges;
 import dev.carpool.core.aggregate.Measure;
-import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.TableSchema;
@@ -10,9 +10,9 @@ import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.statistics.TableStatistics;
-import dev.carpool.site.preaggregate.Preaggregates;
-import dev.carpool.site.preaggregate.Preaggregates.OpenAggregateRows;
 import dev.carpool.site.reference.ReferenceView;
+import dev.carpool.site.segment.SegmentedTable;
+import dev.carpool.site.segment.SiteSegments;
 import dev.carpool.storage.Database;
 import dev.carpool.transport.protocol.TransferKey;
 import java.util.ArrayList;
@@ -38,7 +38,7 @@ public final class ScanWarmUp {
 
     private final Database database;
     private final Catalog catalog;
-    private final Preaggregates preaggregates;
+    private final SiteSegments segments;
     private final TaskScanner scanner;
     private final Random random = new Random(1);
     private int remainingBatchCount = BATCH_COUNT;
@@ -72,10 +72,10 @@ public final class ScanWarmUp {
         }
     }
 
-    public ScanWarmUp(Database database, Catalog catalog, Preaggregates preaggregates, TaskScanner scanner) {
+    public ScanWarmUp(Database database, Catalog catalog, SiteSegments segments, TaskScanner scanner) {
         this.database = database;
         this.catalog = catalog;
-        this.preaggregates = preaggregates;
+        this.segments = segments;
         this.scanner = scanner;
     }
 
@@ -96,36 +96,32 @@ public final class ScanWarmUp {
         return completedCount.get();
     }
 
-    /** Half of the scans have the keys of the largest pre-aggregate, half of the rest those of the next, and so on. */
-    private List<TransferKey> createKeys(String table) {
-        TableStatistics statistics = preaggregates.findStatistics(table).orElseThrow();
+    /** Half of the scans have the keys of the largest base aggregate, half of the rest those of the next, and so on. */
+    private List<TransferKey> createKeys(String name) {
+        TableStatistics statistics = segments.findStatistics(name).orElseThrow();
+        SegmentedTable table = segments.findTable(name).orElseThrow();
         List<TransferKey> keys = new ArrayList<>();
-        for (long id : preaggregates.getIds().reversed()) {
-            try (OpenAggregateRows aggregateRows =
-                    preaggregates.openAggregateRows(id).orElse(null)) {
-                if (aggregateRows != null
-                        && aggregateRows.getDefinition().source().equals(new Source.Table(table))) {
-                    for (int count = Math.ceilDiv(BATCH_SIZE - keys.size(), 2); count > 0; count--) {
-                        double share = (double) (MAX_SCANNED_ROW_COUNT >> (3 * random.nextInt(2)))
-                                / (double) statistics.rowCount();
-                        keys.add(new TransferKey(
-                                createDefinition(aggregateRows.getDefinition(), statistics),
-                                aggregateRows.getRecentDates(Math.min(1, share)),
-                                0,
-                                aggregateRows.getStoredVersion(),
-                                TransferKey.ReferenceStamp.NONE));
-                    }
-                }
+        for (AggregateDefinition aggregate : table.getBaseAggregates()) {
+            for (int count = Math.ceilDiv(BATCH_SIZE - keys.size(), 2); count > 0; count--) {
+                long rowCount = MAX_SCANNED_ROW_COUNT >> (3 * random.nextInt(2));
+                keys.add(new TransferKey(
+                        createDefinition(aggregate, statistics),
+                        DateRanges.selectLatest(
+                                statistics.dates(),
+                                Math.ceilDiv(rowCount * statistics.dates().getSize(), statistics.rowCount())),
+                        0,
+                        table.getHeadVersion(),
+                        TransferKey.ReferenceStamp.NONE));
             }
         }
         return keys;
     }
 
-    private AggregateDefinition createDefinition(AggregateDefinition preaggregate, TableStatistics statistics) {
+    private AggregateDefinition createDefinition(AggregateDefinition aggregate, TableStatistics statistics) {
         List<Expression> predicate = new ArrayList<>();
         List<Expression> keys = new ArrayList<>();
         for (Expression key :
-                preaggregate.keys().stream().filter(Column.class::isInstance).toList()) {
+                aggregate.keys().stream().filter(Column.class::isInstance).toList()) {
             switch (random.nextInt(8)) {
                 case 0 -> keys.add(key);
                 case 1, 2 -> keys.add(createHash(key, "CAST(hash({0}) % 30 AS VARCHAR)", SqlType.TEXT));
@@ -134,11 +130,10 @@ public final class ScanWarmUp {
                 default -> {}
             }
         }
-        List<Measure> measures = new ArrayList<>(preaggregate.measures().stream()
-                .filter(_ -> random.nextBoolean())
+        List<Measure> measures = new ArrayList<>(aggregate.measures().stream()
+                .filter(measure -> measure.isAdditive() && random.nextBoolean())
                 .toList());
-        TableSchema table =
-                catalog.getTable(preaggregate.source().findDatedTable().orElseThrow());
+        TableSchema table = catalog.getTable(aggregate.source().findDatedTable().orElseThrow());
         if (random.nextInt(8) == 0 && !measures.isEmpty()) {
             measures.add(new Measure(Measure.Kind.MAX, measures.getFirst().arguments(), List.of()));
         } else if (random.nextInt(6) == 0 && !statistics.determinant().isEmpty()) {
@@ -147,7 +142,7 @@ public final class ScanWarmUp {
                     Measure.Kind.COUNT_DISTINCT,
                     new Column(name, table.getColumn(name).type())));
         }
-        return new AggregateDefinition(preaggregate.source(), predicate, keys, measures);
+        return new AggregateDefinition(aggregate.source(), predicate, keys, measures);
     }
 
     /** Like a lookup, a function of a key's hash is evaluated by DuckDB once for each value. */

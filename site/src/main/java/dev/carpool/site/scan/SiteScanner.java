@@ -4,89 +4,76 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
-import dev.carpool.core.aggregate.AggregateRows;
-import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
-import dev.carpool.site.preaggregate.PreaggregateMaintenance;
-import dev.carpool.site.preaggregate.Preaggregates;
-import dev.carpool.site.preaggregate.Preaggregates.OpenAggregateRows;
+import dev.carpool.engine.compute.FragmentEvaluator;
+import dev.carpool.engine.compute.WorkerPool;
+import dev.carpool.engine.memory.MemoryPool;
 import dev.carpool.site.scan.ScanRoute.Batch;
-import dev.carpool.site.scan.ScanRoute.Input;
-import dev.carpool.site.scan.SharedPasses.Target;
+import dev.carpool.site.scan.SegmentEvaluator.Target;
+import dev.carpool.site.segment.SiteSegments;
 import dev.carpool.storage.ChunkIo;
-import dev.carpool.storage.ChunkScan;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.EvaluationErrors;
-import dev.carpool.storage.segment.ColumnBatches;
+import dev.carpool.storage.NativeMemoryGuard;
 import dev.carpool.storage.version.StoreReader;
 import dev.carpool.storage.version.VersionedStore;
-import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.Compression;
 import dev.carpool.transport.protocol.TransferKey;
 import io.micrometer.core.instrument.Metrics;
-import java.nio.file.Path;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.concurrent.CancellationException;
+import java.util.function.LongFunction;
 import org.duckdb.DuckDBConnection;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Computes transfers from a site's pre-aggregates, rows and changes. It is thread-safe. */
+/** Computes transfers from a site's segments, and from its store where those cannot serve. It is thread-safe. */
 public final class SiteScanner implements TaskScanner, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SiteScanner.class);
 
-    /** The heap that sorting aggregate rows in Java takes. DuckDB sorts those that exceed the memory of a pass. */
-    private static final int SORT_BYTES_PER_VALUE = 20;
-
-    private static final int PRELOAD_STEP_COUNT = 10;
-
-    private final Database database;
     private final Catalog catalog;
     private final VersionedStore store;
-    private final Preaggregates preaggregates;
+    private final SiteSegments segments;
     private final Options options;
     private final ScanRouter router;
-    private final BlockCache blockCache;
-    private final SharedPasses passes;
-    private final RowCache rowCache;
-    private final RowScans rowScans;
+    private final WorkerPool workers;
+    private final FragmentEvaluator engine;
+    private final SegmentEvaluator evaluator;
+    private final KeyDependencies dependencies;
     private final DependencyVerifier verifier;
+    private final SegmentInputs segmentInputs;
     private final AggregateRowCache cache = new AggregateRowCache();
     private final ChangedDates changedDates = new ChangedDates();
-    private final LookupVersions lookupVersions = new LookupVersions();
-    private final AggregateRowScanner scanner;
 
-    /** {@code maxPassBytes} limits the heap of the groups in one shared pass, and {@code maxCacheBytes} the block cache on disk. */
+    /** {@code poolBytes} limits the heap of the engine's caches and scans. The results of a pass take a quarter as much. */
     public record Options(
-            int siteId, Compression compression, long maxPassBytes, Path cacheDirectory, long maxCacheBytes) {}
+            int siteId, Compression compression, int workerCount, long poolBytes, NativeMemoryGuard memoryGuard) {}
 
     public SiteScanner(
-            Database database,
-            Catalog catalog,
-            VersionedStore store,
-            PreaggregateMaintenance maintenance,
-            Options options) {
-        this.database = database;
+            Database database, Catalog catalog, VersionedStore store, SiteSegments segments, Options options) {
         this.catalog = catalog;
         this.store = store;
-        this.preaggregates = maintenance.getPreaggregates();
+        this.segments = segments;
         this.options = options;
-
-        blockCache = new BlockCache(options.cacheDirectory(), options.maxCacheBytes());
-        passes = new SharedPasses(database, catalog, options.siteId(), options.maxPassBytes(), blockCache);
-        rowCache = new RowCache(catalog, store, preaggregates, blockCache, passes, changedDates);
-        rowScans = new RowScans(passes, rowCache, maintenance, options.maxPassBytes());
-        router = new ScanRouter(catalog, preaggregates, rowScans);
-        verifier = new DependencyVerifier(store, maintenance.getDependencies());
-        scanner = new AggregateRowScanner(options.compression(), cache, changedDates, verifier);
+        router = new ScanRouter(catalog, segments);
+        workers = new WorkerPool(options.workerCount());
+        MemoryPool memory = new MemoryPool(options.poolBytes());
+        long maxResultBytes = options.poolBytes() / 4;
+        engine = new FragmentEvaluator(
+                catalog,
+                database,
+                workers,
+                memory,
+                new FragmentEvaluator.Options(true, Math.max(1, maxResultBytes >> 21), options.memoryGuard()));
+        evaluator = new SegmentEvaluator(engine, memory, options.workerCount(), maxResultBytes);
+        dependencies = new KeyDependencies(database, catalog, store);
+        verifier = new DependencyVerifier(store, dependencies);
+        segmentInputs = new SegmentInputs(segments, verifier, new LookupVersions());
     }
 
     /** Throws CANNOT_CONNECT_NOW if the store has another incarnation. */
@@ -114,26 +101,14 @@ public final class SiteScanner implements TaskScanner, AutoCloseable {
         return router.findRoute(incarnation, key);
     }
 
-    /**
-     * Makes the block cache follow the pre-aggregates and the latest rows. It starts with the recent dates that most scans
-     * read, and leaves the older ones to a round in which the site is not busy. A scan may have to wait for one step.
-     */
-    public void updateBlockCache(BooleanSupplier isBusy) {
-        List<Long> ids = preaggregates.getIds();
-        blockCache.retainEntries(ids);
-        ids.forEach(id -> preloadAggregateRows(id, 1));
-        database.run(rowCache::update);
-        for (long id : ids) {
-            for (int step = 2; step <= PRELOAD_STEP_COUNT && !isBusy.getAsBoolean(); step++) {
-                preloadAggregateRows(id, step);
-            }
-        }
+    public KeyDependencies getDependencies() {
+        return dependencies;
     }
 
     @Override
     public void close() {
-        rowCache.close();
-        blockCache.close();
+        workers.close();
+        engine.close();
     }
 
     /** Returns the changed tables with their changed dates. An advance and the diffs after it share the result. */
@@ -143,190 +118,159 @@ public final class SiteScanner implements TaskScanner, AutoCloseable {
 
     @Override
     public void scanBatch(DuckDBConnection connection, Batch batch, List<ScanTask> tasks) {
-        TransferKey first = tasks.getFirst().getKey();
-        if (tasks.size() == 1
-                && batch.input() instanceof Input.Rows
-                && first.definition().isAdditive()
-                && !rowCache.hasColumns(first.definition())) {
-            // DuckDB filters and sums faster than it streams.
-            return;
-        }
-        try (StoreReader reader =
-                openReader(store, first.getEarlierVersion(), batch.scope().incarnation())) {
-            Map<ScanTask, ScanInputs> inputsByTask = new LinkedHashMap<>();
-            for (ScanTask task : tasks) {
-                ScanInputs inputs = createInputs(connection, task, reader, null);
-                if (isValid(inputs, task.getKey())) {
-                    inputsByTask.put(task, inputs);
+        ScanTask first = tasks.getFirst();
+        try (StoreReader reader = openReader(store, first.getKey().getEarlierVersion(), batch.incarnation())) {
+            WorkerPool.callWithPriority(createPriority(first), () -> {
+                List<Target> targets = new ArrayList<>();
+                List<Runnable> retries = new ArrayList<>();
+                for (ScanTask task : tasks) {
+                    ScanInputs inputs = createInputs(connection, task, reader, null);
+                    SegmentScan.Input input = null;
+                    try {
+                        verifier.verify(inputs, task.getKey());
+                        input = segmentInputs.openInput(inputs, task).orElse(null);
+                        if (input != null && task.getKey().isDiff()) {
+                            task.yieldCore();
+                            scanDiff(task, input);
+                        } else if (input != null && input.hasDates(task.getKey().dates())) {
+                            targets.add(createTarget(task, input, tasks.size() > 1 ? retries : null));
+                        }
+                    } catch (RuntimeException e) {
+                        handleError(input, e);
+                    }
                 }
-            }
-            if (inputsByTask.isEmpty()) {
-                return;
-            }
-            switch (batch.input()) {
-                case Input.AggregateRows(long id) -> scanPreaggregate(connection, batch, id, inputsByTask);
-                case Input.Rows _ -> scanRows(batch, inputsByTask);
-                case Input.Changes _ -> {
-                    DiffBatch diffs = new DiffBatch(
-                            new DiffBatch.Context(passes, rowScans, cache, preaggregates, lookupVersions, verifier),
-                            batch,
-                            getChangedDates(reader, first.getEarlierVersion(), first.getLaterVersion()),
-                            (task, aggregateRows) -> completeTask(task, aggregateRows, "changes"));
-                    inputsByTask.forEach(diffs::addTask);
-                    diffs.run();
-                }
-            }
+                evaluator.runPass(targets, first::yieldCore);
+                retries.forEach(Runnable::run);
+                return true;
+            });
         }
     }
 
-    /** A pre-aggregate has other measures and narrower types than a task, so the table's rows serve after its error. */
+    /** The engine's partial sums have narrower types than a task's own, so the table's rows serve after their error. */
     @Override
     public void scanAlone(DuckDBConnection connection, ScanTask task) {
-        TransferKey key = task.getKey();
-        Optional<Preaggregates.Match> match =
-                key.isDiff() ? Optional.empty() : preaggregates.findMatch(task.getIncarnation(), key.definition());
         try {
-            scanInSql(connection, task, match, true);
+            WorkerPool.callWithPriority(createPriority(task), () -> scanInSql(connection, task, true));
         } catch (CarpoolException e) {
             if (!EvaluationErrors.dependsOnInput(e)
-                    || e.getCode() == ErrorCode.PROGRAM_LIMIT_EXCEEDED
-                    || (match.isEmpty() && key.definition().source() instanceof Source.Table)) {
+                    || task.getKey().definition().source() instanceof Source.Table) {
                 throw e;
             }
-            LOG.info("Repeating a scan without pre-aggregates: {}", e.getMessage());
-            scanInSql(connection, task, Optional.empty(), false);
+            LOG.info("Repeating a scan without the segments: {}", e.getMessage());
+            scanInSql(connection, task, false);
         }
     }
 
-    private void scanInSql(
-            DuckDBConnection connection, ScanTask task, Optional<Preaggregates.Match> match, boolean usesDerivedRows) {
+    private boolean scanInSql(DuckDBConnection connection, ScanTask task, boolean usesHeap) {
         TransferKey key = task.getKey();
         try (StoreReader reader = openReader(store, key.getEarlierVersion(), task.getIncarnation());
-                DerivedRows derivedRows = new DerivedRows(
-                        new DerivedRows.Context(
-                                options.siteId(), catalog, preaggregates, passes, rowScans, lookupVersions),
-                        connection,
-                        task)) {
-            ScanInputs inputs = createInputs(connection, task, reader, usesDerivedRows ? derivedRows : null);
+                DerivedRows derivedRows = new DerivedRows(segmentInputs, evaluator, task, this::handleError)) {
+            ScanInputs inputs = createInputs(connection, task, reader, usesHeap ? derivedRows : null);
             verifier.verify(inputs, key);
-            countScan("sql");
-            try (OpenAggregateRows aggregateRows = match.flatMap(
-                            found -> preaggregates.openAggregateRows(found.id(), key.toVersion()))
-                    .orElse(null)) {
-                task.complete(output -> {
-                    if (key.isDiff()) {
-                        scanner.scanDiff(inputs, key, output);
-                    } else if (aggregateRows == null) {
-                        scanner.scanSnapshot(inputs, key, output);
+            if (usesHeap && key.definition().source() instanceof Source.Derived) {
+                ColumnBatch rows = key.isDiff()
+                        ? createDiffScan(inputs, key, null).computeDiff()
+                        : evaluator
+                                .createResult(inputs)
+                                .queryRows(inputs.getSnapshotAggregateRowsSql(key.toVersion(), key.dates()));
+                completeTask(task, inputs, rows, "sql");
+            } else {
+                String sql = key.isDiff()
+                        ? getDiffSql(inputs, key)
+                        : inputs.getSnapshotAggregateRowsSql(key.toVersion(), key.dates());
+                task.complete(output -> inputs.exportAggregateRows(sql, options.compression(), output));
+                countScan("sql");
+            }
+            return true;
+        }
+    }
+
+    private String getDiffSql(ScanInputs inputs, TransferKey key) {
+        AggregateDefinition definition = key.definition();
+        AffectedRows affected = findAffectedRows(inputs, key);
+        LongFunction<String> aggregateRowsSql;
+        if (AggregateRowCache.isUseful(definition)) {
+            IntRanges affectedDates = affected.getDates();
+            boolean isLocal = definition
+                    .source()
+                    .findDateColumn(catalog)
+                    .filter(definition.keys()::contains)
+                    .isPresent();
+            if (affectedDates.isEmpty()) {
+                return "FROM (%s) LIMIT 0".formatted(inputs.getSnapshotAggregateRowsSql(key.toVersion(), key.dates()));
+            }
+            aggregateRowsSql =
+                    version -> inputs.getSnapshotAggregateRowsSql(version, isLocal ? affectedDates : key.dates());
+        } else {
+            aggregateRowsSql = version -> inputs.getAggregateRowsSql(affected.getRowsSql(version), version);
+        }
+        return new AggregateRowAlgebra(definition)
+                .getDiffSql(aggregateRowsSql.apply(key.fromVersion()), aggregateRowsSql.apply(key.toVersion()));
+    }
+
+    private void scanDiff(ScanTask task, SegmentScan.Input input) {
+        ScanInputs inputs = input.relations();
+        if (!task.isAbandoned() && input.hasDates(task.getKey().dates())) {
+            completeTask(
+                    task, inputs, createDiffScan(inputs, task.getKey(), input).computeDiff(), "changes");
+        }
+    }
+
+    private DiffScan createDiffScan(ScanInputs inputs, TransferKey key, SegmentScan.@Nullable Input input) {
+        return new DiffScan(
+                new DiffScan.Context(evaluator, cache, segmentInputs),
+                inputs,
+                key,
+                findAffectedRows(inputs, key),
+                input);
+    }
+
+    private AffectedRows findAffectedRows(ScanInputs inputs, TransferKey key) {
+        return new AffectedRows(
+                inputs, key, getChangedDates(inputs.reader(), key.getEarlierVersion(), key.getLaterVersion()));
+    }
+
+    /** {@code retries} receives a pass of this task alone, if the results of the shared pass are too large. */
+    private Target createTarget(ScanTask task, SegmentScan.Input input, @Nullable List<Runnable> retries) {
+        TransferKey key = task.getKey();
+        String source = input.match() == null ? "rows" : "preaggregate";
+        return new Target(
+                new SegmentScan(input, key.dates(), key.toVersion()),
+                result -> result.mergeInJava()
+                        .ifPresentOrElse(rows -> completeTask(task, input.relations(), rows, source), () -> {
+                            task.complete(output -> result.exportInSql(options.compression(), output));
+                            countScan(source);
+                        }),
+                error -> {
+                    if (retries != null && CarpoolException.from(error).getCode() == ErrorCode.PROGRAM_LIMIT_EXCEEDED) {
+                        retries.add(() -> evaluator.runPass(List.of(createTarget(task, input, null)), task::yieldCore));
                     } else {
-                        Rollup rollup = match.orElseThrow().rollup();
-                        scanner.exportAggregateRows(
-                                inputs,
-                                inputs.getRollupSql(rollup, aggregateRows.getSql(key.dates()), key.toVersion()),
-                                output);
+                        handleError(input, error);
                     }
                 });
-            }
+    }
+
+    private void completeTask(ScanTask task, ScanInputs inputs, ColumnBatch rows, String source) {
+        TransferKey key = task.getKey();
+        if (!key.isDiff()) {
+            cache.putNewAggregateRows(inputs, key, rows);
         }
+        task.complete(output -> ChunkIo.encodeAggregateRows(rows, key.definition(), options.compression(), output));
+        countScan(source);
     }
 
-    private void preloadAggregateRows(long id, int step) {
-        try (OpenAggregateRows aggregateRows =
-                preaggregates.openAggregateRows(id).orElse(null)) {
-            if (aggregateRows != null) {
-                IntRanges dates = step == PRELOAD_STEP_COUNT
-                        ? IntRanges.ALL
-                        : aggregateRows.getRecentDates((double) step / PRELOAD_STEP_COUNT);
-                database.run(connection -> passes.preload(connection, aggregateRows, dates));
-            }
+    /** The task then reads the store, which gives it its own error, if it has one. */
+    private void handleError(SegmentScan.@Nullable Input input, RuntimeException error) {
+        ErrorCode code = CarpoolException.from(error).getCode();
+        if (code == ErrorCode.DATA_CORRUPTED && input != null) {
+            input.tables().values().forEach(segments::discardDamaged);
         }
-    }
-
-    private void scanPreaggregate(
-            DuckDBConnection connection, Batch batch, long id, Map<ScanTask, ScanInputs> inputsByTask) {
-        try (OpenAggregateRows aggregateRows =
-                preaggregates.openAggregateRows(id, batch.toVersion()).orElse(null)) {
-            if (aggregateRows != null) {
-                passes.run(
-                        connection,
-                        batch.scope(),
-                        aggregateRows,
-                        createTargets(batch, inputsByTask, aggregateRows::createRollup, "preaggregate"));
-            }
-        }
-    }
-
-    private void scanRows(Batch batch, Map<ScanTask, ScanInputs> inputsByTask) {
-        ScanInputs inputs = inputsByTask.values().iterator().next();
-        rowScans.scanRows(
-                batch.scope(),
-                inputs,
-                batch.toVersion(),
-                createTargets(batch, inputsByTask, definition -> Rollup.fromRows(definition, null), "rows"));
-    }
-
-    private List<Target> createTargets(
-            Batch batch,
-            Map<ScanTask, ScanInputs> inputsByTask,
-            Function<AggregateDefinition, Rollup> rollup,
-            String source) {
-        return inputsByTask.entrySet().stream()
-                .map(entry -> {
-                    ScanTask task = entry.getKey();
-                    TransferKey key = task.getKey();
-                    return new Target(
-                            rollup.apply(key.definition()),
-                            key.dates(),
-                            lookupVersions.createTables(
-                                    batch.scope(), key.getLaterVersion(), entry.getValue(), key.toVersion()),
-                            task::isAbandoned,
-                            task::yieldCore,
-                            aggregateRows -> {
-                                if (AggregateRowCache.isUseful(key.definition(), catalog)) {
-                                    cache.putNewAggregateRows(
-                                            task.getIncarnation(), key, ChunkCodec.encodeFast(aggregateRows));
-                                }
-                                completeTask(task, aggregateRows, source);
-                            });
-                })
-                .toList();
-    }
-
-    private void completeTask(ScanTask task, List<ColumnBatch> aggregateRows, String source) {
-        try {
-            task.complete(output -> encodeAggregateRows(task.getKey().definition(), aggregateRows, output));
-            countScan(source);
-        } catch (CarpoolException e) {
-            LOG.debug("Cannot write a payload, so its scan runs alone: {}", e.getMessage());
-        }
-    }
-
-    private void encodeAggregateRows(
-            AggregateDefinition definition, List<ColumnBatch> aggregateRows, Consumer<byte[]> output) {
-        long valueCount = ColumnBatches.countRows(aggregateRows)
-                * AggregateRows.getColumns(definition).size();
-        if (aggregateRows.size() <= 1 || valueCount * SORT_BYTES_PER_VALUE <= options.maxPassBytes()) {
-            ChunkIo.encodeAggregateRows(
-                    ColumnBatches.concatenate(aggregateRows), definition, options.compression(), output);
+        if (code == ErrorCode.INTERNAL_ERROR && !(error instanceof CancellationException)) {
+            LOG.warn("A scan of the segments failed, so it reads the database", error);
         } else {
-            try (ChunkScan scan = ChunkScan.openDecoded(AggregateRows.getColumns(definition), aggregateRows)) {
-                database.run(connection -> ChunkIo.exportAggregateRows(
-                        connection, "FROM " + scan.getRelationSql(), definition, options.compression(), output));
-            }
+            LOG.debug("A scan of the segments failed, so it reads the database: {}", error.toString());
         }
-    }
-
-    /** A violated dependency fails its own task later, in {@link #scanAlone}. */
-    private boolean isValid(ScanInputs inputs, TransferKey key) {
-        try {
-            verifier.verify(inputs, key);
-            return true;
-        } catch (CarpoolException e) {
-            if (e.getCode() != ErrorCode.CHECK_VIOLATION) {
-                throw e;
-            }
-            return false;
-        }
+        Metrics.counter("carpool.site.scan.fallbacks", "code", code.name()).increment();
     }
 
     private ScanInputs createInputs(
@@ -339,6 +283,11 @@ public final class SiteScanner implements TaskScanner, AutoCloseable {
                 reader,
                 task.getReferences(),
                 derivedRows);
+    }
+
+    /** A light task starts on a further worker while heavy ones occupy the pool. */
+    private static WorkerPool.Priority createPriority(ScanTask task) {
+        return new WorkerPool.Priority(!task.isHeavy(), System.nanoTime(), 0);
     }
 
     private static void countScan(String source) {

@@ -9,12 +9,11 @@ import dev.carpool.core.config.ClusterStateSettings;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.SiteLink;
 import dev.carpool.core.config.SiteSettings;
-import dev.carpool.site.preaggregate.PreaggregateMaintenance;
-import dev.carpool.site.preaggregate.Preaggregates;
 import dev.carpool.site.reference.ReferenceReplica;
 import dev.carpool.site.reference.ReferenceView;
 import dev.carpool.site.scan.ScanWarmUp;
 import dev.carpool.site.scan.SiteScanner;
+import dev.carpool.site.segment.SiteSegments;
 import dev.carpool.site.transfer.ScanQueue.SpoolKey;
 import dev.carpool.site.transfer.Spool.Payload;
 import dev.carpool.storage.Database;
@@ -66,7 +65,8 @@ final class PayloadProducer {
     private final ReferenceReplica replica;
     private final VersionCloser closer;
     private final SiteScanner scanner;
-    private final Preaggregates preaggregates;
+    private final SiteSegments segments;
+    private final long minProofRowCount;
     private final ScanWarmUp warmUp;
     private final ScanQueue diffQueue;
     private final ScanQueue scanQueue;
@@ -95,7 +95,7 @@ final class PayloadProducer {
             NodeConfig config,
             Database database,
             VersionedStore store,
-            PreaggregateMaintenance maintenance,
+            SiteSegments segments,
             ScanPools pools,
             Spool spool) {
         this.catalog = config.catalog();
@@ -107,17 +107,21 @@ final class PayloadProducer {
         this.spool = spool;
         this.closer = new VersionCloser(
                 store, pools.getCloseExecutor(), config.settings().get(ClusterStateSettings.SITE_MAX_CLOCK_SKEW));
+        this.segments = segments;
+        this.minProofRowCount = config.settings().get(SiteSettings.SITE_PREAGGREGATE_MIN_ROWS);
+        NativeMemoryGuard memoryGuard =
+                NativeMemoryGuard.create(config.settings().get(SiteSettings.SITE_MEMORY_LIMIT_MIB));
         this.scanner = new SiteScanner(
                 database,
                 catalog,
                 store,
-                maintenance,
+                segments,
                 new SiteScanner.Options(
                         config.siteId(),
                         Compression.forTransfers(config.settings()),
-                        Runtime.getRuntime().maxMemory() / 4 / pools.getScanThreadCount(),
-                        config.dataDirectory(),
-                        config.settings().get(SiteSettings.SITE_BLOCK_CACHE_MIB) << 20));
+                        config.settings().get(SiteSettings.SITE_THREAD_COUNT),
+                        Runtime.getRuntime().maxMemory() * 3 / 8,
+                        memoryGuard));
         this.replica = new ReferenceReplica(catalog, database, pools.getChangeExecutor(), store::getOldestVersion);
         ScanQueue.Context context = new ScanQueue.Context(
                 database,
@@ -125,16 +129,15 @@ final class PayloadProducer {
                 scanner,
                 spool,
                 new ScanJournal(config.dataDirectory().resolve("running-scans"), System::nanoTime),
-                NativeMemoryGuard.create(config.settings().get(SiteSettings.SITE_MEMORY_LIMIT_MIB)),
+                memoryGuard,
                 System::nanoTime,
                 Runtime.getRuntime().availableProcessors(),
                 pools::isApplyingChanges);
-        this.warmUp = new ScanWarmUp(database, catalog, maintenance.getPreaggregates(), scanner);
-        this.preaggregates = maintenance.getPreaggregates();
+        this.warmUp = new ScanWarmUp(database, catalog, segments, scanner);
         this.columns = new ColumnProducer(catalog, database, store, pools, spool);
         this.historyEncoder = new ReferenceCopyEncoder(database, catalog);
         this.snapshotEncoder = new ReferenceCopyEncoder(database, catalog);
-        this.diffQueue = new ScanQueue(context, pools.getDiffExecutor(), 1);
+        this.diffQueue = new ScanQueue(context, pools.getDiffExecutor(), ScanPools.DIFF_THREAD_COUNT);
         this.scanQueue = new ScanQueue(context, pools.getScanExecutor(), pools.getScanThreadCount());
     }
 
@@ -265,13 +268,16 @@ final class PayloadProducer {
                 .forEach(state -> state.checkReadable(catalog, SiteLink.REFERENCE_SITE_ID, 0));
     }
 
+    /** Runs before each round of maintenance, since a scan without a proof checks its dependency on the whole table. */
+    void maintainProofs() {
+        scanner.getDependencies().maintainProofs(minProofRowCount);
+    }
+
     /** Does ahead of the first queries what they would otherwise wait for. It runs after each round of maintenance. */
     void prepareScans() {
-        scanner.updateBlockCache(pools::isScanning);
         Map<String, Long> rowCounts = new HashMap<>();
         catalog.tables()
-                .forEach(table -> preaggregates
-                        .findStatistics(table.name())
+                .forEach(table -> segments.findStatistics(table.name())
                         .ifPresent(statistics -> rowCounts.put(table.name(), statistics.rowCount())));
         rowCounts.entrySet().stream()
                 .filter(table -> table.getValue() >= ScanWarmUp.MIN_ROW_COUNT

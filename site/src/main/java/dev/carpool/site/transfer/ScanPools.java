@@ -13,10 +13,13 @@ import java.util.stream.Stream;
  * scan never delays a delta. The sessions bound the queues by limiting their pending requests.
  */
 final class ScanPools implements AutoCloseable {
+    /** Heavy diffs take only one of them. */
+    static final int DIFF_THREAD_COUNT = 2;
+
     private final ThreadPoolExecutor closePool = createPool("close", 1);
     private final ThreadPoolExecutor changePool = createPool("changes", 1);
     private final ThreadPoolExecutor tablePool = createPool("tables", 1);
-    private final ThreadPoolExecutor diffPool = createPool("diff", 1);
+    private final ThreadPoolExecutor diffPool = createPool("diff", DIFF_THREAD_COUNT);
     private final ThreadPoolExecutor columnPool = createPool("columns", 2);
     private final ThreadPoolExecutor backgroundPool = createPool("background", 1);
     private final ThreadPoolExecutor scanPool;
@@ -40,7 +43,7 @@ final class ScanPools implements AutoCloseable {
         return tablePool;
     }
 
-    /** Returns the executor of aggregate row diffs, which has one thread. */
+    /** Returns the executor of aggregate row diffs. */
     Executor getDiffExecutor() {
         return diffPool;
     }

@@ -360,6 +360,11 @@ final class ScanQueue {
             return abandonmentChecks.stream().allMatch(BooleanSupplier::getAsBoolean);
         }
 
+        @Override
+        public boolean isHeavy() {
+            return route.isHeavy();
+        }
+
         /** A task in SQL holds the statement lock, which a light run may be waiting for, so it never pauses. */
         @Override
         public void yieldCore() {

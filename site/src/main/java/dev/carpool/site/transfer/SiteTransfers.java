@@ -4,7 +4,7 @@ import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.Settings;
 import dev.carpool.core.config.SiteSettings;
 import dev.carpool.site.ledger.ByteLedger;
-import dev.carpool.site.preaggregate.PreaggregateMaintenance;
+import dev.carpool.site.segment.SegmentScheduler;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.version.StoreOptions;
 import dev.carpool.storage.version.VersionedStore;
@@ -16,7 +16,7 @@ import java.util.Optional;
 public final class SiteTransfers implements AutoCloseable {
     private final ByteLedger ledger;
     private final ScanPools pools;
-    private final PreaggregateMaintenance maintenance;
+    private final SegmentScheduler maintenance;
     private final PayloadProducer producer;
     private final HubLinks links;
     private final TransferFiles files;
@@ -36,8 +36,8 @@ public final class SiteTransfers implements AutoCloseable {
                         settings.get(SiteSettings.TRANSFER_SPOOL_EXPIRY)),
                 InstantSource.system());
         pools = new ScanPools(settings.get(SiteSettings.SITE_SCAN_THREADS));
-        maintenance = PreaggregateMaintenance.create(config, database, store);
-        producer = new PayloadProducer(config, database, store, maintenance, pools, spool);
+        maintenance = SegmentScheduler.create(config, database, store);
+        producer = new PayloadProducer(config, database, store, maintenance.getSegments(), pools, spool);
         links = new HubLinks(config, store, producer, spool, ledger);
         files = new TransferFiles(ledger, spool, store.getHealth().getWriteTracker());
     }
@@ -45,7 +45,10 @@ public final class SiteTransfers implements AutoCloseable {
     /** Starts the background work and the dialing of the hubs, and returns at once. */
     public static SiteTransfers start(NodeConfig config, Database database, VersionedStore store) {
         SiteTransfers transfers = new SiteTransfers(config, database, store);
-        transfers.maintenance.start(StoreOptions.of(config).historyRetention(), transfers.producer::prepareScans);
+        transfers.maintenance.start(
+                StoreOptions.of(config).historyRetention(),
+                transfers.producer::maintainProofs,
+                transfers.producer::prepareScans);
         transfers.links.start();
         transfers.files.start();
         return transfers;

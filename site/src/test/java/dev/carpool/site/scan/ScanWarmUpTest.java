@@ -9,7 +9,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ScanWarmUpTest {
     @Test
     void runsItsScansInSharedPassesOnceAndOnlyWhileTheSiteIsIdle(@TempDir Path directory) {
-        try (TestingScanSite site = new TestingScanSite(directory, 4 << 20)) {
+        try (TestingScanSite site = new TestingScanSite(directory)) {
             site.runMaintenance();
             ScanWarmUp warmUp = site.createWarmUp();
 

@@ -13,7 +13,7 @@ import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.core.expression.Expression.Column;
-import dev.carpool.site.scan.ScanRoute.Input;
+import dev.carpool.site.scan.ScanRoute.Batch;
 import dev.carpool.site.scan.TestingScanSite.Task;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -28,7 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Compares shared passes and pre-aggregates with one SQL statement over the rows, for random definitions. */
+/** Compares scans of segments and base aggregates with one SQL statement over the rows, for random definitions. */
 class SiteScannerTest {
     private TestingScanSite site;
 
@@ -42,8 +42,12 @@ class SiteScannerTest {
         site.close();
     }
 
-    @Test
-    void scansEqualSqlBeforeAndAfterThePreaggregatesVersion() {
+    /** With the smaller pool, a pass has several slices. */
+    @ParameterizedTest
+    @ValueSource(ints = {1000, 64_000})
+    void scansEqualSqlBeforeAndAfterThePartitionsVersion(int poolKib, @TempDir Path directory) {
+        site.close();
+        site = new TestingScanSite(directory, poolKib << 10);
         long before = site.commitChanges(200);
         site.commitChanges(200);
         site.runMaintenance();
@@ -51,6 +55,7 @@ class SiteScannerTest {
         site.runMaintenance();
         long after = site.commitChanges(200);
         site.restart();
+        site.runMaintenance();
 
         List<Task> tasks = new ArrayList<>();
         for (long version : List.of(before, advanced, after)) {
@@ -61,14 +66,15 @@ class SiteScannerTest {
         site.runTasks(tasks);
 
         tasks.forEach(site::verifyAggregateRows);
-        assertThat(countShared(tasks, Input.AggregateRows.class)).isGreaterThan(30);
-        assertThat(countShared(tasks, Input.Rows.class)).isGreaterThan(10);
+        assertThat(tasks).filteredOn(task -> task.isShared).hasSizeGreaterThanOrEqualTo(poolKib > 1000 ? 150 : 120);
+        assertThat(tasks.stream().filter(task -> task.route.batch().aggregateIndex() == Batch.ROWS))
+                .hasSizeBetween(10, 120);
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void diffsInBothDirectionsEqualSql(boolean hasPreaggregates) {
-        if (hasPreaggregates) {
+    void diffsInBothDirectionsEqualSql(boolean hasSegments) {
+        if (hasSegments) {
             site.runMaintenance();
         }
         List<Task> slices = Stream.generate(() -> site.createTask(site.chooseDefinition(), site.chooseDates(), 0, 1))
@@ -86,19 +92,20 @@ class SiteScannerTest {
             site.runTasks(diffs);
 
             diffs.forEach(site::verifyAggregateRows);
-            assertThat(countShared(diffs, Input.Changes.class)).isGreaterThan(30);
-            if (hasPreaggregates && index == 2) {
+            assertThat(diffs).allMatch(diff -> diff.isShared == hasSegments);
+            if (hasSegments && index == 2) {
                 site.runMaintenance();
             }
         }
     }
 
-    /** With so little memory, the diffs take several passes, which they divide differently at the two versions. */
+    /** With the smaller pool, each partition is a slice of its own. */
     @ParameterizedTest
-    @ValueSource(ints = {3200, 6400})
-    void diffsOfDistinctCountsEqualSqlAcrossSeveralPasses(int cacheKib, @TempDir Path directory) {
+    @ValueSource(ints = {800, 64_000})
+    void diffsOfDistinctCountsEqualSqlAcrossSeveralSlices(int poolKib, @TempDir Path directory) {
         site.close();
-        site = new TestingScanSite(directory, cacheKib << 10);
+        site = new TestingScanSite(directory, poolKib << 10);
+        site.runMaintenance();
         AggregateDefinition customers = new AggregateDefinition(
                 TestingScanSite.SALES,
                 List.of(),
@@ -115,13 +122,14 @@ class SiteScannerTest {
         site.runTasks(diffs);
 
         diffs.forEach(site::verifyAggregateRows);
-        assertThat(countShared(diffs, Input.Changes.class)).isGreaterThan(1);
+        assertThat(diffs).anyMatch(diff -> diff.isShared);
     }
 
     @Test
-    void sumThatOverflowsAPreaggregateIsComputedFromTheRows() {
+    void sumOfMoreThan18DigitsEqualsSql() {
         site.runMaintenance();
         long version = site.addLargeSales();
+        site.runMaintenance();
         AggregateDefinition total = new AggregateDefinition(
                 TestingScanSite.SALES,
                 List.of(),
@@ -155,9 +163,7 @@ class SiteScannerTest {
 
     /** The last interval splits a receipt across two dates, so the aggregate rows of single dates no longer add up. */
     @Test
-    void diffsOfAPerReceiptSubqueryEqualSqlWhileTheDateIsProvenAndAfterwards(@TempDir Path directory) {
-        site.close();
-        site = new TestingScanSite(directory, 4 << 20);
+    void diffsOfAPerReceiptSubqueryEqualSqlWhileTheDateIsProvenAndAfterwards() {
         site.runMaintenance();
         Column lineCount = new Column("line_count", SqlType.BIGINT);
         Column total = new Column("total", SqlType.numeric(38, 2));
@@ -242,6 +248,7 @@ class SiteScannerTest {
         Column channel = TestingScanSite.CHANNEL;
         Expression failing =
                 new Call("cast", "CAST({0} AS INTEGER)", List.of(channel), TestingScanSite.PRODUCT.type(), false);
+        site.runMaintenance();
         long version = site.commitChanges(20);
         List<Task> diffs = Stream.of(List.<Expression>of(), List.of(failing), List.<Expression>of(channel))
                 .map(keys -> site.createTask(
@@ -256,39 +263,6 @@ class SiteScannerTest {
         assertThat(diffs.get(1).error).hasMessageContaining("convert");
         site.verifyAggregateRows(diffs.getFirst());
         site.verifyAggregateRows(diffs.getLast());
-    }
-
-    @Test
-    void repeatedScansGetAPreaggregateThatSurvivesCompaction() {
-        site.runMaintenance();
-        AggregateDefinition definition = new AggregateDefinition(
-                TestingScanSite.SALES,
-                List.of(TestingScanSite.compare(TestingScanSite.AMOUNT, ">", "20")),
-                List.of(TestingScanSite.CATEGORY),
-                List.of(Measure.of(Measure.Kind.SUM, TestingScanSite.AMOUNT)));
-        for (int scan = 0; scan < 5; scan++) {
-            assertThat(site.createTask(definition, IntRanges.ALL, 0, 1)
-                            .route
-                            .batch()
-                            .input())
-                    .isInstanceOf(Input.Rows.class);
-        }
-        site.runMaintenance();
-        Input built =
-                site.createTask(definition, IntRanges.ALL, 0, 1).route.batch().input();
-        long version = 1;
-        for (int round = 0; round < 12; round++) {
-            version = site.commitChanges(300);
-            site.runMaintenance();
-        }
-        Task task = site.createTask(definition, IntRanges.ALL, 0, version);
-        site.runTasks(List.of(task));
-
-        site.verifyAggregateRows(task);
-        assertThat(built).isInstanceOf(Input.AggregateRows.class);
-        assertThat(task.route.batch().input())
-                .isInstanceOf(Input.AggregateRows.class)
-                .isNotEqualTo(built);
     }
 
     @Test
@@ -330,12 +304,5 @@ class SiteScannerTest {
         site.runMaintenance();
 
         assertThat(site.isDateProven(invalid)).isFalse();
-    }
-
-    private static long countShared(List<Task> tasks, Class<? extends Input> input) {
-        return tasks.stream()
-                .filter(task ->
-                        task.isShared && input.isInstance(task.route.batch().input()))
-                .count();
     }
 }

@@ -9,7 +9,9 @@ import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.ColumnSchema;
+import dev.carpool.core.catalog.ColumnStates;
 import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.config.Settings;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Call;
@@ -17,12 +19,13 @@ import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expression.Literal;
 import dev.carpool.core.expression.Expression.Lookup;
 import dev.carpool.core.expression.Expressions;
-import dev.carpool.site.preaggregate.PreaggregateMaintenance;
-import dev.carpool.site.preaggregate.Preaggregates;
-import dev.carpool.site.preaggregate.Preaggregates.OpenAggregateRows;
 import dev.carpool.site.reference.ReferenceView;
+import dev.carpool.site.segment.SegmentLimits;
+import dev.carpool.site.segment.SegmentedTable;
+import dev.carpool.site.segment.SiteSegments;
 import dev.carpool.storage.ChunkScan;
 import dev.carpool.storage.Database;
+import dev.carpool.storage.NativeMemoryGuard;
 import dev.carpool.storage.replica.HistorySchema;
 import dev.carpool.storage.replica.HistoryTable;
 import dev.carpool.storage.schema.SchemaParser;
@@ -58,7 +61,7 @@ final class TestingScanSite implements AutoCloseable {
     static final Column RECEIPT = new Column("receipt_id", SqlType.INTEGER);
     private static final List<Column> TOP_COLUMNS = List.of(PRODUCT, new Column("total", SqlType.numeric(38, 2)));
 
-    /** A site-local subquery that can read partial sums from a pre-aggregate. */
+    /** A site-local subquery that can read partial sums from a base aggregate. */
     static final AggregateDefinition TOP_PRODUCTS = new AggregateDefinition(
             new Source.Derived(
                     """
@@ -80,6 +83,9 @@ final class TestingScanSite implements AutoCloseable {
                 sale_date date NOT NULL, sold_at timestamp, product_id integer, customer_id integer, channel text,
                 amount numeric(14, 2), PRIMARY KEY (site_id, receipt_id, line_number));
             """, Set.of("products"), Settings.EMPTY);
+    /** A partition has two dates, a date two blocks, and the log 5,000 rows. */
+    private static final SegmentLimits LIMITS = new SegmentLimits(1000, 7000, 140_000, 1 << 20, 500_000, 1000);
+
     private static final int DAY_COUNT = 6;
     private static final int RECEIPT_COUNT = 6000;
     private static final int PRODUCT_COUNT = 40;
@@ -112,14 +118,13 @@ final class TestingScanSite implements AutoCloseable {
 
     private final Random random = new Random(1);
     private final Path directory;
-    private final long maxCacheBytes;
+    private final long poolBytes;
     private Database database;
     private VersionedStore store;
-    private PreaggregateMaintenance maintenance;
+    private SiteSegments segments;
     private SiteScanner scanner;
     private HistoryTable products;
     private long moveVersion;
-    private String batchErrorPattern = "convert|Checksum mismatch";
 
     /** A transfer and its outcome. */
     final class Task implements ScanTask {
@@ -168,11 +173,11 @@ final class TestingScanSite implements AutoCloseable {
     }
 
     TestingScanSite(Path directory) {
-        this(directory, 60 << 10);
+        this(directory, 16 << 20);
     }
 
-    TestingScanSite(Path directory, long maxCacheBytes) {
-        this.maxCacheBytes = maxCacheBytes;
+    TestingScanSite(Path directory, long poolBytes) {
+        this.poolBytes = poolBytes;
         this.directory = directory;
         openStore();
     }
@@ -192,7 +197,7 @@ final class TestingScanSite implements AutoCloseable {
     }
 
     boolean isDateProven(long version) {
-        return maintenance.getDependencies().isProven("sales", List.of("receipt_id"), List.of("sale_date"), version);
+        return scanner.getDependencies().isProven("sales", List.of("receipt_id"), List.of("sale_date"), version);
     }
 
     long getIncarnation() {
@@ -200,18 +205,26 @@ final class TestingScanSite implements AutoCloseable {
     }
 
     ScanWarmUp createWarmUp() {
-        return new ScanWarmUp(database, CATALOG, maintenance.getPreaggregates(), scanner);
+        return new ScanWarmUp(database, CATALOG, segments, scanner);
     }
 
     Database getDatabase() {
         return database;
     }
 
-    OpenAggregateRows openSmallestPreaggregate() {
-        Preaggregates preaggregates = maintenance.getPreaggregates();
-        return preaggregates
-                .openAggregateRows(preaggregates.getIds().getFirst())
-                .orElseThrow();
+    VersionedStore getStore() {
+        return store;
+    }
+
+    SegmentedTable getSales() {
+        return segments.findTable("sales").orElseThrow();
+    }
+
+    /** Gives all sales one amount without a commit, as the backfill of a column that differs from its source does. */
+    void refillAmounts(String amount) {
+        TableSchema sales = CATALOG.getTable("sales");
+        store.createColumnFiller().fillConstant(sales, sales.getColumn("amount"), amount);
+        store.createColumnFiller().setStatus("sales", "amount", ColumnStates.Status.FILLED);
     }
 
     long deleteLine(int receiptId, int lineNumber) {
@@ -222,7 +235,6 @@ final class TestingScanSite implements AutoCloseable {
 
     /** Adds equal sales whose sum has more than 18 digits. */
     long addLargeSales() {
-        batchErrorPattern += "|Could not cast|out of range";
         return commit(IntStream.range(10, 10_100)
                 .mapToObj(Integer::toString)
                 .map(line -> new Change(
@@ -254,8 +266,8 @@ final class TestingScanSite implements AutoCloseable {
     }
 
     void runMaintenance() {
-        maintenance.run();
-        scanner.updateBlockCache(() -> false);
+        scanner.getDependencies().maintainProofs(1000);
+        segments.runMaintenance();
     }
 
     /** Inserts, replaces and deletes sales, and changes the stock. A receipt keeps its date. */
@@ -313,13 +325,7 @@ final class TestingScanSite implements AutoCloseable {
                 .filter(task -> task.route.batch() != null)
                 .forEach(task -> batches.computeIfAbsent(task.route.batch(), _ -> new ArrayList<>())
                         .add(task));
-        batches.forEach((batch, members) -> {
-            try {
-                database.run(connection -> scanner.scanBatch(connection, batch, members));
-            } catch (RuntimeException e) {
-                assertThat(e).hasMessageFindingMatch(batchErrorPattern);
-            }
-        });
+        batches.forEach((batch, members) -> database.run(connection -> scanner.scanBatch(connection, batch, members)));
         for (Task task : tasks) {
             task.isShared = task.isDone;
             try {
@@ -354,7 +360,6 @@ final class TestingScanSite implements AutoCloseable {
 
     @Override
     public void close() {
-        maintenance.close();
         scanner.close();
         store.close();
         database.close();
@@ -381,14 +386,14 @@ final class TestingScanSite implements AutoCloseable {
                 database.call(connection -> new HistorySchema(database).createTable(connection, getProductColumns()));
         addProductChanges(
                 "(SELECT 1 AS \"$version\", 1 AS \"$weight\", range AS product_id, range % 3 AS category FROM range(36))");
-        maintenance = new PreaggregateMaintenance(database, CATALOG, store, 1000);
+        segments = new SiteSegments(
+                database, store, new SiteSegments.Options(CATALOG, directory.resolve("segments"), LIMITS), () -> {});
         scanner = new SiteScanner(
                 database,
                 CATALOG,
                 store,
-                maintenance,
-                new SiteScanner.Options(
-                        1, Compression.FAST, Math.max(64 << 10, maxCacheBytes / 4), directory, maxCacheBytes));
+                segments,
+                new SiteScanner.Options(1, Compression.FAST, 2, poolBytes, NativeMemoryGuard.create(512)));
     }
 
     private void addProductChanges(String signedSql) {

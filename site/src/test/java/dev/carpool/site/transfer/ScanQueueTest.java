@@ -42,8 +42,7 @@ class ScanQueueTest implements TaskScanner {
     private static final Source SOURCE = new Source.Table("sales");
     private static final ScanRoute LIGHT = new ScanRoute(null, 0);
     private static final ScanRoute HEAVY = new ScanRoute(null, 1_000_000_000);
-    private static final ScanRoute SHARED = new ScanRoute(
-            new ScanRoute.Batch(new ScanRoute.Scope(1, 0, SOURCE), 0, 1, new ScanRoute.Input.AggregateRows(1)), 0);
+    private static final ScanRoute SHARED = new ScanRoute(new ScanRoute.Batch(1, "sales", 0, 0, 1), 0);
 
     private final Database database = Database.openInMemory();
     private final ReentrantReadWriteLock statementLock = new ReentrantReadWriteLock();

@@ -80,6 +80,11 @@ public final class StoreReader implements AutoCloseable {
         return tables.getTable(table).getDifferenceSql(fromVersion, toVersion);
     }
 
+    /** Returns the version of the last applied commit, which is readable whether or not it is closed. */
+    public long getAppliedVersion() {
+        return tables.getState().progress().commitVersion();
+    }
+
     /** Returns the version of the last applied commit that named the table. It may exceed the closed version. */
     public long getLastChangeVersion(String table) {
         return tables.getState().getLastChangeVersion(table);

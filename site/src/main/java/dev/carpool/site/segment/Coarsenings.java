@@ -1,4 +1,4 @@
-package dev.carpool.site.preaggregate;
+package dev.carpool.site.segment;
 
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Measure;
@@ -13,9 +13,9 @@ import java.util.regex.Pattern;
 
 /**
  * Functions of a column that have few values, and that can replace the column as the operand of some operations. A
- * pre-aggregate that groups by {@code sign(quantity)} thereby serves {@code quantity < 0}.
+ * base aggregate that groups by {@code sign(quantity)} thereby serves {@code quantity < 0}.
  */
-final class Coarsenings {
+public final class Coarsenings {
     private static final Set<String> COMPARISONS = Set.of("=", "<>", "<", "<=", ">", ">=");
     private static final Pattern HOUR_OR_COARSER =
             Pattern.compile("(extract|date_trunc)_(hour|day|dow|isodow|doy|week|month|quarter|year|isoyear)");
@@ -45,7 +45,7 @@ final class Coarsenings {
     }
 
     /** Returns an equivalent expression in which coarsenings replace columns wherever they can. */
-    static Expression rewrite(Expression expression) {
+    public static Expression rewrite(Expression expression) {
         if (expression instanceof Call call) {
             List<Expression> arguments = call.arguments();
             if (arguments.size() == 1 && arguments.getFirst() instanceof Column column) {
@@ -66,12 +66,12 @@ final class Coarsenings {
         return expression.mapChildren(Coarsenings::rewrite);
     }
 
-    static Measure rewrite(Measure measure) {
+    public static Measure rewrite(Measure measure) {
         return new Measure(measure.kind(), measure.arguments(), rewrite(measure.filter()));
     }
 
     /** The keys and measures of the result may be in another order, and fewer. */
-    static AggregateDefinition rewrite(AggregateDefinition definition) {
+    public static AggregateDefinition rewrite(AggregateDefinition definition) {
         return new AggregateDefinition(
                 definition.source(),
                 rewrite(definition.predicate()),

@@ -1,4 +1,4 @@
-package dev.carpool.site.preaggregate;
+package dev.carpool.site.scan;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -13,8 +13,10 @@ import dev.carpool.storage.Database;
 import dev.carpool.storage.version.StoreReader;
 import dev.carpool.storage.version.VersionedStore;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -24,12 +26,15 @@ import java.util.stream.Stream;
  * made once for all rows and kept on disk, so a query checks only the rows that changed since. It is thread-safe.
  */
 public final class KeyDependencies {
-    private static final String TABLE = PreaggregateTables.SCHEMA + ".dependencies";
+    private static final String TABLE = "store.dependencies";
 
     private static final int MAX_RECENT_COUNT = 4096;
 
     private final Database database;
+    private final Catalog catalog;
     private final VersionedStore store;
+    private final Set<List<?>> attempts = new HashSet<>();
+    private long advancedVersion;
     private final Map<String, Proof> proofsByTable = new ConcurrentHashMap<>();
 
     private final Cache<Proof, Boolean> recentProofs = Caffeine.newBuilder()
@@ -40,13 +45,41 @@ public final class KeyDependencies {
     /** {@code determinant} determines {@code columns} at {@code version}. */
     record Proof(long incarnation, String table, List<String> determinant, List<String> columns, long version) {}
 
-    KeyDependencies(Database database, VersionedStore store) {
+    KeyDependencies(Database database, Catalog catalog, VersionedStore store) {
         this.database = database;
+        this.catalog = catalog;
         this.store = store;
+        // Earlier releases kept their proofs and their pre-aggregates in this schema.
+        database.execute("DROP SCHEMA IF EXISTS preaggregates_v1 CASCADE");
         database.execute("CREATE TABLE IF NOT EXISTS %s (table_name VARCHAR, json VARCHAR)".formatted(TABLE));
-        database.query("SELECT json FROM " + TABLE, row -> row.getString(1)).stream()
-                .flatMap(json -> PreaggregateTables.parseMetadata(json, Proof.class).stream())
+        database.query("SELECT json FROM " + TABLE, row -> Json.fromText(row.getString(1), Proof.class))
                 .forEach(proof -> proofsByTable.put(proof.table(), proof));
+        catalog.subscribe(this::removeOutdated);
+    }
+
+    /** Advances the proofs, and tries once to make one for each table with minRowCount rows. One thread at a time calls it. */
+    public void maintainProofs(long minRowCount) {
+        if (store.getHealth().findUnavailableReason().isPresent()) {
+            return;
+        }
+        Map<String, TableStatistics> statistics = store.getStatistics();
+        try (StoreReader reader = store.openReader(store.getOldestVersion())) {
+            long version = reader.getAppliedVersion();
+            proofsByTable.values().removeIf(proof -> proof.incarnation() != reader.getIncarnation());
+            if (version > advancedVersion) {
+                advanceProofs(version);
+                advancedVersion = version;
+            }
+            statistics.forEach((name, known) -> {
+                TableSchema table = catalog.getTable(name);
+                if (known.rowCount() >= minRowCount
+                        && table.findDateColumn().isPresent()
+                        && attempts.add(List.of(reader.getIncarnation(), table))
+                        && !proofsByTable.containsKey(name)) {
+                    createProof(reader, table, known, version);
+                }
+            });
+        }
     }
 
     /** Returns true only if the dependency holds at a version that the caller has pinned. False proves nothing. */
@@ -59,7 +92,7 @@ public final class KeyDependencies {
     }
 
     /** Proves the dependency that the statistics suggest, if the rows are stored in the order of its determinant. */
-    void createProof(StoreReader reader, TableSchema table, TableStatistics statistics, long version) {
+    private void createProof(StoreReader reader, TableSchema table, TableStatistics statistics, long version) {
         List<String> columns = statistics.determinedColumns().stream()
                 .filter(column -> !table.getColumn(column).type().hasDistinctEqualValues())
                 .toList();
@@ -89,15 +122,15 @@ public final class KeyDependencies {
         }
     }
 
-    void removeOutdated(Catalog catalog) {
+    private void removeOutdated(Catalog current) {
         proofsByTable
                 .values()
                 .removeIf(proof ->
-                        !proof.columns().stream().allMatch(column -> catalog.isCurrent(proof.table(), column)));
+                        !proof.columns().stream().allMatch(column -> current.isCurrent(proof.table(), column)));
     }
 
     /** Keeps each proof within the store's history, and drops those that no longer hold. */
-    void advanceProofs(long version) {
+    private void advanceProofs(long version) {
         for (Proof proof : List.copyOf(proofsByTable.values())) {
             if (!extendProof(proof, Math.max(version, proof.version()))) {
                 proofsByTable.remove(proof.table());

@@ -1,4 +1,4 @@
-package dev.carpool.site.preaggregate;
+package dev.carpool.site.segment;
 
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Measure;
@@ -27,17 +27,17 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Chooses a table's first pre-aggregates from its schema and statistics, before any query. It assumes that scans group
+ * Chooses a table's base aggregates from its schema and statistics, before any query. It assumes that scans group
  * or filter by the date and up to two dimensions, and greedily adds the aggregate that saves those scans the most rows.
  */
-final class PreaggregateSelector {
-    /** The most aggregate rows that one pre-aggregate has for each row of its table. */
-    static final double MAX_SIZE_RATIO = 0.45;
+final class BaseAggregateSelector {
+    /** The most aggregate rows that one base aggregate has for each row of its table. */
+    private static final double MAX_SIZE_RATIO = 0.45;
 
     private static final double MAX_TOTAL_SIZE_RATIO = 0.7;
     private static final int MAX_COUNT = 8;
     private static final int MAX_DIMENSIONS = 10;
-    private static final int MAX_MEASURES = 12;
+    private static final int MAX_MEASURES = 36;
     private static final int MAX_SMALL_DISTINCT_COUNT = 32;
     private static final double MAX_INTEGER_MEASURE_BITS = 10;
     private static final double MIN_SAVED_RATIO = 0.005;
@@ -45,7 +45,6 @@ final class PreaggregateSelector {
     private final Catalog catalog;
     private final TableSchema table;
     private final Column dateColumn;
-    private final Predicate<Column> canStoreSums;
     private final List<Measure> measures = new ArrayList<>();
     private final List<Dimension> dimensions = new ArrayList<>();
 
@@ -67,9 +66,7 @@ final class PreaggregateSelector {
 
     private record Dimension(Role role, Set<Expression> keys) {}
 
-    PreaggregateSelector(
-            Catalog catalog, TableSchema table, TableStatistics statistics, Predicate<Column> canStoreSums) {
-        this.canStoreSums = canStoreSums;
+    BaseAggregateSelector(Catalog catalog, TableSchema table, List<String> columnNames, TableStatistics statistics) {
         this.catalog = catalog;
         this.table = table;
         ColumnSchema date = table.findDateColumn().orElseThrow();
@@ -78,7 +75,7 @@ final class PreaggregateSelector {
         for (ColumnSchema schema : table.columns()) {
             if (statistics.columns().containsKey(schema.name())
                     && !schema.equals(date)
-                    && !schema.name().equals(table.siteColumn())) {
+                    && columnNames.contains(schema.name())) {
                 addColumn(schema, Objects.requireNonNull(statistics.columns().get(schema.name())), signs);
             }
         }
@@ -152,9 +149,9 @@ final class PreaggregateSelector {
                 && type.precision() < 18
                 && (isDecimal || statistics.entropyBits() <= MAX_INTEGER_MEASURE_BITS)
                 && (isDecimal || !schema.name().endsWith("id"))
-                && measures.size() < MAX_MEASURES
-                && canStoreSums.test(column)) {
-            measures.add(Measure.of(Measure.Kind.SUM, column));
+                && measures.size() < MAX_MEASURES) {
+            Stream.of(Measure.Kind.SUM, Measure.Kind.MIN, Measure.Kind.MAX)
+                    .forEach(kind -> measures.add(Measure.of(kind, column)));
             signs.add(Coarsenings.createSign(column));
             if (isDecimal || !isSmall) {
                 return;

@@ -1,0 +1,354 @@
+package dev.carpool.site.scan;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.AggregateRows;
+import dev.carpool.engine.compute.FragmentEvaluator;
+import dev.carpool.engine.compute.FragmentEvaluator.AggregateRowInput;
+import dev.carpool.engine.compute.FragmentEvaluator.Request;
+import dev.carpool.engine.compute.FragmentEvaluator.RowInput;
+import dev.carpool.engine.compute.SiteRows;
+import dev.carpool.engine.compute.WorkerPool;
+import dev.carpool.engine.memory.MemoryPool;
+import dev.carpool.site.segment.Partition;
+import dev.carpool.site.segment.SegmentedTable;
+import dev.carpool.storage.columnar.DateRuns;
+import dev.carpool.storage.segment.Segment;
+import dev.carpool.transport.codec.ColumnBatch;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Metrics;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs scans in the engine. A pass divides their dates into slices whose decoded columns fit the engine's cache, and
+ * runs all scans on one slice before the next, so it decodes each column once. It is thread-safe.
+ */
+final class SegmentEvaluator {
+    private static final Counter SCANNED_ROWS = Metrics.counter("carpool.site.scan.rows");
+
+    /** A row of a slice may take this much of the memory pool. */
+    private static final int POOL_BYTES_PER_ROW = 96;
+
+    private final FragmentEvaluator evaluator;
+    private final int workerCount;
+    private final long sliceRowCount;
+    private final long maxResultBytes;
+
+    /** The changes of a table as signed rows of a base aggregate. */
+    private final Cache<ChangesKey, Segment> aggregatedChanges;
+
+    private record ChangesKey(long changesId, AggregateDefinition aggregate) {}
+
+    /** A scan of a pass. Its callbacks run on the thread of the pass, and the handler also gets an error of the output. */
+    record Target(SegmentScan scan, Consumer<PartialResult> output, Consumer<RuntimeException> errorHandler) {}
+
+    /** A request, and the conversion of its rows to those of its scan. */
+    private record Step(Request request, UnaryOperator<ColumnBatch> conversion) {}
+
+    /** {@code maxResultBytes} limits the results that one pass holds. */
+    SegmentEvaluator(FragmentEvaluator evaluator, MemoryPool memory, int workerCount, long maxResultBytes) {
+        this.evaluator = evaluator;
+        this.workerCount = workerCount;
+        this.maxResultBytes = maxResultBytes;
+        sliceRowCount = memory.getCapacityBytes() / POOL_BYTES_PER_ROW;
+        aggregatedChanges = memory.createCache(
+                1,
+                Caffeine.newBuilder().expireAfterAccess(Duration.ofMinutes(1)).executor(Runnable::run),
+                (_, segment) -> segment.getBytes().byteSize());
+    }
+
+    PartialResult createResult(ScanInputs inputs) {
+        return new PartialResult(inputs, maxResultBytes);
+    }
+
+    /**
+     * Returns the signed rows of an additive definition over the scan's table, from another version to the scan's.
+     * Returns nothing if only two scans can find them.
+     */
+    Optional<ColumnBatch> findSignedRows(
+            SegmentScan scan, AggregateDefinition definition, long fromVersion, boolean haveLookupsChanged) {
+        if (haveLookupsChanged) {
+            return Optional.empty();
+        }
+        SegmentedTable table = scan.input().getTable();
+        ScanInputs inputs = scan.input().relations().withDefinition(definition);
+        Segment changes = table.getReplica().getDifference(table.getSchema(), fromVersion, scan.version());
+        PartialResult result = createResult(inputs);
+        if (streamDateRuns(changes).anyMatch(runs -> runs.countRows(scan.dates()) > 0)) {
+            evaluator
+                    .aggregateChanges(definition, inputs.siteId(), changes, scan.dates(), scan.getLookups())
+                    .forEach(result::addRows);
+        }
+        return Optional.of(result.mergeRows());
+    }
+
+    /** Runs one scan, and throws its error. */
+    PartialResult runScan(SegmentScan scan) {
+        List<PartialResult> results = new ArrayList<>();
+        List<RuntimeException> errors = new ArrayList<>();
+        runPass(List.of(new Target(scan, results::add, errors::add)), () -> {});
+        if (!errors.isEmpty()) {
+            throw errors.getFirst();
+        }
+        return results.getFirst();
+    }
+
+    /**
+     * Runs scans that mostly read the same input, on all workers, the latest dates first.
+     *
+     * @param pause runs between the steps, and may block while more urgent work needs the core
+     */
+    void runPass(List<Target> targets, Runnable pause) {
+        Pass pass = new Pass(pause);
+        List<Pass.Progress> sliced = new ArrayList<>();
+        for (Target target : targets) {
+            Pass.Progress progress = pass.new Progress(target);
+            if (target.scan().input().mergesAcrossDates() && !progress.remainingDates.isEmpty()) {
+                sliced.add(progress);
+            } else {
+                progress.startDates(IntRanges.ALL);
+            }
+        }
+        if (!sliced.isEmpty()) {
+            for (IntRanges slice : listSlices(sliced.getFirst().target.scan())) {
+                sliced.stream()
+                        .filter(progress -> progress.remainingDates.intersects(slice))
+                        .forEach(progress -> progress.startDates(slice));
+            }
+        }
+        pass.awaitSteps(0);
+    }
+
+    /** Divides all dates, the latest first. */
+    private List<IntRanges> listSlices(SegmentScan scan) {
+        List<IntRanges> slices = new ArrayList<>();
+        int end = Integer.MAX_VALUE;
+        long rowCount = 0;
+        for (Partition partition : scan.input().getTable().getPartitions().reversed()) {
+            Segment aggregateRows = findAggregateRows(scan, partition);
+            long partitionRowCount = aggregateRows == null ? partition.getRowCount() : aggregateRows.getRowCount();
+            if (rowCount > 0 && rowCount + partitionRowCount > sliceRowCount) {
+                int start = partition.getDates().getEnd(0);
+                slices.add(IntRanges.range(start, end));
+                end = start;
+                rowCount = 0;
+            }
+            rowCount += partitionRowCount;
+        }
+        slices.add(IntRanges.range(Integer.MIN_VALUE, end));
+        return slices;
+    }
+
+    /** Reads the base aggregate on the dates where it is usable, and the rows on the others. */
+    private List<Step> planSteps(SegmentScan scan, IntRanges dates) {
+        BaseAggregateMatch match = scan.input().match();
+        if (match == null) {
+            return List.of(planRows(scan, dates));
+        }
+        SegmentedTable table = scan.input().getTable();
+        Segment changes = table.getReplica()
+                .findChanges(table.getSchema(), scan.version())
+                .orElse(null);
+        IntRanges rowDates = changes == null || match.aggregate().isAdditive() ? IntRanges.EMPTY : getDates(changes);
+        List<Segment> segments = new ArrayList<>();
+        for (Partition partition : table.getPartitions()) {
+            if (partition.getDates().intersects(dates)) {
+                Segment aggregateRows = findAggregateRows(scan, partition);
+                if (aggregateRows != null) {
+                    segments.add(aggregateRows);
+                } else {
+                    rowDates = rowDates.union(scan.input().mergesAcrossDates() ? partition.getDates() : dates);
+                }
+            }
+        }
+        List<Step> steps = new ArrayList<>();
+        if (!rowDates.containsAll(dates)) {
+            SiteRows aggregateRows = new SiteRows(
+                    segments,
+                    changes == null || !match.aggregate().isAdditive()
+                            ? null
+                            : aggregateChanges(scan, match.aggregate(), changes),
+                    dates.subtract(rowDates));
+            countRows(aggregateRows);
+            steps.add(new Step(
+                    new Request(
+                            match.rewritten(),
+                            List.of(),
+                            match.aggregate(),
+                            List.of(new AggregateRowInput(
+                                    scan.input().relations().siteId(), aggregateRows)),
+                            scan.getLookups()),
+                    match::restoreColumns));
+        }
+        if (rowDates.intersects(dates)) {
+            steps.add(planRows(scan, rowDates.intersect(dates)));
+        }
+        return steps;
+    }
+
+    private Step planRows(SegmentScan scan, IntRanges dates) {
+        Map<String, SiteRows> rows = new HashMap<>();
+        scan.input()
+                .tables()
+                .forEach((name, table) ->
+                        rows.put(name, table.readRows(scan.input().selectDates(table, dates), scan.version())));
+        rows.values().forEach(SegmentEvaluator::countRows);
+        AggregateDefinition definition = scan.input().relations().definition();
+        return new Step(
+                new Request(
+                        definition,
+                        List.of(new RowInput(scan.input().relations().siteId(), rows)),
+                        definition,
+                        List.of(),
+                        scan.getLookups()),
+                UnaryOperator.identity());
+    }
+
+    private Segment aggregateChanges(SegmentScan scan, AggregateDefinition aggregate, Segment changes) {
+        return aggregatedChanges.get(new ChangesKey(changes.getId(), aggregate), _ -> {
+            int dateIndex = aggregate
+                    .keys()
+                    .indexOf(scan.input().relations().findDateColumn().orElseThrow());
+            return Segment.of(
+                    AggregateRows.getColumns(aggregate),
+                    AggregateRows.getKeyColumn(aggregate, dateIndex).name(),
+                    evaluator.aggregateChanges(
+                            aggregate, scan.input().relations().siteId(), changes, IntRanges.ALL, null));
+        });
+    }
+
+    private static @Nullable Segment findAggregateRows(SegmentScan scan, Partition partition) {
+        BaseAggregateMatch match = scan.input().match();
+        return match == null ? null : partition.aggregates().get(match.index());
+    }
+
+    private static IntRanges getDates(Segment segment) {
+        return IntRanges.from(streamDateRuns(segment)
+                .flatMapToInt(runs -> IntStream.range(0, runs.getRunCount()).map(runs::getDate)));
+    }
+
+    private static void countRows(SiteRows rows) {
+        SCANNED_ROWS.increment(rows.segments().stream()
+                .flatMap(SegmentEvaluator::streamDateRuns)
+                .mapToDouble(runs -> runs.countRows(rows.dates()))
+                .sum());
+    }
+
+    private static Stream<DateRuns> streamDateRuns(Segment segment) {
+        return IntStream.range(0, segment.getBlockCount()).mapToObj(segment::getDateRuns);
+    }
+
+    /** The running steps of one pass, which are at most as many as the workers. */
+    private final class Pass {
+        private final Runnable pause;
+        private final Deque<Runnable> completions = new ArrayDeque<>();
+        private long heldBytes;
+
+        Pass(Runnable pause) {
+            this.pause = pause;
+        }
+
+        void awaitSteps(int maxRunningCount) {
+            while (completions.size() > maxRunningCount) {
+                completions.removeFirst().run();
+            }
+        }
+
+        /** The state of one target. */
+        final class Progress {
+            final Target target;
+            IntRanges remainingDates;
+
+            /** Null once the target has ended. */
+            private @Nullable PartialResult result;
+
+            Progress(Target target) {
+                this.target = target;
+                remainingDates = target.scan().dates();
+                result = createResult(target.scan().input().relations());
+            }
+
+            void startDates(IntRanges slice) {
+                IntRanges dates = remainingDates.intersect(slice);
+                remainingDates = remainingDates.subtract(slice);
+                List<Step> steps = new ArrayList<>();
+                runUnlessEnded(() -> steps.addAll(dates.isEmpty() ? List.of() : planSteps(target.scan(), dates)));
+                for (int index = 0; index < steps.size(); index++) {
+                    startStep(steps.get(index), remainingDates.isEmpty() && index == steps.size() - 1);
+                }
+                if (steps.isEmpty()) {
+                    runUnlessEnded(() -> target.output().accept(takeResult()));
+                }
+            }
+
+            private void startStep(Step step, boolean isLast) {
+                awaitSteps(workerCount - 1);
+                pause.run();
+                if (result == null) {
+                    return;
+                }
+                CompletableFuture<List<byte[]>> chunks = CompletableFuture.supplyAsync(
+                        () -> evaluator.evaluate(
+                                step.request(), target.scan().input().isCancelled()),
+                        Thread::startVirtualThread);
+                completions.add(() -> {
+                    // A step reads the caller's snapshots, so it ends before the pass does, even after an error.
+                    chunks.exceptionally(_ -> List.of()).join();
+                    runUnlessEnded(() -> addChunks(WorkerPool.await(chunks), step, isLast));
+                });
+            }
+
+            private void addChunks(List<byte[]> chunks, Step step, boolean isLast) {
+                PartialResult rows = Objects.requireNonNull(result);
+                heldBytes -= rows.getHeldBytes();
+                rows.addChunks(chunks, step.conversion());
+                heldBytes += rows.getHeldBytes();
+                if (isLast) {
+                    target.output().accept(takeResult());
+                } else if (heldBytes > maxResultBytes) {
+                    throw new CarpoolException(
+                            ErrorCode.PROGRAM_LIMIT_EXCEEDED,
+                            "The results of a pass exceed max_bytes=" + maxResultBytes);
+                }
+            }
+
+            private PartialResult takeResult() {
+                PartialResult taken = Objects.requireNonNull(result);
+                heldBytes -= taken.getHeldBytes();
+                result = null;
+                return taken;
+            }
+
+            private void runUnlessEnded(Runnable action) {
+                try {
+                    if (result != null) {
+                        action.run();
+                    }
+                } catch (RuntimeException e) {
+                    if (result != null) {
+                        takeResult();
+                    }
+                    target.errorHandler().accept(e);
+                }
+            }
+        }
+    }
+}

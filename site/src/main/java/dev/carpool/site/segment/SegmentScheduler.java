@@ -1,0 +1,106 @@
+package dev.carpool.site.segment;
+
+import dev.carpool.core.config.NodeConfig;
+import dev.carpool.core.config.SiteSettings;
+import dev.carpool.storage.Database;
+import dev.carpool.storage.DuckDbThreads;
+import dev.carpool.storage.version.VersionedStore;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs the maintenance of a site's segments on its own thread: periodically, and when a scan asks for it. */
+public final class SegmentScheduler implements AutoCloseable {
+    public static final String BUILDING_REASON = "The site is building its segments";
+
+    private static final Logger LOG = LoggerFactory.getLogger(SegmentScheduler.class);
+    private static final long MAX_INTERVAL_SECONDS = 60;
+    private static final long CONFIRMATION_POLL_MS = 100;
+
+    private final VersionedStore store;
+    private final SiteSegments segments;
+    private final AtomicBoolean isRoundQueued = new AtomicBoolean(true);
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
+            DuckDbThreads.createBuilder("site-segments-").factory());
+    private volatile Runnable round = () -> {};
+    private volatile boolean isAwaitingImport;
+
+    public SegmentScheduler(Database database, VersionedStore store, SiteSegments.Options options) {
+        this.store = store;
+        segments = new SiteSegments(database, store, options, this::requestRound);
+    }
+
+    public static SegmentScheduler create(NodeConfig config, Database database, VersionedStore store) {
+        return new SegmentScheduler(
+                database,
+                store,
+                new SiteSegments.Options(
+                        config.catalog(),
+                        config.dataDirectory().resolve("segments"),
+                        SegmentLimits.forHeap(
+                                Runtime.getRuntime().maxMemory(),
+                                config.settings().get(SiteSettings.SITE_PREAGGREGATE_MIN_ROWS))));
+    }
+
+    public SiteSegments getSegments() {
+        return segments;
+    }
+
+    /** Runs a round once the import is confirmed, and then at intervals that are well within the history's retention. */
+    public void start(Duration historyRetention, Runnable beforeRound, Runnable afterRound) {
+        round = () -> {
+            for (Runnable step : List.of(beforeRound, segments::runMaintenance, afterRound)) {
+                runLogged(step);
+            }
+        };
+        isAwaitingImport = store.getLatestCommitVersion() == VersionedStore.IMPORT_VERSION;
+        scheduleRounds(Math.clamp(historyRetention.toSeconds() / 4, 1, MAX_INTERVAL_SECONDS));
+    }
+
+    /** A site without a commit is not healthy before its first round ends. It serves requests all the same. */
+    public Optional<String> findUnavailableReason() {
+        return isAwaitingImport ? Optional.of(BUILDING_REASON) : Optional.empty();
+    }
+
+    /** Closing the database then interrupts a running round. */
+    @Override
+    public synchronized void close() {
+        timer.shutdownNow();
+    }
+
+    private void scheduleRounds(long intervalSeconds) {
+        if (store.getVerifier().isProvisional()) {
+            var _ = timer.schedule(() -> scheduleRounds(intervalSeconds), CONFIRMATION_POLL_MS, TimeUnit.MILLISECONDS);
+        } else {
+            var _ = timer.scheduleWithFixedDelay(this::runRound, 0, intervalSeconds, TimeUnit.SECONDS);
+        }
+    }
+
+    private synchronized void requestRound() {
+        if (!timer.isShutdown() && !isRoundQueued.getAndSet(true)) {
+            timer.execute(this::runRound);
+        }
+    }
+
+    private void runRound() {
+        isRoundQueued.set(false);
+        round.run();
+        isAwaitingImport = false;
+    }
+
+    private void runLogged(Runnable step) {
+        try {
+            step.run();
+        } catch (RuntimeException e) {
+            if (!timer.isShutdown()) {
+                LOG.warn("A step of the site's maintenance failed", e);
+            }
+        }
+    }
+}

@@ -1,0 +1,268 @@
+package dev.carpool.site.segment;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.ColumnSchema;
+import dev.carpool.core.expression.Expressions;
+import dev.carpool.core.statistics.TableStatistics;
+import dev.carpool.engine.table.DateHistogram;
+import dev.carpool.storage.Database;
+import dev.carpool.storage.columnar.ColumnAggregator;
+import dev.carpool.storage.version.StoreReader;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Builds, compacts and saves the partitions of one table with one identity, in short steps. It is not thread-safe. */
+final class TableMaintenance {
+    private static final Logger LOG = LoggerFactory.getLogger(TableMaintenance.class);
+
+    /** A read from an earlier version first extends the log from the store's history. */
+    private static final long LOG_RETENTION_MICROS = TimeUnit.MINUTES.toMicros(30);
+
+    /** An unchanged table is saved this often, so that its head stays within the store's history. */
+    private static final long SAVE_INTERVAL_MICROS = TimeUnit.MINUTES.toMicros(10);
+
+    /** While the log is small, a compaction rewrites at most this many rows for each change that it folds in. */
+    private static final int MAX_ROWS_PER_CHANGE = 1024;
+
+    final TableIdentity identity;
+
+    private final Context context;
+    private final TableHolder holder;
+
+    /** The ranges of dates that remain of the present plan, the latest first. */
+    private final Deque<IntRanges> plannedDates = new ArrayDeque<>();
+
+    private DateHistogram histogram = new DateHistogram(new TreeMap<>());
+
+    /** The dates whose rows are too many for a partition. Scans read them from the store. */
+    private IntRanges excludedDates = IntRanges.EMPTY;
+
+    /** The dates whose partitions were built before the base aggregates were selected. */
+    private IntRanges outdatedDates = IntRanges.EMPTY;
+
+    private long partitionRows;
+    private boolean hasSelected;
+    private @Nullable SegmentedTable saved;
+
+    /** What the tables of one site share. */
+    record Context(Database database, Catalog catalog, SegmentLimits limits) {}
+
+    TableMaintenance(Context context, TableHolder holder, TableIdentity identity) {
+        this.context = context;
+        this.holder = holder;
+        this.identity = identity;
+        partitionRows = Math.clamp(
+                context.limits().partitionBytes()
+                        / (2L
+                                * PartitionBuilder.BYTES_PER_VALUE
+                                * identity.columns().size()),
+                1,
+                context.limits().partitionRows());
+    }
+
+    /** Returns whether a table's log has grown so much that its compaction should not wait for the next round. */
+    static boolean isLogLarge(SegmentedTable table, SegmentLimits limits) {
+        return table.getLog().getDecodedBytes() > limits.logBytes() / 4;
+    }
+
+    /**
+     * Builds the most urgent partition, if there is one, and saves the table. Returns whether it has built one.
+     *
+     * @param reader pins the table's head version
+     */
+    boolean runStep(StoreReader reader, SegmentedTable opened, @Nullable TableStatistics statistics)
+            throws IOException {
+        String rowsSql = reader.getSnapshotSql(identity.table(), opened.headVersion);
+        SegmentedTable table = statistics == null ? opened : selectBaseAggregates(opened, rowsSql, statistics);
+        List<IntRanges> ranges = planCompaction(table, rowsSql).orElseGet(() -> planBuild(table, rowsSql));
+        List<Partition> built = new ArrayList<>();
+        for (IntRanges dates : ranges) {
+            Optional<Partition> partition = buildPartition(table, rowsSql, dates);
+            if (partition.isEmpty()) {
+                holder.updateTable(
+                        identity,
+                        current ->
+                                current.removePartitions(old -> old.getDates().intersects(dates)));
+                break;
+            }
+            holder.files.writePartition(partition.get());
+            built.add(partition.get());
+        }
+        holder.updateTable(identity, current -> trimLog(installPartitions(current, table, built)));
+        saveTable();
+        return !ranges.isEmpty();
+    }
+
+    /** The changes since a partition's version stay in the log, unless they were too many. */
+    private static SegmentedTable installPartitions(
+            SegmentedTable current, SegmentedTable source, List<Partition> built) {
+        if (built.isEmpty() || current.getLogStartVersion() > source.headVersion) {
+            return current;
+        }
+        DateHistogram changes = current.countChangesAfter(source.headVersion);
+        return current.putPartitions(built.stream()
+                .map(partition -> partition.addChanges(changes.countRows(partition.getDates())))
+                .toList());
+    }
+
+    private SegmentedTable trimLog(SegmentedTable table) {
+        return table.trimLog(table.headVersion - (isLogLarge(table, context.limits()) ? 0 : LOG_RETENTION_MICROS));
+    }
+
+    private void saveTable() throws IOException {
+        SegmentedTable table = holder.findCurrent()
+                .filter(current -> current.identity.equals(identity))
+                .orElse(null);
+        if (table != null
+                && (saved == null
+                        || !saved.getReplica().equals(table.getReplica())
+                        || table.headVersion - saved.headVersion > SAVE_INTERVAL_MICROS)) {
+            holder.files.saveTable(table);
+            saved = table;
+        }
+    }
+
+    private SegmentedTable selectBaseAggregates(SegmentedTable table, String rowsSql, TableStatistics statistics) {
+        ColumnSchema date = table.getSchema().findDateColumn().orElse(null);
+        if (hasSelected
+                || date == null
+                || !table.getBaseAggregates().isEmpty()
+                || statistics.rowCount() < Math.max(1, context.limits().minAggregatedRows())) {
+            return table;
+        }
+        KeySampler sampler = new KeySampler(
+                context.database(),
+                rowsSql,
+                date,
+                PartitionBuilder.countRows(context.database(), table, rowsSql, statistics.dates()));
+        List<AggregateDefinition> definitions = new BaseAggregateSelector(
+                        context.catalog(), table.getSchema(), identity.getColumnNames(), statistics)
+                .selectDefinitions(sampler::estimateSizeRatios);
+        hasSelected = true;
+        if (definitions.isEmpty()) {
+            return table;
+        }
+        LOG.info(
+                "Selected the base aggregates of table={}: {}",
+                identity.table(),
+                definitions.stream()
+                        .map(definition -> definition.keys().stream()
+                                .map(Expressions::toSql)
+                                .toList())
+                        .toList());
+        outdatedDates = table.getDates();
+        holder.updateTable(identity, current -> current.withBaseAggregates(definitions));
+        return table.withBaseAggregates(definitions);
+    }
+
+    /** Returns the ranges that replace the partition with the most changes, if that is worth its cost. */
+    private Optional<List<IntRanges>> planCompaction(SegmentedTable table, String rowsSql) {
+        long changeCount =
+                table.getPartitions().stream().mapToLong(Partition::changeCount).sum();
+        boolean isUrgent = isLogLarge(table, context.limits());
+        return table.getPartitions().stream()
+                .filter(partition -> partition.changeCount() > 0
+                        && (isUrgent
+                                || (changeCount > context.limits().compactionRows()
+                                        && MAX_ROWS_PER_CHANGE * partition.changeCount() > partition.getRowCount())))
+                .max(Comparator.comparingLong(Partition::changeCount))
+                .or(() -> table.getPartitions().reversed().stream()
+                        .filter(partition -> partition.getDates().intersects(outdatedDates))
+                        .findFirst())
+                .map(partition -> {
+                    outdatedDates = outdatedDates.subtract(partition.getDates());
+                    plannedDates.clear();
+                    return splitDates(table, rowsSql, partition.getDates(), false);
+                });
+    }
+
+    /** Returns the latest range that has no partition, or none. */
+    private List<IntRanges> planBuild(SegmentedTable table, String rowsSql) {
+        IntRanges missingDates = IntRanges.ALL.subtract(table.getDates()).subtract(excludedDates);
+        if (missingDates.isEmpty()) {
+            return List.of();
+        }
+        int lastIndex = missingDates.getRangeCount() - 1;
+        IntRanges latest = IntRanges.range(missingDates.getStart(lastIndex), missingDates.getEnd(lastIndex));
+        if (plannedDates.isEmpty() || !latest.containsAll(plannedDates.getFirst())) {
+            plannedDates.clear();
+            splitDates(table, rowsSql, latest, true).forEach(plannedDates::addFirst);
+        }
+        return List.of(plannedDates.removeFirst());
+    }
+
+    /**
+     * Divides a range of dates into those of partitions, in ascending order.
+     *
+     * @param separatesFuture whether the dates after the last row get a partition, which new rows then rewrite cheaply
+     */
+    private List<IntRanges> splitDates(SegmentedTable table, String rowsSql, IntRanges dates, boolean separatesFuture) {
+        NavigableMap<Integer, Long> rowCounts = PartitionBuilder.countRows(context.database(), table, rowsSql, dates);
+        histogram = new DateHistogram(rowCounts);
+        IntRanges future = separatesFuture && identity.dateName() != null && !rowCounts.isEmpty()
+                ? dates.intersect(IntRanges.range(rowCounts.lastKey() + 1, Integer.MAX_VALUE))
+                : IntRanges.EMPTY;
+        List<IntRanges> ranges = new ArrayList<>(histogram.splitDates(partitionRows).stream()
+                .map(dates.subtract(future)::intersect)
+                .toList());
+        ranges.add(future);
+        ranges.removeIf(IntRanges::isEmpty);
+        return ranges;
+    }
+
+    /** Returns nothing if the partition is too large. Later ones are then smaller, or leave out its only date. */
+    private Optional<Partition> buildPartition(SegmentedTable table, String rowsSql, IntRanges dates) {
+        long startNanos = System.nanoTime();
+        SegmentLimits limits = context.limits();
+        try {
+            Partition partition = new PartitionBuilder(
+                            context.database(),
+                            table,
+                            limits,
+                            new BaseAggregateWriter(
+                                    new ColumnAggregator(
+                                            context.database(),
+                                            context.catalog(),
+                                            limits.partitionBytes(),
+                                            limits.partitionBytes()),
+                                    context.catalog(),
+                                    table))
+                    .build(rowsSql, table.headVersion, dates, histogram);
+            LOG.debug(
+                    "Built a partition of table={} with row_count={} in elapsed_ms={}: {}",
+                    identity.table(),
+                    partition.getRowCount(),
+                    Duration.ofNanos(System.nanoTime() - startNanos).toMillis(),
+                    dates);
+            return Optional.of(partition);
+        } catch (CarpoolException e) {
+            if (e.getCode() != ErrorCode.PROGRAM_LIMIT_EXCEEDED) {
+                throw e;
+            }
+            plannedDates.clear();
+            if (histogram.splitDates(0).stream().filter(dates::intersects).count() > 1) {
+                partitionRows = Math.min(partitionRows, histogram.countRows(dates)) / 2;
+            } else {
+                LOG.info("Scans of table={} read {} from the database: {}", identity.table(), dates, e.getMessage());
+                excludedDates = excludedDates.union(dates);
+            }
+            return Optional.empty();
+        }
+    }
+}
