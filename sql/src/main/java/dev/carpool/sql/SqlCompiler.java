@@ -1,5 +1,6 @@
 package dev.carpool.sql;
 
+import dev.carpool.sql.decompose.TimestampBoundFinder;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.carpool.core.CarpoolException;
@@ -65,9 +66,11 @@ public final class SqlCompiler {
         try {
             BoundQuery bound = binder.bind(sql, context);
             BindingSession session = new BindingSession(context);
-            CompiledQuery compiled = SiteRestriction.restrictQuery(
-                    session.run(() -> decompose(bound, context, session)),
-                    context.namespace().privileges().sites());
+            CompiledQuery compiled = TimestampBoundFinder.addBounds(
+                    SiteRestriction.restrictQuery(
+                            session.run(() -> decompose(bound, context, session)),
+                            context.namespace().privileges().sites()),
+                    catalog);
             statements.putQuery(
                     sql, context, Collections.max(List.of(bound.clockUse(), session.getClockUse())), compiled);
             return compiled;

@@ -1,5 +1,7 @@
 package dev.carpool.sql;
 
+import dev.carpool.core.query.TimestampDays;
+import dev.carpool.core.query.TimestampBounds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.carpool.core.CarpoolException;
@@ -144,7 +146,12 @@ public final class TestingDatabases implements AutoCloseable {
 
     /** Asserts equal rows, text for text, and in the same order if the statement's last clause orders them. */
     public CompiledQuery assertSameRows(String sql) {
-        CompiledQuery query = compile(sql);
+        return assertSameRows(sql, CONTEXT);
+    }
+
+    /** The caller sets PostgreSQL's time zone to that of the context. */
+    public CompiledQuery assertSameRows(String sql, QueryContext context) {
+        CompiledQuery query = compiler.compile(sql, context);
         List<String> expected = queryPostgres(sql);
         List<String> actual = execute(query);
         assertThat(sortUnlessOrdered(sql, actual))
@@ -155,6 +162,31 @@ public final class TestingDatabases implements AutoCloseable {
                     .as("%s%n%s", sql, query.partitioning())
                     .isEqualTo(sortUnlessOrdered(sql, expected));
         }
+        assertSameReducedRows(sql, query, expected);
+        CompiledQuery split = applyDays(query);
+        if (!split.equals(query)) {
+            assertThat(sortUnlessOrdered(sql, execute(split)))
+                    .as("%s%n%s", sql, describe(split))
+                    .isEqualTo(sortUnlessOrdered(sql, expected));
+            assertSameReducedRows(sql, split, expected);
+        }
+        return query;
+    }
+
+    /** Runs the day queries of a query, and returns it with the dates that they select. */
+    public CompiledQuery applyDays(CompiledQuery query) {
+        CompiledQuery result = query;
+        while (!result.timestampBounds().isEmpty()) {
+            CompiledQuery dayQuery = result.timestampBounds().getFirst().dayQuery();
+            result = TimestampBounds.applyDays(
+                    result,
+                    dayQuery,
+                    TimestampDays.parse(executeQuery(dayQuery)).orElseThrow());
+        }
+        return result;
+    }
+
+    private void assertSameReducedRows(String sql, CompiledQuery query, List<String> expected) {
         CompiledQuery combined = query;
         for (Reduction reduction : query.reductions()) {
             KeySet keys = findKeys(reduction);
@@ -171,7 +203,6 @@ public final class TestingDatabases implements AutoCloseable {
                         .isEqualTo(sortUnlessOrdered(sql, expected));
             }
         }
-        return query;
     }
 
     /** Reads the fragments that {@link #execute} has left, in three partitions. */
@@ -235,7 +266,7 @@ public final class TestingDatabases implements AutoCloseable {
     }
 
     public KeySet findKeys(Reduction reduction) {
-        return KeySet.parse(executeQuery(reduction.keyQuery()), reduction.hasRanges());
+        return KeySet.parse(executeQuery(applyDays(reduction.keyQuery())), reduction.hasRanges());
     }
 
     /** Returns rows in a comparable order: unchanged if the last clause of sql orders them, and else sorted. */
@@ -260,10 +291,13 @@ public final class TestingDatabases implements AutoCloseable {
 
     private List<List<String>> executeQuery(CompiledQuery query) {
         try {
-            for (int index = 0; index < query.fragments().size(); index++) {
-                Fragment fragment = query.fragments().get(index);
-                String aggregateRows = IntStream.rangeClosed(1, siteCount)
-                        .mapToObj(site -> "(" + toSiteSql(fragment, site) + ")")
+            for (int index = 0; index < query.getInputCount(); index++) {
+                int inputIndex = index;
+                String aggregateRows = IntStream.range(0, query.fragments().size())
+                        .filter(fragmentIndex -> query.getInputIndex(fragmentIndex) == inputIndex)
+                        .mapToObj(query.fragments()::get)
+                        .flatMap(fragment -> IntStream.rangeClosed(1, siteCount)
+                                .mapToObj(site -> "(" + toSiteSql(fragment, site) + ")"))
                         .collect(Collectors.joining(" UNION ALL "));
                 Database.execute(
                         duckDb,
@@ -284,7 +318,7 @@ public final class TestingDatabases implements AutoCloseable {
         Map<String, TestingInterpreter.Table> tables =
                 TestingInterpreter.getReferenceTables(query, catalog, table -> toTableSql(table, 0));
         List<List<Column>> inputs = Stream.concat(
-                        query.fragments().stream().map(fragment -> AggregateRows.getColumns(fragment.definition())),
+                        query.fragments().stream().limit(query.getInputCount()).map(fragment -> AggregateRows.getColumns(fragment.definition())),
                         steps.stream().map(PartitionedResidual.Step::columns))
                 .toList();
         for (int index = 0; index < inputs.size(); index++) {
@@ -343,15 +377,17 @@ public final class TestingDatabases implements AutoCloseable {
                 .formatted(
                         joins.getFromSql(toTableSql(table, site)),
                         condition,
-                        toDatesSql(date.name(), resolveDates(fragment)));
+                        toDatesSql(date, resolveDates(fragment)));
     }
 
-    private static String toDatesSql(String column, IntRanges dates) {
+    private static String toDatesSql(ColumnSchema column, IntRanges dates) {
+        String dateSql = "least(coalesce(i.%s%s, %d), %d)"
+                .formatted(column.name(), column.type().isInteger() ? "" : " - DATE '1970-01-01'", Integer.MIN_VALUE, Integer.MAX_VALUE - 1);
         return dates.isEmpty()
                 ? "false"
                 : IntStream.range(0, dates.getRangeCount())
-                        .mapToObj(index -> "i.%s - DATE '1970-01-01' BETWEEN %d AND %d"
-                                .formatted(column, dates.getStart(index), dates.getEnd(index) - 1))
+                        .mapToObj(index -> "%s BETWEEN %d AND %d"
+                                .formatted(dateSql, dates.getStart(index), dates.getEnd(index) - 1))
                         .collect(Collectors.joining(" OR ", "(", ")"));
     }
 

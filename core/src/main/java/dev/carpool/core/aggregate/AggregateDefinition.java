@@ -47,6 +47,11 @@ public record AggregateDefinition(
         this(source, predicate, keys, measures, List.of());
     }
 
+    /** Returns a definition with the same output columns. */
+    public AggregateDefinition withPredicate(List<Expression> newPredicate) {
+        return new AggregateDefinition(source, newPredicate, keys, measures, determinedKeys);
+    }
+
     /** Returns the predicate, the keys, and the arguments and filters of the measures. */
     public Stream<Expression> streamExpressions() {
         return Stream.of(predicate.stream(), keys.stream(), measures.stream().flatMap(Measure::streamExpressions))

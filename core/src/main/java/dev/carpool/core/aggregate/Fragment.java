@@ -21,4 +21,12 @@ public record Fragment(
         siteFilter = Expressions.toCanonicalList(siteFilter);
         dateFilter = Expressions.toCanonicalList(dateFilter);
     }
+
+    public Fragment withDefinition(AggregateDefinition newDefinition) {
+        return new Fragment(newDefinition, siteFilter, dates, dateFilter);
+    }
+
+    public Fragment withDates(IntRanges newDates) {
+        return new Fragment(definition, siteFilter, newDates, dateFilter);
+    }
 }

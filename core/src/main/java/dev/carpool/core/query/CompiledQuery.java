@@ -1,5 +1,6 @@
 package dev.carpool.core.query;
 
+import java.util.function.Predicate;
 import dev.carpool.core.aggregate.Fragment;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * @param returnsEveryRow whether the answer is known to have one row for each source row of the only fragment
  * @param reductions optional first rounds that make fragments smaller
  * @param partitioning another form of the residual, for large fragments; null if it has none
+ * @param timestampBounds optional restrictions of fragments to dates, which need a first round
+ * @param edgeInputs for each of the last fragments, the earlier one to which its aggregate rows are appended. The
+ *     residual reads only the earlier ones, its inputs.
  */
 public record CompiledQuery(
         List<Fragment> fragments,
@@ -27,7 +31,9 @@ public record CompiledQuery(
         List<ResultColumn> columns,
         boolean returnsEveryRow,
         List<Reduction> reductions,
-        @Nullable PartitionedResidual partitioning) {
+        @Nullable PartitionedResidual partitioning,
+        List<TimestampBounds> timestampBounds,
+        List<Integer> edgeInputs) {
     /** A token in residualSql that the executor replaces with the snapshot version, as an integer literal. */
     public static final String SNAPSHOT_VERSION_TOKEN = "\0snapshot_version\0";
 
@@ -44,10 +50,40 @@ public record CompiledQuery(
         this(fragments, residualSql, referenceColumns, columns, false, List.of(), null);
     }
 
+    public CompiledQuery(
+            List<Fragment> fragments,
+            String residualSql,
+            Map<String, List<String>> referenceColumns,
+            List<ResultColumn> columns,
+            boolean returnsEveryRow,
+            List<Reduction> reductions,
+            @Nullable PartitionedResidual partitioning) {
+        this(fragments, residualSql, referenceColumns, columns, returnsEveryRow, reductions, partitioning, List.of(), List.of());
+    }
+
+    /** Returns the number of relations that the residual reads as fragments. */
+    public int getInputCount() {
+        return fragments.size() - edgeInputs.size();
+    }
+
+    /** Returns the index under which the residual reads the aggregate rows of a fragment. */
+    public int getInputIndex(int fragmentIndex) {
+        return fragmentIndex < getInputCount() ? fragmentIndex : edgeInputs.get(fragmentIndex - getInputCount());
+    }
+
+    public CompiledQuery withTimestampBounds(List<TimestampBounds> newBounds) {
+        return new CompiledQuery(
+                fragments, residualSql, referenceColumns, columns, returnsEveryRow, reductions, partitioning, newBounds, edgeInputs);
+    }
+
+    public CompiledQuery withoutTimestampBounds(Predicate<TimestampBounds> isRemoved) {
+        return withTimestampBounds(timestampBounds.stream().filter(isRemoved.negate()).toList());
+    }
+
     /** Returns this query with other fragments, which have the same columns, and other reductions. */
     public CompiledQuery withFragments(List<Fragment> newFragments, List<Reduction> newReductions) {
         return new CompiledQuery(
-                newFragments, residualSql, referenceColumns, columns, returnsEveryRow, newReductions, partitioning);
+                newFragments, residualSql, referenceColumns, columns, returnsEveryRow, newReductions, partitioning, timestampBounds, edgeInputs);
     }
 
     /** Returns the fragments of this query and of its key queries. */
@@ -59,15 +95,20 @@ public record CompiledQuery(
 
     /** Replaces each of {@link #streamAllFragments} with one that has the same columns. */
     public CompiledQuery mapAllFragments(UnaryOperator<Fragment> mapper) {
+        return withFragments(fragments.stream().map(mapper).toList(), reductions)
+                .mapKeyQueries(keyQuery -> keyQuery.mapAllFragments(mapper));
+    }
+
+    public CompiledQuery mapKeyQueries(UnaryOperator<CompiledQuery> mapper) {
         return withFragments(
-                fragments.stream().map(mapper).toList(),
+                fragments,
                 reductions.stream()
                         .map(reduction -> new Reduction(
                                 reduction.basis(),
                                 reduction.fragmentIndexes(),
                                 reduction.key(),
                                 reduction.isDateColumn(),
-                                reduction.keyQuery().mapAllFragments(mapper)))
+                                mapper.apply(reduction.keyQuery())))
                         .toList());
     }
 

@@ -1,5 +1,9 @@
 package dev.carpool.sql.decompose;
 
+import java.util.Set;
+import java.time.temporal.ChronoUnit;
+import java.time.LocalTime;
+import java.time.Duration;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.DateBound;
 import dev.carpool.core.aggregate.DateRanges;
@@ -12,7 +16,6 @@ import dev.carpool.core.expression.Expression.Literal;
 import dev.carpool.sql.function.Comparisons;
 import dev.carpool.sql.function.ExpressionFactory;
 import dev.carpool.sql.function.Literals;
-import dev.carpool.sql.value.Types;
 import java.math.BigDecimal;
 import java.time.DayOfWeek;
 import java.time.LocalDate;
@@ -30,18 +33,35 @@ import org.jspecify.annotations.Nullable;
 /**
  * Converts comparisons between a literal and a non-decreasing function of a date column into ranges of dates.
  * A binary search finds the bounds, so each function is only ever evaluated forwards.
+ *
+ * <p>The column can also be a timestamp. Its date is then its day, in UTC for a timestamptz, and a predicate can have
+ * both results on one date.
  */
 record DatePredicateSolver(ColumnSchema dateColumn) {
     private static final int MIN_DAY = (int) LocalDate.of(2, 1, 1).toEpochDay();
     private static final int MAX_DAY = (int) LocalDate.of(99_999, 12, 31).toEpochDay();
     private static final long SECONDS_PER_DAY = 86_400;
 
-    /** Returns exactly the dates for which predicate is true, if it has a supported form. */
+    /** Exceeds the offset of every time zone, so that a conversion is bounded without the zone's rules. */
+    private static final Duration MAX_ZONE_SHIFT = Duration.ofHours(19);
+
+    /** Returns the dates on which predicate is true for every row, if it has a supported form. That is exact for a date column. */
     Optional<IntRanges> findDates(Expression predicate) {
         return findDates(predicate, true);
     }
 
-    /** Returns the dates for which predicate has a result. A comparison with NULL has neither result. */
+    /** Returns the dates on which predicate may be true for some row, if it has a supported form. */
+    Optional<IntRanges> findPossibleDates(Expression predicate) {
+        IntRanges nonNullDates = IntRanges.range(DateRanges.FIRST_DATE, Integer.MAX_VALUE);
+        return findDates(predicate, false)
+                .flatMap(falseDates -> findDates(predicate, true).map(nonNullDates.subtract(falseDates)::union));
+    }
+
+    static boolean isTimestamp(SqlType type) {
+        return type.kind() == SqlType.Kind.TIMESTAMP || type.kind() == SqlType.Kind.TIMESTAMPTZ;
+    }
+
+    /** Returns the dates on which predicate has a result for every row. A comparison with NULL has neither result. */
     private Optional<IntRanges> findDates(Expression predicate, boolean result) {
         if (predicate.equals(ExpressionFactory.TRUE) || predicate.equals(ExpressionFactory.FALSE)) {
             return Optional.of(predicate.equals(ExpressionFactory.TRUE) == result ? IntRanges.ALL : IntRanges.EMPTY);
@@ -61,20 +81,21 @@ record DatePredicateSolver(ColumnSchema dateColumn) {
                 Optional.of(call.name().equals("is_null") == result ? nullDates : IntRanges.ALL.subtract(nullDates))
                         .filter(_ -> isDateColumn(arguments.getFirst()));
             default ->
-                solveComparison(call)
+                solveComparison(call, result)
                         .map(dates -> (result ? dates : IntRanges.ALL.subtract(dates)).subtract(nullDates));
         };
     }
 
-    private Optional<IntRanges> solveComparison(Call call) {
+    /** Returns the dates on which a comparison is true for every row if isCertain is set, and else for any. */
+    private Optional<IntRanges> solveComparison(Call call, boolean isCertain) {
         List<Expression> arguments = call.arguments();
         if (call.name().equals("in")) {
             return combine(
-                    arguments.stream().skip(1).map(bound -> compare("=", arguments.getFirst(), bound)),
+                    arguments.stream().skip(1).map(bound -> compare("=", arguments.getFirst(), bound, isCertain)),
                     IntRanges::union);
         }
         return Comparisons.isComparison(call.name())
-                ? compare(call.name(), arguments.getFirst(), arguments.getLast())
+                ? compare(call.name(), arguments.getFirst(), arguments.getLast(), isCertain)
                 : Optional.empty();
     }
 
@@ -92,14 +113,17 @@ record DatePredicateSolver(ColumnSchema dateColumn) {
                 .orElseThrow();
     }
 
-    private Optional<IntRanges> compare(String operator, Expression value, Expression bound) {
-        IntFunction<Object> function = findFunction(value);
-        Object boundValue = function == null || !(bound instanceof Literal) ? null : Literals.findValue(bound);
-        if (function == null || boundValue == null) {
+    private Optional<IntRanges> compare(String operator, Expression value, Expression bound, boolean isCertain) {
+        // Selects the dates whose values all equal the bound, rather than those on which any value does.
+        boolean isNarrow = isCertain == Set.of("=", "<=", ">=").contains(operator);
+        IntFunction<Object> startFunction = findFunction(value, !isNarrow);
+        IntFunction<Object> endFunction = findFunction(value, isNarrow);
+        Object boundValue = startFunction == null || !(bound instanceof Literal) ? null : Literals.findValue(bound);
+        if (startFunction == null || endFunction == null || boundValue == null) {
             return Optional.empty();
         }
-        IntPredicate isAtLeast = day -> toNumber(function.apply(day)).compareTo(toNumber(boundValue)) >= 0;
-        IntPredicate isAbove = day -> toNumber(function.apply(day)).compareTo(toNumber(boundValue)) > 0;
+        IntPredicate isAtLeast = day -> toNumber(startFunction.apply(day)).compareTo(toNumber(boundValue)) >= 0;
+        IntPredicate isAbove = day -> toNumber(endFunction.apply(day)).compareTo(toNumber(boundValue)) > 0;
         // The values beyond the searched dates compare like the first or the last of them.
         int firstDate = dateColumn.type().isInteger() ? DateRanges.FIRST_DATE : MIN_DAY;
         int lastDate = dateColumn.type().isInteger() ? DateRanges.LAST_DATE : MAX_DAY;
@@ -127,10 +151,13 @@ record DatePredicateSolver(ColumnSchema dateColumn) {
         return low;
     }
 
-    /** Returns value as a function from a day to a date or a number. A timestamp at midnight is held as its date. */
-    private @Nullable IntFunction<Object> findFunction(Expression value) {
+    /** Returns a function from a date to the upper or the lower bound of value on it, as a timestamp or a number. */
+    private @Nullable IntFunction<Object> findFunction(Expression value, boolean isUpper) {
         if (isDateColumn(value)) {
-            return dateColumn.type().isInteger() ? date -> (long) date : LocalDate::ofEpochDay;
+            LocalTime time = isUpper && isTimestamp(dateColumn.type()) ? LocalTime.MAX : LocalTime.MIDNIGHT;
+            return dateColumn.type().isInteger()
+                    ? date -> (long) date
+                    : day -> LocalDate.ofEpochDay(day).atTime(time.truncatedTo(ChronoUnit.MICROS));
         }
         // The year or the month of a yyyymmdd key.
         if (value instanceof Call call
@@ -141,27 +168,47 @@ record DatePredicateSolver(ColumnSchema dateColumn) {
                 && divisor > 0) {
             return date -> date / divisor;
         }
-        if (!(value instanceof Call call) || call.arguments().size() != 1) {
+        if (!(value instanceof Call call) || call.arguments().size() != (call.name().equals("timezone") ? 2 : 1)) {
             return null;
         }
-        IntFunction<Object> input = findFunction(call.arguments().getFirst());
-        if (call.name().equals("cast")) {
-            boolean keepsValue = Types.getCategory(call.type()) == Types.Category.DATETIME
-                    ? call.type().kind() != SqlType.Kind.TIME
-                    : call.type().isExactNumber() || call.type().equals(SqlType.DOUBLE);
-            return keepsValue && isNativeCast(call) ? input : null;
+        IntFunction<Object> input = findFunction(call.arguments().getLast(), isUpper);
+        if (input == null) {
+            return null;
         }
-        Function<LocalDate, Object> step = switch (call.name()) {
-            case "extract_year" -> date -> (long) date.getYear();
-            case "extract_isoyear" -> date -> (long) date.get(IsoFields.WEEK_BASED_YEAR);
-            case "extract_epoch" -> date -> date.toEpochDay() * SECONDS_PER_DAY;
-            case "date_trunc_year" -> date -> date.withDayOfYear(1);
-            case "date_trunc_quarter" -> date -> date.with(IsoFields.DAY_OF_QUARTER, 1);
-            case "date_trunc_month" -> date -> date.withDayOfMonth(1);
-            case "date_trunc_week" -> date -> date.with(DayOfWeek.MONDAY);
+        if (call.name().equals("cast") && isNativeCast(call) && !call.type().equals(SqlType.DATE)) {
+            boolean keepsValue = isTimestamp(call.type())
+                    || call.type().isExactNumber()
+                    || call.type().equals(SqlType.DOUBLE);
+            return keepsValue ? input : null;
+        }
+        Function<LocalDateTime, Object> step = findStep(call, isUpper);
+        return step == null ? null : day -> step.apply((LocalDateTime) input.apply(day));
+    }
+
+    private @Nullable Function<LocalDateTime, Object> findStep(Call call, boolean isUpper) {
+        boolean hasTime = isTimestamp(dateColumn.type());
+        SqlType inputType = call.arguments().getLast().type();
+        if (isTimestamp(call.type())
+                && isTimestamp(inputType)
+                && call.type().kind() != inputType.kind()
+                && (call.name().equals("cast") || call.name().equals("timezone"))) {
+            return hasTime ? time -> isUpper ? time.plus(MAX_ZONE_SHIFT) : time.minus(MAX_ZONE_SHIFT) : null;
+        }
+        return switch (call.name()) {
+            case "at_utc" -> time -> time;
+            case "cast" -> isNativeCast(call) ? time -> time.truncatedTo(ChronoUnit.DAYS) : null;
+            case "extract_year" -> time -> (long) time.getYear();
+            case "extract_isoyear" -> time -> (long) time.get(IsoFields.WEEK_BASED_YEAR);
+            // A cast above it could round a fraction of a second.
+            case "extract_epoch" -> hasTime ? null : DatePredicateSolver::toNumber;
+            case "date_trunc_year" -> time -> time.truncatedTo(ChronoUnit.DAYS).withDayOfYear(1);
+            case "date_trunc_quarter" -> time -> time.truncatedTo(ChronoUnit.DAYS).with(IsoFields.DAY_OF_QUARTER, 1);
+            case "date_trunc_month" -> time -> time.truncatedTo(ChronoUnit.DAYS).withDayOfMonth(1);
+            case "date_trunc_week" -> time -> time.truncatedTo(ChronoUnit.DAYS).with(DayOfWeek.MONDAY);
+            case "date_trunc_hour" -> time -> time.truncatedTo(ChronoUnit.HOURS);
+            case "date_trunc_minute" -> time -> time.truncatedTo(ChronoUnit.MINUTES);
             default -> null;
         };
-        return input == null || step == null ? null : day -> step.apply((LocalDate) input.apply(day));
     }
 
     private static BigDecimal toNumber(Object value) {

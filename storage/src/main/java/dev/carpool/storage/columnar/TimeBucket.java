@@ -33,7 +33,9 @@ enum TimeBucket {
 
     /** Returns the bucket that can replace the first argument of a call, or null. */
     static @Nullable TimeBucket find(Call call) {
-        if (call.arguments().isEmpty() || call.arguments().getFirst().type().kind() != SqlType.Kind.TIMESTAMP) {
+        SqlType.Kind kind = call.arguments().isEmpty() ? null : call.arguments().getFirst().type().kind();
+        // A native cast reads a timestamptz in UTC. Its other functions can depend on the session's time zone.
+        if (kind != SqlType.Kind.TIMESTAMP && !(kind == SqlType.Kind.TIMESTAMPTZ && call.name().equals("cast"))) {
             return null;
         }
         return switch (call.name()) {
