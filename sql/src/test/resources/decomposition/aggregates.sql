@@ -28,13 +28,15 @@ SELECT site_id, sum(net_amount) FILTER (WHERE channel <> 'online') FROM sales GR
 SELECT channel, sum(net_amount) FILTER (WHERE channel <> 'till'), max(channel) FROM sales GROUP BY ROLLUP (channel);
 
 -- name: shared_filters_narrow_global_aggregate
--- fragment: sales measures[SUM(net_amount) if[(sale_date <= 2025-06-30), (sale_date >= 2025-06-01)], SUM(net_amount) if[(sale_date <= 2026-06-30), (sale_date >= 2026-06-01)], COUNT() if[(sale_date <= 2025-06-30), (sale_date >= 2025-06-01)], COUNT() if[(sale_date <= 2026-06-30), (sale_date >= 2026-06-01)]] where[(channel = till)] dates[2025-06-01, 2025-07-01, 2026-06-01, 2026-07-01]
+-- fragment: sales measures[SUM(net_amount)] where[(channel = till)] dates[2026-06-01, 2026-07-01]
+-- fragment: sales measures[SUM(net_amount)] where[(channel = till)] dates[2025-06-01, 2025-07-01]
 SELECT sum(net_amount) FILTER (WHERE sale_date BETWEEN '2026-06-01' AND '2026-06-30' AND channel = 'till'),
        sum(net_amount) FILTER (WHERE sale_date BETWEEN '2025-06-01' AND '2025-06-30' AND channel = 'till')
 FROM sales;
 
 -- name: shared_filters_keep_groups
--- fragment: sales by[product_id] measures[SUM(net_amount) if[(sale_date = 2026-01-01)], COUNT() if[(sale_date = 2026-01-01)]]
+-- fragment: sales by[product_id] measures[SUM(net_amount)] dates[2026-01-01, 2026-01-02]
+-- fragment: sales by[product_id] dates[*, 2026-01-01, 2026-01-02, *]
 SELECT product_id, sum(net_amount) FILTER (WHERE sale_date = '2026-01-01') FROM sales GROUP BY 1;
 
 -- name: product_of_columns

@@ -126,12 +126,14 @@ public final class ReductionAdvisor {
 
     private Optional<Choice> evaluateReduction(
             Reduction reduction, CompiledQuery query, List<Slice> slices, ClusterView view) {
-        List<Slice> targets =
-                reduction.fragmentIndexes().stream().map(slices::get).toList();
-        Slice target = targets.getFirst();
-        if (target.sites().isEmpty() || target.dates().isEmpty()) {
+        List<Slice> targets = reduction.fragmentIndexes().stream()
+                .map(slices::get)
+                .filter(slice -> !slice.sites().isEmpty() && !slice.dates().isEmpty())
+                .toList();
+        if (targets.isEmpty()) {
             return Optional.empty();
         }
+        Slice target = targets.getFirst();
         double siteCount = (double) target.sites().getSize();
         Shape shape = new Shape(reduction.basis(), target.definition().source(), reduction.key(), siteCount == 1);
         if (minSavedBytes < 0) {
@@ -167,7 +169,10 @@ public final class ReductionAdvisor {
         boolean isTooSlow = savesBytes
                 && reduction.basis() instanceof Reduction.TopN
                 && !ranksPartialSums(reduction)
-                && estimateMaxRowCount(target, view) > MAX_RANKED_ROW_COUNT;
+                && targets.stream()
+                                .mapToDouble(slice -> estimateMaxRowCount(slice, view))
+                                .sum()
+                        > MAX_RANKED_ROW_COUNT;
         return (savesBytes && !isTooSlow) || savesMerge
                 ? Optional.of(
                         new Choice(reduction, shape, maxListSize, Math.round(reducedBytes), Math.round(missingBytes)))

@@ -1,6 +1,5 @@
 package dev.carpool.sql;
 
-import dev.carpool.sql.decompose.TimestampBoundFinder;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.carpool.core.CarpoolException;
@@ -11,6 +10,7 @@ import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.QueryContext;
 import dev.carpool.sql.bind.Binder;
 import dev.carpool.sql.decompose.ScanRestriction;
+import dev.carpool.sql.decompose.TimestampBoundFinder;
 import dev.carpool.sql.function.BindingSession;
 import dev.carpool.sql.parser.SystemObjects;
 import dev.carpool.sql.plan.BoundQuery;

@@ -1,7 +1,5 @@
 package dev.carpool.sql;
 
-import dev.carpool.core.query.TimestampDays;
-import dev.carpool.core.query.TimestampBounds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.carpool.core.CarpoolException;
@@ -27,6 +25,8 @@ import dev.carpool.core.query.KeySet;
 import dev.carpool.core.query.PartitionedResidual;
 import dev.carpool.core.query.QueryContext;
 import dev.carpool.core.query.Reduction;
+import dev.carpool.core.query.TimestampBounds;
+import dev.carpool.core.query.TimestampDays;
 import dev.carpool.core.testing.TestingPostgres;
 import dev.carpool.sql.function.PostgresFunctions;
 import dev.carpool.storage.Database;
@@ -318,7 +318,9 @@ public final class TestingDatabases implements AutoCloseable {
         Map<String, TestingInterpreter.Table> tables =
                 TestingInterpreter.getReferenceTables(query, catalog, table -> toTableSql(table, 0));
         List<List<Column>> inputs = Stream.concat(
-                        query.fragments().stream().limit(query.getInputCount()).map(fragment -> AggregateRows.getColumns(fragment.definition())),
+                        query.fragments().stream()
+                                .limit(query.getInputCount())
+                                .map(fragment -> AggregateRows.getColumns(fragment.definition())),
                         steps.stream().map(PartitionedResidual.Step::columns))
                 .toList();
         for (int index = 0; index < inputs.size(); index++) {
@@ -334,9 +336,12 @@ public final class TestingDatabases implements AutoCloseable {
         });
     }
 
-    /** Returns one line per fragment, with the types of literals and the quotes left out. */
+    /** Returns one line per fragment that has dates, with the types of literals and the quotes left out. */
     public static String describe(CompiledQuery query) {
-        return query.fragments().stream().map(TestingDatabases::describe).collect(Collectors.joining("\n"));
+        return query.fragments().stream()
+                .filter(fragment -> !fragment.dates().isEmpty())
+                .map(TestingDatabases::describe)
+                .collect(Collectors.joining("\n"));
     }
 
     @Override
@@ -375,14 +380,16 @@ public final class TestingDatabases implements AutoCloseable {
                 .toList());
         return "(SELECT i.*%s WHERE %s AND %s)"
                 .formatted(
-                        joins.getFromSql(toTableSql(table, site)),
-                        condition,
-                        toDatesSql(date, resolveDates(fragment)));
+                        joins.getFromSql(toTableSql(table, site)), condition, toDatesSql(date, resolveDates(fragment)));
     }
 
     private static String toDatesSql(ColumnSchema column, IntRanges dates) {
         String dateSql = "least(coalesce(i.%s%s, %d), %d)"
-                .formatted(column.name(), column.type().isInteger() ? "" : " - DATE '1970-01-01'", Integer.MIN_VALUE, Integer.MAX_VALUE - 1);
+                .formatted(
+                        column.name(),
+                        column.type().isInteger() ? "" : " - DATE '1970-01-01'",
+                        Integer.MIN_VALUE,
+                        Integer.MAX_VALUE - 1);
         return dates.isEmpty()
                 ? "false"
                 : IntStream.range(0, dates.getRangeCount())

@@ -169,7 +169,9 @@ class TimeDifferentialTest {
             String rowsSql = " FROM %s WHERE %s".formatted(table.name, createCondition());
             return switch (random.nextInt(8)) {
                 case 0 -> "SELECT item, sold_at" + rowsSql;
-                case 1 -> "SELECT item, %s, sum(amount)%s GROUP BY 1 ORDER BY 3 DESC NULLS LAST, 1 LIMIT 3".formatted(createCall(), rowsSql);
+                case 1 ->
+                    "SELECT item, %s, sum(amount)%s GROUP BY 1 ORDER BY 3 DESC NULLS LAST, 1 LIMIT 3"
+                            .formatted(createCall(), rowsSql);
                 case 2 ->
                     "SELECT %s%s AND item IN (SELECT item FROM %s WHERE %s AND amount > 95)"
                             .formatted(createCall(), rowsSql, table.name, createCondition());
@@ -226,7 +228,9 @@ class TimeDifferentialTest {
             String first = createTimestampCondition();
             return switch (random.nextInt(9)) {
                 case 0 -> "NOT (%s)".formatted(first);
-                case 1 -> "(%s OR %s)".formatted(first, chooseText(createTimestampCondition(), "sold_at IS NULL", "item = 3"));
+                case 1 ->
+                    "(%s OR %s)"
+                            .formatted(first, chooseText(createTimestampCondition(), "sold_at IS NULL", "item = 3"));
                 case 2 -> "%s AND %s".formatted(first, createTimestampCondition());
                 case 3 -> "%s AND %s".formatted(first, chooseText(createDateCondition(), "site_id < 3", "item < 30"));
                 case 4, 5 -> chooseText(createDateCondition(), "true");
@@ -246,7 +250,8 @@ class TimeDifferentialTest {
                     "sold_at AT TIME ZONE '%s'".formatted(choose(random, ZONES)));
             return switch (random.nextInt(8)) {
                 case 0 -> "%s BETWEEN %s AND %s".formatted(value, createTimestamp(), createTimestamp());
-                case 1 -> "%s %s (%s, %s)".formatted(value, chooseText("IN", "NOT IN"), createTimestamp(), createTimestamp());
+                case 1 ->
+                    "%s %s (%s, %s)".formatted(value, chooseText("IN", "NOT IN"), createTimestamp(), createTimestamp());
                 default -> "%s %s %s".formatted(value, chooseOperator(), createTimestamp());
             };
         }
@@ -261,7 +266,8 @@ class TimeDifferentialTest {
         }
 
         private String createTimestamp() {
-            return "%s '%s'".formatted(chooseText("timestamp", "timestamptz", "date"), createTime(random, chooseDate()));
+            return "%s '%s'"
+                    .formatted(chooseText("timestamp", "timestamptz", "date"), createTime(random, chooseDate()));
         }
 
         private String createDate() {

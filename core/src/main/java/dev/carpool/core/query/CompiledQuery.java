@@ -1,9 +1,9 @@
 package dev.carpool.core.query;
 
-import java.util.function.Predicate;
 import dev.carpool.core.aggregate.Fragment;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +58,16 @@ public record CompiledQuery(
             boolean returnsEveryRow,
             List<Reduction> reductions,
             @Nullable PartitionedResidual partitioning) {
-        this(fragments, residualSql, referenceColumns, columns, returnsEveryRow, reductions, partitioning, List.of(), List.of());
+        this(
+                fragments,
+                residualSql,
+                referenceColumns,
+                columns,
+                returnsEveryRow,
+                reductions,
+                partitioning,
+                List.of(),
+                List.of());
     }
 
     /** Returns the number of relations that the residual reads as fragments. */
@@ -73,17 +82,34 @@ public record CompiledQuery(
 
     public CompiledQuery withTimestampBounds(List<TimestampBounds> newBounds) {
         return new CompiledQuery(
-                fragments, residualSql, referenceColumns, columns, returnsEveryRow, reductions, partitioning, newBounds, edgeInputs);
+                fragments,
+                residualSql,
+                referenceColumns,
+                columns,
+                returnsEveryRow,
+                reductions,
+                partitioning,
+                newBounds,
+                edgeInputs);
     }
 
     public CompiledQuery withoutTimestampBounds(Predicate<TimestampBounds> isRemoved) {
-        return withTimestampBounds(timestampBounds.stream().filter(isRemoved.negate()).toList());
+        return withTimestampBounds(
+                timestampBounds.stream().filter(isRemoved.negate()).toList());
     }
 
     /** Returns this query with other fragments, which have the same columns, and other reductions. */
     public CompiledQuery withFragments(List<Fragment> newFragments, List<Reduction> newReductions) {
         return new CompiledQuery(
-                newFragments, residualSql, referenceColumns, columns, returnsEveryRow, newReductions, partitioning, timestampBounds, edgeInputs);
+                newFragments,
+                residualSql,
+                referenceColumns,
+                columns,
+                returnsEveryRow,
+                newReductions,
+                partitioning,
+                timestampBounds,
+                edgeInputs);
     }
 
     /** Returns the fragments of this query and of its key queries. */

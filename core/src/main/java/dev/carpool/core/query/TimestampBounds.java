@@ -90,8 +90,9 @@ public record TimestampBounds(
         if (reduction.basis() instanceof Reduction.TopN) {
             Optional<String> table =
                     fragments.get(fragmentIndex).definition().source().findDatedTable();
-            IntRanges dates =
-                    indexes.stream().map(index -> fragments.get(index).dates()).reduce(IntRanges.EMPTY, IntRanges::union);
+            IntRanges dates = indexes.stream()
+                    .map(index -> fragments.get(index).dates())
+                    .reduce(IntRanges.EMPTY, IntRanges::union);
             keyQuery = keyQuery.mapAllFragments(
                     ranking -> ranking.definition().source().findDatedTable().equals(table)
                             ? ranking.withDates(ranking.dates().intersect(dates))

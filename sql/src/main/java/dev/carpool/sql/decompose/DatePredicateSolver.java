@@ -1,9 +1,5 @@
 package dev.carpool.sql.decompose;
 
-import java.util.Set;
-import java.time.temporal.ChronoUnit;
-import java.time.LocalTime;
-import java.time.Duration;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.DateBound;
 import dev.carpool.core.aggregate.DateRanges;
@@ -18,11 +14,15 @@ import dev.carpool.sql.function.ExpressionFactory;
 import dev.carpool.sql.function.Literals;
 import java.math.BigDecimal;
 import java.time.DayOfWeek;
+import java.time.Duration;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.temporal.ChronoUnit;
 import java.time.temporal.IsoFields;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -62,7 +62,7 @@ record DatePredicateSolver(ColumnSchema dateColumn) {
     }
 
     /** Returns the dates on which predicate has a result for every row. A comparison with NULL has neither result. */
-    private Optional<IntRanges> findDates(Expression predicate, boolean result) {
+    Optional<IntRanges> findDates(Expression predicate, boolean result) {
         if (predicate.equals(ExpressionFactory.TRUE) || predicate.equals(ExpressionFactory.FALSE)) {
             return Optional.of(predicate.equals(ExpressionFactory.TRUE) == result ? IntRanges.ALL : IntRanges.EMPTY);
         }
@@ -168,7 +168,8 @@ record DatePredicateSolver(ColumnSchema dateColumn) {
                 && divisor > 0) {
             return date -> date / divisor;
         }
-        if (!(value instanceof Call call) || call.arguments().size() != (call.name().equals("timezone") ? 2 : 1)) {
+        if (!(value instanceof Call call)
+                || call.arguments().size() != (call.name().equals("timezone") ? 2 : 1)) {
             return null;
         }
         IntFunction<Object> input = findFunction(call.arguments().getLast(), isUpper);
@@ -202,7 +203,8 @@ record DatePredicateSolver(ColumnSchema dateColumn) {
             // A cast above it could round a fraction of a second.
             case "extract_epoch" -> hasTime ? null : DatePredicateSolver::toNumber;
             case "date_trunc_year" -> time -> time.truncatedTo(ChronoUnit.DAYS).withDayOfYear(1);
-            case "date_trunc_quarter" -> time -> time.truncatedTo(ChronoUnit.DAYS).with(IsoFields.DAY_OF_QUARTER, 1);
+            case "date_trunc_quarter" ->
+                time -> time.truncatedTo(ChronoUnit.DAYS).with(IsoFields.DAY_OF_QUARTER, 1);
             case "date_trunc_month" -> time -> time.truncatedTo(ChronoUnit.DAYS).withDayOfMonth(1);
             case "date_trunc_week" -> time -> time.truncatedTo(ChronoUnit.DAYS).with(DayOfWeek.MONDAY);
             case "date_trunc_hour" -> time -> time.truncatedTo(ChronoUnit.HOURS);

@@ -172,18 +172,12 @@ public final class Decomposer {
     }
 
     private PartialRows pushThroughUnion(SetOperation union, PartialRequest request) {
-        List<Relation> inputs = new ArrayList<>();
+        List<PartialRows> inputs = new ArrayList<>();
         for (Relation input : Relations.getInputs(union)) {
             Substitution renaming = Substitution.of(union.output(), input.getOutput());
-            inputs.add(aggregatePartially(input, request.map(renaming))
-                    .unmap(request, renaming)
-                    .materialize(request, allocator)
-                    .relation());
+            inputs.add(aggregatePartially(input, request.map(renaming)).unmap(request, renaming));
         }
-        List<Column> output = inputs.getFirst().getOutput().stream()
-                .map(column -> allocator.createColumn(column.type()))
-                .toList();
-        return PartialRows.ofColumns(Relations.createUnionAll(inputs, output, allocator), request);
+        return PartialRows.unite(inputs, request, allocator);
     }
 
     /** Evaluates the top operator in the residual, on its original input rows. */

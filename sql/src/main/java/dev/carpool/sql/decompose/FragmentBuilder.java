@@ -1,9 +1,11 @@
 package dev.carpool.sql.decompose;
 
+import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Fragment;
 import dev.carpool.core.aggregate.Measure;
+import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
@@ -12,6 +14,7 @@ import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expression.Literal;
 import dev.carpool.core.expression.Expression.Lookup;
 import dev.carpool.core.query.CompiledQuery;
+import dev.carpool.sql.decompose.DatePeriods.Period;
 import dev.carpool.sql.decompose.MeasureNormalizer.Term;
 import dev.carpool.sql.function.Casts;
 import dev.carpool.sql.function.ExpressionFactory;
@@ -33,7 +36,9 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -75,7 +80,7 @@ final class FragmentBuilder {
                         .toList();
     }
 
-    /** No expression of the request may fail. Two aggregate rows of one site differ in the value of a requested key. */
+    /** No expression of the request may fail. Without date conditions, two aggregate rows of one site differ in a requested key. */
     PartialRows build(SiteRows rows, PartialRequest request) {
         SourceBinding binding = SourceBinding.of(
                 rows,
@@ -91,8 +96,39 @@ final class FragmentBuilder {
                         .filter(binding.columns()::containsKey)
                         .toList()));
         MeasureNormalizer normalizer = new MeasureNormalizer(new Nullability(catalog, nonNullColumns, conjuncts));
-        return build(rows.base(), binding, conjuncts, request.map(toSource), normalizer)
+        PartialRequest sourceRequest = request.map(toSource);
+        List<Period> periods = binding.source() instanceof Source.Table(String table)
+                ? catalog.getTable(table)
+                        .findDateColumn()
+                        .map(date -> new DatePeriods(date, normalizer).findPeriods(sourceRequest))
+                        .orElse(List.of())
+                : List.of();
+        BiFunction<PartialRequest, IntRanges, PartialRows> builder =
+                (part, dates) -> build(rows.base(), binding, conjuncts, part, dates, normalizer);
+        return (periods.isEmpty()
+                        ? builder.apply(sourceRequest, IntRanges.ALL)
+                        : unitePeriods(sourceRequest, periods, builder))
                 .unmap(request, toSource);
+    }
+
+    private PartialRows unitePeriods(
+            PartialRequest request, List<Period> periods, BiFunction<PartialRequest, IntRanges, PartialRows> builder) {
+        List<PartialRows> inputs = new ArrayList<>();
+        for (Period period : periods) {
+            PartialRows rows = builder.apply(period.mapRequest(request), period.dates());
+            if (!Relations.isEmpty(rows.relation()) || (inputs.isEmpty() && period.equals(periods.getLast()))) {
+                inputs.add(PartialRows.create(
+                        rows.relation(),
+                        request,
+                        key -> rows.getKey(Objects.requireNonNull(period.keys().get(key))),
+                        rows.weight(),
+                        measure -> Partials.cast(
+                                rows.getMeasure(
+                                        Objects.requireNonNull(period.measures().get(measure))),
+                                measure.getType())));
+            }
+        }
+        return inputs.size() == 1 ? inputs.getFirst() : PartialRows.unite(inputs, request, allocator);
     }
 
     private PartialRows build(
@@ -100,6 +136,7 @@ final class FragmentBuilder {
             SourceBinding binding,
             List<Expression> rowConjuncts,
             PartialRequest request,
+            IntRanges periodDates,
             MeasureNormalizer normalizer) {
         List<Expression> conjuncts = rowConjuncts;
         List<Expression> implied = List.of();
@@ -143,10 +180,11 @@ final class FragmentBuilder {
                         definition.measures().stream().map(aggregateRows.measures::get))
                 .flatMap(Function.identity())
                 .toList();
-        if (filter.dates().isEmpty() || Predicates.isContradiction(conjuncts)) {
+        IntRanges dates = filter.dates().intersect(periodDates);
+        if (dates.isEmpty() || Predicates.isContradiction(conjuncts)) {
             return rows.withRelation(Relations.createEmpty(outputs));
         }
-        Fragment fragment = new Fragment(definition, filter.siteFilter(), filter.dates(), filter.dateFilter());
+        Fragment fragment = new Fragment(definition, filter.siteFilter(), dates, filter.dateFilter());
         if (!fragments.contains(fragment)) {
             fragments.add(fragment);
         }

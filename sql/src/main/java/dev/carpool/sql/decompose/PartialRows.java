@@ -89,6 +89,17 @@ record PartialRows(
         return ofColumns(new Project(relation, assignments), request);
     }
 
+    /** Returns the rows of all inputs, each of which answers the request. */
+    static PartialRows unite(List<PartialRows> inputs, PartialRequest request, ColumnAllocator allocator) {
+        List<Relation> relations = inputs.stream()
+                .map(input -> input.materialize(request, allocator).relation())
+                .toList();
+        List<Column> output = relations.getFirst().getOutput().stream()
+                .map(column -> allocator.createColumn(column.type()))
+                .toList();
+        return ofColumns(Relations.createUnionAll(relations, output, allocator), request);
+    }
+
     /** Reads a relation that has the layout of {@link #materialize}. */
     static PartialRows ofColumns(Relation relation, PartialRequest request) {
         List<Column> columns = relation.getOutput();

@@ -105,10 +105,13 @@ public record ScanRestriction(
 
     /**
      * Returns the whole query from the compiled {@link #remainder}, unless the dates do not apply to one of its fragments,
-     * or leave it empty.
+     * or leave all of them empty.
      */
     public Optional<CompiledQuery> restrictQuery(CompiledQuery query) {
         return query.streamAllFragments().allMatch(this::canRestrict)
+                        && (dates.equals(IntRanges.ALL)
+                                || query.fragments().stream()
+                                        .anyMatch(fragment -> fragment.dates().intersects(dates)))
                 ? Optional.of(query.mapAllFragments(fragment -> new Fragment(
                         fragment.definition(),
                         Predicates.concat(fragment.siteFilter(), siteFilter),
@@ -119,7 +122,6 @@ public record ScanRestriction(
 
     private boolean canRestrict(Fragment fragment) {
         return (dates.equals(IntRanges.ALL) && dateFilter.isEmpty())
-                || (fragment.definition().source().findDatedTable().equals(Optional.of(table))
-                        && !fragment.dates().intersect(dates).isEmpty());
+                || fragment.definition().source().findDatedTable().equals(Optional.of(table));
     }
 }

@@ -80,7 +80,8 @@ public final class Substitution implements UnaryOperator<Expression> {
         return result instanceof Call call ? simplify(call) : result;
     }
 
-    static Expression simplify(Call call) {
+    /** Restores the canonical form of a call whose arguments have changed. */
+    public static Expression simplify(Call call) {
         List<Expression> arguments = call.arguments();
         return switch (call.name()) {
             case "and" -> ExpressionFactory.and(arguments);

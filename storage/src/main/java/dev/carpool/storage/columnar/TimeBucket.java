@@ -33,9 +33,12 @@ enum TimeBucket {
 
     /** Returns the bucket that can replace the first argument of a call, or null. */
     static @Nullable TimeBucket find(Call call) {
-        SqlType.Kind kind = call.arguments().isEmpty() ? null : call.arguments().getFirst().type().kind();
+        SqlType.Kind kind = call.arguments().isEmpty()
+                ? null
+                : call.arguments().getFirst().type().kind();
         // A native cast reads a timestamptz in UTC. Its other functions can depend on the session's time zone.
-        if (kind != SqlType.Kind.TIMESTAMP && !(kind == SqlType.Kind.TIMESTAMPTZ && call.name().equals("cast"))) {
+        if (kind != SqlType.Kind.TIMESTAMP
+                && !(kind == SqlType.Kind.TIMESTAMPTZ && call.name().equals("cast"))) {
             return null;
         }
         return switch (call.name()) {
