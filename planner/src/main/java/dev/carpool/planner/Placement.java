@@ -35,7 +35,7 @@ final class Placement {
         return siteAssignment;
     }
 
-    /** Returns the hub at which the query finishes first, given the backbone transfers and the work placed so far. */
+    /** Returns the hub at which the query finishes first, given the backbone transfers and the work placed so far. A query on one hub's sites stays there. */
     String placeMerge(List<Slice> fragments, ToDoubleFunction<Slice> getFragmentBytes) {
         Map<String, Double> localBytes = new HashMap<>();
         double totalBytes = 0;
@@ -44,7 +44,7 @@ final class Placement {
             totalBytes += bytes;
             getSiteShares(fragment.sites()).forEach((hub, share) -> localBytes.merge(hub, bytes * share, Double::sum));
         }
-        List<String> hubs = new ArrayList<>(siteAssignment.keySet());
+        List<String> hubs = new ArrayList<>(localBytes.size() == 1 ? localBytes.keySet() : siteAssignment.keySet());
         // Ties rotate with the fragments, which spreads small windows, and brings a repeated query to the hub that has
         // cached its result.
         Collections.rotate(hubs, new SplittableRandom(fragments.hashCode()).nextInt(hubs.size()));
@@ -62,12 +62,15 @@ final class Placement {
         return best;
     }
 
-    /** Returns each hub's share of the sites, rounded so that nearly equal shares tie. */
+    /** Returns the share of each hub that has some of the sites, rounded so that nearly equal shares tie. */
     private Map<String, Double> getSiteShares(IntRanges sites) {
         return siteShares.computeIfAbsent(sites, _ -> {
             Map<String, Double> shares = new HashMap<>();
-            siteAssignment.forEach((hub, hubSites) -> shares.put(
-                    hub, Math.rint(4.0 * hubSites.intersect(sites).getSize() / Math.max(1, sites.getSize())) / 4));
+            siteAssignment.forEach((hub, hubSites) -> {
+                if (hubSites.intersects(sites)) {
+                    shares.put(hub, Math.rint(4.0 * hubSites.intersect(sites).getSize() / sites.getSize()) / 4);
+                }
+            });
             return shares;
         });
     }

@@ -274,7 +274,7 @@ class PlannerTest {
     @Test
     void mergePlacementFollowsBackboneBandwidth() {
         Slice[] fragments = IntStream.range(0, 8)
-                .mapToObj(index -> sumBy(IntRanges.of(2, 4), 28 + index, List.of(), ITEM))
+                .mapToObj(index -> sumBy(IntRanges.of(2, 4, 6, 12), 28 + index, List.of(), ITEM))
                 .toArray(Slice[]::new);
         Function<Double, Set<String>> getMergeHubs = backboneMbit -> plan(
                         new Planner(CATALOG, SharingMode.NONE), createView(16, 2, 25_000, 20, backboneMbit), fragments)

@@ -13,24 +13,21 @@ public final class HubMethods {
             new RpcMethod<>(MethodId.GET_INVENTORY, GetInventory.class, GetInventory.Reply.class, Priority.DELTA);
     public static final RpcMethod<ResolveFilters, ResolveFilters.Reply> RESOLVE_FILTERS =
             new RpcMethod<>(MethodId.RESOLVE_FILTERS, ResolveFilters.class, ResolveFilters.Reply.class, Priority.DELTA);
-    public static final RpcMethod<OpenWindow, Empty> OPEN_WINDOW =
-            new RpcMethod<>(MethodId.OPEN_WINDOW, OpenWindow.class, Empty.class, Priority.DELTA);
-    public static final RpcMethod<RunQuery, RunQuery.Reply> RUN_QUERY =
-            new RpcMethod<>(MethodId.RUN_QUERY, RunQuery.class, RunQuery.Reply.class, Priority.DELTA);
+    public static final RpcMethod<RunTasks, RunTasks.Reply> RUN_TASKS =
+            new RpcMethod<>(MethodId.RUN_TASKS, RunTasks.class, RunTasks.Reply.class, Priority.DELTA);
+    public static final RpcMethod<AwaitOutcomes, RunTasks.Reply> AWAIT_OUTCOMES =
+            new RpcMethod<>(MethodId.AWAIT_OUTCOMES, AwaitOutcomes.class, RunTasks.Reply.class, Priority.DELTA);
     public static final RpcMethod<ReleaseWindow, ReleaseWindow.Reply> RELEASE_WINDOW =
             new RpcMethod<>(MethodId.RELEASE_WINDOW, ReleaseWindow.class, ReleaseWindow.Reply.class, Priority.DELTA);
-    public static final RpcMethod<ReassignSites, Empty> REASSIGN_SITES =
-            new RpcMethod<>(MethodId.REASSIGN_SITES, ReassignSites.class, Empty.class, Priority.DELTA);
+
     public static final RpcMethod<ListRuns, ListRuns.Reply> LIST_RUNS =
             new RpcMethod<>(MethodId.LIST_RUNS, ListRuns.class, ListRuns.Reply.class, Priority.DELTA);
     public static final RpcMethod<AwaitRun, RunQuery.Reply> AWAIT_RUN =
             new RpcMethod<>(MethodId.AWAIT_RUN, AwaitRun.class, RunQuery.Reply.class, Priority.DELTA);
-    public static final RpcMethod<FetchPartialResults, FetchPartialResults.Reply> FETCH_PARTIAL_RESULTS =
-            new RpcMethod<>(
-                    MethodId.FETCH_PARTIAL_RESULTS,
-                    FetchPartialResults.class,
-                    FetchPartialResults.Reply.class,
-                    Priority.DELTA);
+    public static final RpcMethod<PushPartialResults, Empty> PUSH_PARTIAL_RESULTS =
+            new RpcMethod<>(MethodId.PUSH_PARTIAL_RESULTS, PushPartialResults.class, Empty.class, Priority.DELTA);
+    public static final RpcMethod<RequestPartialResults, Empty> REQUEST_PARTIAL_RESULTS =
+            new RpcMethod<>(MethodId.REQUEST_PARTIAL_RESULTS, RequestPartialResults.class, Empty.class, Priority.DELTA);
     public static final RpcMethod<ReadPartialResult, PartialResultReply> READ_PARTIAL_RESULT = new RpcMethod<>(
             MethodId.READ_PARTIAL_RESULT, ReadPartialResult.class, PartialResultReply.class, Priority.BULK);
 

@@ -56,7 +56,7 @@ public record PartialResult(
         return new PartialResult(hub, fragmentIndex, sites, newPartition);
     }
 
-    /** Returns the parts of the hubs among which {@code siteAssignment} divides this one. It throws if a site would be left out. */
+    /** Returns the parts of the hubs among which {@code siteAssignment} divides this one. It throws like {@link #checkCoverage}. */
     public List<PartialResult> splitAmong(Map<String, IntRanges> siteAssignment) {
         List<PartialResult> partialResults = new ArrayList<>();
         siteAssignment.forEach((name, assigned) -> {
@@ -64,14 +64,23 @@ public record PartialResult(
                 partialResults.add(new PartialResult(name, fragmentIndex, sites.intersect(assigned), partition));
             }
         });
-        if (partialResults.stream()
-                        .mapToLong(partialResult -> partialResult.sites.getSize())
-                        .sum()
-                != sites.getSize()) {
+        checkCoverage(sites, partialResults);
+        return partialResults;
+    }
+
+    /** Throws CANNOT_CONNECT_NOW unless {@code partialResults} have each of {@code sites} exactly once, and no other site. */
+    public static void checkCoverage(IntRanges sites, List<PartialResult> partialResults) {
+        IntRanges coveredSites = IntRanges.EMPTY;
+        long siteCount = 0;
+        for (PartialResult partialResult : partialResults) {
+            coveredSites = coveredSites.union(partialResult.sites);
+            siteCount += partialResult.sites.getSize();
+        }
+        if (siteCount != sites.getSize() || !coveredSites.equals(sites)) {
             throw new CarpoolException(
                     ErrorCode.CANNOT_CONNECT_NOW,
-                    "Some sites have no hub: sites=%s, site_assignment=%s".formatted(sites, siteAssignment));
+                    "The partial results do not cover each site exactly once: sites=%s, covered_sites=%s, covered_site_count=%d"
+                            .formatted(sites, coveredSites, siteCount));
         }
-        return partialResults;
     }
 }

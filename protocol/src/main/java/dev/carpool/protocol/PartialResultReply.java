@@ -8,6 +8,10 @@ public record PartialResultReply(
         List<byte[]> chunks,
         @Nullable Summary summary,
         @Nullable Failure failure) {
+    public PartialResultReply withoutChunks() {
+        return new PartialResultReply(List.of(), summary, failure);
+    }
+
     /** The totals of the whole partial result. {@code digest} identifies its chunks. */
     public record Summary(String digest, long byteCount, RunQuery.InputProfile profile, Confirmation confirmation) {}
 }

@@ -9,8 +9,9 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs one query of an open window at its merge hub, and stores the result. Cancelling the call interrupts the query.
+ * The task of a query's merge hub in {@link RunTasks}: run the residual, and store the result.
  *
+ * @param resultId identifies the task too
  * @param inputs one for each fragment of the compiled query
  * @param replicaHubs the other live hubs, in order of preference. One of them stores the second copy of the result.
  * @param ageLimit null to answer at any snapshot age
@@ -33,7 +34,7 @@ public record RunQuery(
      * What another leader needs to complete queries with this run's result.
      *
      * @param membershipVersion identifies the query log, the catalog and the sites for which the result holds
-     * @param ageNanos the snapshot's age when the request was sent, from the filters and the key queries
+     * @param ageNanos the snapshot's age at the window's dispatch, from the filters and the key queries
      */
     public record Handover(long membershipVersion, List<Long> queryIds, long ageNanos, IntRanges laggingSites) {}
 
@@ -63,7 +64,7 @@ public record RunQuery(
     /**
      * The snapshot age above which the hub replies {@link Outdated} once the inputs have arrived.
      *
-     * @param ageNanos the age when the request was sent
+     * @param ageNanos the age at the window's dispatch
      * @param includesWait whether the wait for the inputs counts toward the age
      */
     public record AgeLimit(long ageNanos, long maxAgeNanos, boolean includesWait) {}
@@ -100,7 +101,7 @@ public record RunQuery(
     /**
      * The measurements of one fragment.
      *
-     * @param backboneBytes the encoded aggregate rows that the merge hub pulled from other hubs
+     * @param backboneBytes the encoded aggregate rows that the merge hub received from other hubs
      * @param siteLinkBytes the bytes that had crossed site links for the fragment's cover when the fragment was read
      * @param chargedBytes one query's share of siteLinkBytes
      */

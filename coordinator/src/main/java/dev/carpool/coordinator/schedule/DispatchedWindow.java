@@ -9,20 +9,17 @@ import dev.carpool.core.SharingMode;
 import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.query.CompiledQuery;
-import dev.carpool.core.query.WindowPlan;
 import dev.carpool.core.query.WindowPlan.QueryPlan;
+import dev.carpool.protocol.AwaitOutcomes;
 import dev.carpool.protocol.Failure;
 import dev.carpool.protocol.HubMethods;
-import dev.carpool.protocol.OpenWindow;
-import dev.carpool.protocol.ReassignSites;
-import dev.carpool.protocol.ReleaseWindow;
 import dev.carpool.protocol.ResultPage;
 import dev.carpool.protocol.RunQuery;
+import dev.carpool.protocol.RunTasks;
+import dev.carpool.transport.rpc.RpcMethod;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.Collections;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -32,14 +29,12 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A window while the hubs execute it. Each attempt starts once its own hubs have opened the window and ends on its
- * own. A fragment or a shared aggregate is released when its last attempt is.
+ * A window while the hubs execute it. Each hub gets its tasks in one request, and each attempt ends on its own.
  *
  * <p>A failed hub does not end an attempt. Its sites go to other hubs, which compute the partial results that it had
  * not delivered, and the residuals that it was to merge start again elsewhere, on the same plan and version.
@@ -48,20 +43,20 @@ final class DispatchedWindow implements Attempt.Execution {
     /** A query whose inputs arrive with an older snapshot runs again at a newer version. */
     private static final Duration RERUN_AGE = Duration.ofSeconds(45);
 
-    /** Releases within this interval travel in one message. */
-    private static final Duration RELEASE_DELAY = Duration.ofMillis(250);
-
-    /** The last release waits only until the answer has been committed and read, with which it would compete. */
-    private static final Duration LAST_RELEASE_DELAY = Duration.ofMillis(20);
-
     private static final Duration CONTROL_TIMEOUT = Duration.ofSeconds(60);
+
     private static final int MAX_REPLICA_CANDIDATES = 3;
 
     final PlacedWindow placed;
 
     private final Context context;
     private final Map<Attempt, Run> runs = new LinkedHashMap<>();
-    private final OpenWindow openRequest;
+    private final FragmentDistribution fragments;
+    private final WindowReleases releases;
+    private final long dispatchedAtNanos;
+
+    /** The sites that each hub of an attempt read at the dispatch. */
+    private final Map<String, IntRanges> initialAssignment = new TreeMap<>();
 
     /** The sites that each hub reads now. */
     private final Map<String, IntRanges> siteAssignment;
@@ -69,21 +64,17 @@ final class DispatchedWindow implements Attempt.Execution {
     /** For each hub that has failed during this window, where its sites went. Such a hub gets no work of this window again. */
     private final Map<String, Map<String, IntRanges>> replacements = new TreeMap<>();
 
-    private final Set<String> openingHubs = new HashSet<>();
-    private final Set<String> openedHubs = new LinkedHashSet<>();
+    /** The hubs that have been sent tasks, and have not failed. */
+    private final Map<String, HubTasks> tasksByHub = new TreeMap<>();
 
-    /** The opened hubs to which all replacements have been sent. */
-    private final Set<String> informedHubs = new HashSet<>();
+    /** The encoded groups for the hubs' next requests. */
+    private Map<String, List<byte[]>> unsentGroups;
 
-    private final int[] fragmentUserCounts;
-    private final int[] sharedAggregateUserCounts;
-    /** The shared aggregates with an attempt that did not complete. Their byte counts say nothing about their size. */
-    private final BitSet incompleteSharedAggregates = new BitSet();
-
-    private final List<Integer> releasedFragments = new ArrayList<>();
-    private final List<Integer> releasedSharedAggregates = new ArrayList<>();
-    private EventLoop.@Nullable Timer releaseTimer;
-    private int pendingReassignmentCount;
+    /**
+     * Whether a query is sent only after its hubs have acknowledged their fragments. It is set once a query has lost a hub, so that the
+     * {@link PoisonQueryDetector} does not count a hub that had ended before the query arrived.
+     */
+    private boolean awaitsAcknowledgements;
 
     /** What the windows of one scheduler share. */
     record Context(
@@ -93,12 +84,14 @@ final class DispatchedWindow implements Attempt.Execution {
             RandomGenerator random,
             HubCalls calls,
             ClusterState cluster,
+            HubClocks clocks,
             Planners planners,
             Listener listener) {}
 
     /** Receives the end of each attempt that was not cancelled, and then of the window. */
     interface Listener {
-        void onReply(PlacedWindow window, Attempt attempt, RunQuery.Reply reply, String resultId, long sentAtNanos);
+        void onReply(
+                PlacedWindow window, Attempt attempt, RunQuery.Reply reply, String resultId, long dispatchedAtNanos);
 
         void onFailure(Attempt attempt, Failure failure);
 
@@ -109,40 +102,69 @@ final class DispatchedWindow implements Attempt.Execution {
     }
 
     private static final class Run {
+        final Attempt attempt;
         final QueryPlan plan;
         final List<RunQuery.Input> inputs = new ArrayList<>();
         final IntRanges sites;
         final Set<String> hubs = new LinkedHashSet<>();
         String mergeHub;
         List<String> replicaHubs = List.of();
-        HubCalls.@Nullable Call call;
 
-        Run(QueryPlan plan, IntRanges sites) {
-            this.sites = sites;
-            mergeHub = plan.mergeHub();
+        /** Null until the run has been sent to its present merge hub. */
+        @Nullable
+        String resultId;
+
+        Run(Attempt attempt, QueryPlan plan) {
+            this.attempt = attempt;
             this.plan = plan;
+            sites = attempt.getSites();
+            mergeHub = plan.mergeHub();
         }
     }
 
-    DispatchedWindow(Context context, PlacedWindow placed) {
+    /** What the leader awaits from one hub. */
+    private static final class HubTasks {
+        final Map<String, Run> runsByResultId = new LinkedHashMap<>();
+
+        /** The outstanding calls that return outcomes. */
+        int awaitingCallCount;
+
+        /** The number of replacements that the hub has acknowledged; -1 before its first acknowledgement. */
+        int knownReplacementCount = -1;
+    }
+
+    /** Throws if a definition cannot be encoded. It has then changed no attempt. */
+    DispatchedWindow(Context context, PlacedWindow placed, List<Attempt> attempts) {
         this.context = context;
         this.placed = placed;
-        openRequest = placed.createOpenRequest(context.term);
+        dispatchedAtNanos = context.loop.getNanos();
         siteAssignment = new TreeMap<>(placed.plan.siteAssignment());
-        fragmentUserCounts = new int[placed.plan.fragments().size()];
-        sharedAggregateUserCounts = new int[placed.plan.sharedAggregates().size()];
+        fragments = new FragmentDistribution(placed.createFragmentGroups());
+        releases = new WindowReleases(context, placed, tasksByHub::keySet, () -> context.listener.onClosed(this));
+        for (Attempt attempt : attempts) {
+            Run run = createRun(attempt);
+            runs.put(attempt, run);
+            awaitsAcknowledgements |= attempt.members.stream().anyMatch(query -> !query.hubLosses.isEmpty());
+            run.hubs.forEach(hub -> initialAssignment.put(hub, siteAssignment.getOrDefault(hub, IntRanges.EMPTY)));
+        }
+        unsentGroups = takeUnsentGroups();
     }
 
-    void start(List<Attempt> attempts) {
-        attempts.forEach(this::addRun);
-        attempts.stream().filter(attempt -> attempt.isFinished).forEach(this::release);
-        checkAssignment();
-        for (String hub : List.copyOf(siteAssignment.keySet())) {
-            if (!context.cluster.isLive(hub)) {
-                handleHubFailure(hub, Failure.of(ErrorCode.CONNECTION_FAILURE, "Hub is unreachable: hub=" + hub));
+    void start() {
+        for (Run run : List.copyOf(runs.values())) {
+            run.attempt.execution = this;
+            run.attempt.unsharedBytes = run.plan.unsharedBytes();
+            if (run.attempt.isFinished) {
+                release(run.attempt);
             }
         }
-        openHubs();
+        checkAssignment();
+        for (String hub : initialAssignment.keySet()) {
+            if (!context.cluster.isLive(hub)) {
+                replaceHub(hub, Failure.of(ErrorCode.CONNECTION_FAILURE, "Hub is unreachable: hub=" + hub));
+            }
+        }
+        sendTasks();
     }
 
     boolean hasReplaced(String hub) {
@@ -151,14 +173,14 @@ final class DispatchedWindow implements Attempt.Execution {
 
     /** A replaced hub would go on with the transfers that its standbys repeat, so it closes the window once no hub reads from it. */
     boolean shouldStayOpenAt(String hub) {
-        return !hasReplaced(hub) || pendingReassignmentCount > 0 || !informedHubs.containsAll(openedHubs);
+        return !hasReplaced(hub) || !tasksByHub.values().stream().allMatch(this::isInformed);
     }
 
-    /** Returns the started attempts in which a hub takes partial result, each with whether it is their merge hub. */
+    /** Returns the started attempts in which a hub takes part, each with whether it is their merge hub. */
     Map<Attempt, Boolean> getAttemptsAt(String hub) {
         Map<Attempt, Boolean> isMergedByAttempt = new LinkedHashMap<>();
         runs.forEach((attempt, run) -> {
-            if (run.call != null && !attempt.isFinished && run.hubs.contains(hub)) {
+            if (run.resultId != null && !attempt.isFinished && run.hubs.contains(hub)) {
                 isMergedByAttempt.put(attempt, run.mergeHub.equals(hub));
             }
         });
@@ -167,13 +189,37 @@ final class DispatchedWindow implements Attempt.Execution {
 
     /** Moves a hub's sites and residuals to other hubs. If none is left, the attempts fail. */
     void handleHubFailure(String hub, Failure failure) {
+        if (hasReplaced(hub)) {
+            return;
+        }
         if (failure.code() == ErrorCode.CONNECTION_FAILURE
                 && !getAttemptsAt(hub).isEmpty()) {
             context.listener.onHubLost(hub);
         }
-        openingHubs.remove(hub);
-        openedHubs.remove(hub);
-        informedHubs.clear();
+        replaceHub(hub, failure);
+        sendTasks();
+    }
+
+    @Override
+    public void cancel(Attempt attempt) {
+        Run run = runs.get(attempt);
+        HubTasks tasks = run == null ? null : tasksByHub.get(run.mergeHub);
+        if (run != null && run.resultId != null && tasks != null && tasks.runsByResultId.remove(run.resultId) != null) {
+            releases.cancelQuery(run.mergeHub, run.resultId);
+        }
+    }
+
+    @Override
+    public void release(Attempt attempt) {
+        Run run = runs.remove(attempt);
+        if (run != null) {
+            releases.releaseQuery(run.plan, attempt.result != null);
+        }
+    }
+
+    private void replaceHub(String hub, Failure failure) {
+        tasksByHub.remove(hub);
+        awaitsAcknowledgements = true;
         Map<String, IntRanges> replacement = replacements.computeIfAbsent(hub, _ -> new TreeMap<>());
         Map<String, IntRanges> candidates = context.cluster
                 .getShardAssignment()
@@ -197,62 +243,23 @@ final class DispatchedWindow implements Attempt.Execution {
                     || (run.replicaHubs.contains(hub)
                             && run.replicaHubs.stream().noneMatch(context.cluster::isLive))) {
                 cancel(attempt);
-                run.call = null;
+                run.resultId = null;
                 run.mergeHub = mergeHubs.get(context.random.nextInt(mergeHubs.size()));
             }
             updateHubs(run);
         });
-        openHubs();
     }
 
-    @Override
-    public void cancel(Attempt attempt) {
-        Run run = runs.get(attempt);
-        if (run != null && run.call != null) {
-            run.call.cancel();
-        }
-    }
-
-    @Override
-    public void release(Attempt attempt) {
-        Run run = runs.remove(attempt);
-        if (run == null) {
-            return;
-        }
-        for (int fragmentIndex : run.plan.getFragmentIndexes()) {
-            int sharedAggregateIndex = placed.getSharedAggregateIndex(fragmentIndex);
-            if (attempt.result == null) {
-                incompleteSharedAggregates.set(sharedAggregateIndex);
-            }
-            if (--fragmentUserCounts[fragmentIndex] == 0) {
-                releasedFragments.add(fragmentIndex);
-            }
-            if (--sharedAggregateUserCounts[sharedAggregateIndex] == 0) {
-                releasedSharedAggregates.add(sharedAggregateIndex);
-            }
-        }
-        if (runs.isEmpty() || releaseTimer == null) {
-            Optional.ofNullable(releaseTimer).ifPresent(EventLoop.Timer::cancel);
-            releaseTimer =
-                    context.loop.schedule(runs.isEmpty() ? LAST_RELEASE_DELAY : RELEASE_DELAY, this::sendReleases);
-        }
-    }
-
-    private void addRun(Attempt attempt) {
-        Run run = new Run(placed.getQueryPlan(attempt.queryId), attempt.getSites());
+    private Run createRun(Attempt attempt) {
+        Run run = new Run(attempt, placed.getQueryPlan(attempt.queryId));
         updateHubs(run);
         Iterator<List<Integer>> inputs = run.plan.inputs().iterator();
         for (Slice slice : attempt.slices) {
-            List<Integer> fragmentIndexes = Attempt.readsData(slice) ? inputs.next() : List.of();
-            for (int fragmentIndex : fragmentIndexes) {
-                fragmentUserCounts[fragmentIndex]++;
-                sharedAggregateUserCounts[placed.getSharedAggregateIndex(fragmentIndex)]++;
-            }
-            run.inputs.add(new RunQuery.Input(AggregateRows.getColumns(slice.definition()), fragmentIndexes));
+            run.inputs.add(new RunQuery.Input(
+                    AggregateRows.getColumns(slice.definition()),
+                    Attempt.readsData(slice) ? inputs.next() : List.of()));
         }
-        runs.put(attempt, run);
-        attempt.execution = this;
-        attempt.unsharedBytes = run.plan.unsharedBytes();
+        return run;
     }
 
     private void updateHubs(Run run) {
@@ -276,87 +283,157 @@ final class DispatchedWindow implements Attempt.Execution {
                         ErrorCode.INTERNAL_ERROR, "Site assignment is not a partition: window_id=" + placed.windowId));
     }
 
-    /** Opens the window at the hubs that an attempt needs. */
-    private void openHubs() {
-        runs.forEach((attempt, run) -> {
-            for (String hub : run.hubs) {
-                if (!attempt.isFinished && !openedHubs.contains(hub) && openingHubs.add(hub)) {
-                    context.calls.send(
-                            hub,
-                            HubMethods.OPEN_WINDOW,
-                            openRequest,
-                            CONTROL_TIMEOUT,
-                            _ -> {
-                                if (openingHubs.remove(hub)) {
-                                    openedHubs.add(hub);
-                                    startReadyRuns();
-                                }
-                            },
-                            failure -> handleCallFailure(hub, failure, other -> other.hubs.contains(hub)));
-                }
+    /** Returns the groups that the hubs of the unfinished attempts lack. */
+    private Map<String, List<byte[]>> takeUnsentGroups() {
+        for (Run run : runs.values()) {
+            for (int fragmentIndex : run.attempt.isFinished ? List.<Integer>of() : run.plan.getFragmentIndexes()) {
+                int sharedAggregateIndex = placed.getSharedAggregateIndex(fragmentIndex);
+                run.hubs.forEach(hub -> fragments.requireGroup(hub, sharedAggregateIndex));
+            }
+        }
+        return fragments.takeUnsentGroups();
+    }
+
+    /** Sends each hub the fragments that it lacks and the replacements, and its queries unless they await acknowledgements. */
+    private void sendTasks() {
+        if (!replacements.isEmpty()) {
+            takeUnsentGroups()
+                    .forEach((hub, groups) -> unsentGroups
+                            .computeIfAbsent(hub, _ -> new ArrayList<>())
+                            .addAll(groups));
+        }
+        for (Run run : runs.values()) {
+            if (!run.attempt.isFinished) {
+                run.hubs.forEach(hub -> tasksByHub.computeIfAbsent(hub, _ -> new HubTasks()));
+            }
+        }
+        Map<String, List<RunQuery>> queriesByHub = takeReadyQueries();
+        tasksByHub.forEach((hub, tasks) -> sendRequest(
+                hub, tasks, unsentGroups.getOrDefault(hub, List.of()), queriesByHub.getOrDefault(hub, List.of())));
+        unsentGroups = new HashMap<>();
+    }
+
+    /** Returns the unsent queries that may start, by merge hub. */
+    private Map<String, List<RunQuery>> takeReadyQueries() {
+        Map<String, List<RunQuery>> queriesByHub = new TreeMap<>();
+        for (Run run : runs.values()) {
+            if (run.resultId == null
+                    && !run.attempt.isFinished
+                    && (!awaitsAcknowledgements || run.hubs.stream().allMatch(hub -> isInformed(getTasks(hub))))) {
+                RunQuery query = createQuery(run);
+                run.resultId = query.resultId();
+                getTasks(run.mergeHub).runsByResultId.put(query.resultId(), run);
+                queriesByHub
+                        .computeIfAbsent(run.mergeHub, _ -> new ArrayList<>())
+                        .add(query);
+            }
+        }
+        return queriesByHub;
+    }
+
+    private void handleAcknowledgement(HubTasks tasks, int replacementCount) {
+        tasks.knownReplacementCount = Math.max(tasks.knownReplacementCount, replacementCount);
+        if (awaitsAcknowledgements) {
+            takeReadyQueries().forEach((hub, queries) -> sendRequest(hub, getTasks(hub), List.of(), queries));
+        }
+    }
+
+    private boolean isInformed(HubTasks tasks) {
+        return tasks.knownReplacementCount == replacements.size();
+    }
+
+    private HubTasks getTasks(String hub) {
+        return Objects.requireNonNull(tasksByHub.get(hub));
+    }
+
+    private void sendRequest(String hub, HubTasks tasks, List<byte[]> groups, List<RunQuery> queries) {
+        RunTasks request = new RunTasks(
+                context.term,
+                placed.windowId,
+                placed.version,
+                placed.isBurst,
+                context.loop.getNanos() - dispatchedAtNanos,
+                context.clocks.findLowerBound(hub, dispatchedAtNanos).orElse(null),
+                initialAssignment,
+                new TreeMap<>(replacements),
+                groups,
+                queries);
+        if (queries.isEmpty()) {
+            context.calls.send(
+                    hub,
+                    HubMethods.RUN_TASKS,
+                    request,
+                    CONTROL_TIMEOUT,
+                    _ -> handleAcknowledgement(tasks, request.replacements().size()),
+                    failure -> handleCallFailure(hub, failure));
+        } else {
+            awaitOutcomes(hub, tasks, HubMethods.RUN_TASKS, request);
+        }
+    }
+
+    /** Keeps a call outstanding for as long as the hub has a query without an outcome. */
+    private <Q> void awaitOutcomes(String hub, HubTasks tasks, RpcMethod<Q, RunTasks.Reply> method, Q request) {
+        tasks.awaitingCallCount++;
+        context.calls.send(
+                hub,
+                method,
+                request,
+                HubCalls.LONG_TIMEOUT,
+                reply -> {
+                    tasks.awaitingCallCount--;
+                    if (!hasReplaced(hub)) {
+                        applyOutcomes(hub, tasks, reply);
+                    }
+                },
+                failure -> {
+                    tasks.awaitingCallCount--;
+                    handleCallFailure(hub, failure);
+                });
+    }
+
+    private void applyOutcomes(String hub, HubTasks tasks, RunTasks.Reply reply) {
+        Map<String, Run> finished = new TreeMap<>();
+        for (String resultId : reply.outcomes().keySet()) {
+            Optional.ofNullable(tasks.runsByResultId.remove(resultId)).ifPresent(run -> finished.put(resultId, run));
+        }
+        if (tasks.awaitingCallCount == 0 && !tasks.runsByResultId.isEmpty()) {
+            awaitOutcomes(hub, tasks, HubMethods.AWAIT_OUTCOMES, new AwaitOutcomes(context.term, placed.windowId));
+        }
+        finished.forEach((resultId, run) -> {
+            RunQuery.Reply outcome = Objects.requireNonNull(reply.outcomes().get(resultId));
+            releases.observeOutcome(outcome);
+            if (!run.attempt.isFinished) {
+                context.listener.onReply(placed, run.attempt, outcome, resultId, dispatchedAtNanos);
             }
         });
-        startReadyRuns();
     }
 
     /** A hub that is unreachable or has lost the window has failed for this window, even if it answers its next heartbeat. */
-    private void handleCallFailure(String hub, Failure failure, Predicate<Run> isAffected) {
-        if (failure.code() != ErrorCode.CONNECTION_FAILURE && failure.code() != ErrorCode.CANNOT_CONNECT_NOW) {
-            openingHubs.remove(hub);
-            failRuns(isAffected, failure);
-            startReadyRuns();
-        } else if (!replacements.containsKey(hub)) {
-            handleHubFailure(hub, failure);
-        }
-    }
-
-    /** A hub learns of a replacement only once the window is open there, because it requests partial results from it at once. */
-    private void sendReplacements() {
-        if (replacements.isEmpty() || !openingHubs.isEmpty()) {
+    private void handleCallFailure(String hub, Failure failure) {
+        if (hasReplaced(hub)) {
             return;
         }
-        ReassignSites request = new ReassignSites(context.term, placed.windowId, new TreeMap<>(replacements));
-        for (String hub : openedHubs) {
-            if (informedHubs.add(hub)) {
-                pendingReassignmentCount++;
-                context.calls.send(
-                        hub,
-                        HubMethods.REASSIGN_SITES,
-                        request,
-                        CONTROL_TIMEOUT,
-                        _ -> pendingReassignmentCount--,
-                        failure -> {
-                            pendingReassignmentCount--;
-                            handleCallFailure(hub, failure, run -> run.hubs.contains(hub));
-                        });
-            }
+        if (failure.code() == ErrorCode.CONNECTION_FAILURE || failure.code() == ErrorCode.CANNOT_CONNECT_NOW) {
+            handleHubFailure(hub, failure);
+        } else {
+            failRuns(run -> run.hubs.contains(hub), failure);
         }
     }
 
-    private void startReadyRuns() {
-        sendReplacements();
-        List<String> liveHubs = context.cluster.getLiveHubs();
-        runs.forEach((attempt, run) -> {
-            if (run.call == null && !attempt.isFinished && openedHubs.containsAll(run.hubs)) {
-                startRun(attempt, run, liveHubs);
-            }
-        });
-    }
+    private RunQuery createQuery(Run run) {
+        Attempt attempt = run.attempt;
+        run.replicaHubs = context.cluster.getResultReplicas(run.mergeHub, context.random).stream()
+                .limit(MAX_REPLICA_CANDIDATES)
+                .toList();
 
-    private void startRun(Attempt attempt, Run run, List<String> liveHubs) {
-        List<String> otherHubs = new ArrayList<>(liveHubs);
-        otherHubs.remove(run.mergeHub);
-        Collections.shuffle(otherHubs, context.random);
-        run.replicaHubs = otherHubs.stream().limit(MAX_REPLICA_CANDIDATES).toList();
-        long sentAtNanos = context.loop.getNanos();
         String resultId = ResultPage.createResultId(context.random, context.loop.getEpochMicros() / 1_000_000);
         CompiledQuery compiled = attempt.key.compiled();
         // Without retention a second attempt would repeat the transfers, and be just as old when they end.
         RunQuery.AgeLimit ageLimit = new RunQuery.AgeLimit(
-                sentAtNanos - attempt.completeAtNanos,
+                dispatchedAtNanos - attempt.completeAtNanos,
                 RERUN_AGE.toNanos(),
                 context.options.sharing() == SharingMode.FULL);
-        RunQuery request = new RunQuery(
+        return new RunQuery(
                 context.term,
                 placed.windowId,
                 resultId,
@@ -367,22 +444,15 @@ final class DispatchedWindow implements Attempt.Execution {
                 run.replicaHubs,
                 attempt.key.allowsRerun() ? ageLimit : null,
                 findPartitioning(compiled, run),
-                attempt.createHandover(sentAtNanos));
-        run.call = context.calls.send(
-                run.mergeHub,
-                HubMethods.RUN_QUERY,
-                request,
-                HubCalls.LONG_TIMEOUT,
-                reply -> context.listener.onReply(placed, attempt, reply, resultId, sentAtNanos),
-                failure -> handleCallFailure(run.mergeHub, failure, run::equals));
+                attempt.createHandover(dispatchedAtNanos));
     }
 
-    /** The merge hub decides from the actual aggregate rows. A query with small estimates saves sending the steps. */
+    /** The merge hub decides from the actual aggregate rows. A query with small estimates saves sending steps that gain only on several hubs. */
     private RunQuery.@Nullable Partitioning findPartitioning(CompiledQuery compiled, Run run) {
         long minAggregateRowCount = context.options.minPartitionedAggregateRows();
         return compiled.partitioning() == null
-                        || (run.hubs.size() < 2 && !compiled.partitioning().gainsOnOneHub())
-                        || run.plan.unsharedBytes() < minAggregateRowCount / 4
+                        || (!compiled.partitioning().gainsOnOneHub()
+                                && (run.hubs.size() < 2 || run.plan.unsharedBytes() < minAggregateRowCount / 4))
                 ? null
                 : new RunQuery.Partitioning(compiled.partitioning(), minAggregateRowCount);
     }
@@ -393,54 +463,5 @@ final class DispatchedWindow implements Attempt.Execution {
                 .map(Map.Entry::getKey)
                 .toList()
                 .forEach(attempt -> context.listener.onFailure(attempt, failure));
-    }
-
-    /** A hub that misses a release closes the window at a later heartbeat, which no longer lists it. */
-    private void sendReleases() {
-        releaseTimer = null;
-        ReleaseWindow request = new ReleaseWindow(
-                context.term,
-                placed.windowId,
-                List.copyOf(releasedSharedAggregates),
-                List.copyOf(releasedFragments),
-                runs.isEmpty());
-        releasedSharedAggregates.clear();
-        releasedFragments.clear();
-        Set<String> awaitedHubs = new HashSet<>(openedHubs);
-        if (awaitedHubs.isEmpty()) {
-            finishRelease(request);
-        }
-        for (String hub : openedHubs) {
-            Consumer<ReleaseWindow.Reply> onReply = reply -> {
-                reply.transferredBytes().forEach(placed::addActualBytes);
-                awaitedHubs.remove(hub);
-                if (awaitedHubs.isEmpty()) {
-                    finishRelease(request);
-                }
-            };
-            context.calls.send(hub, HubMethods.RELEASE_WINDOW, request, CONTROL_TIMEOUT, onReply, _ -> {
-                request.sharedAggregateIndexes().forEach(incompleteSharedAggregates::set);
-                onReply.accept(new ReleaseWindow.Reply(Map.of()));
-            });
-        }
-    }
-
-    private void finishRelease(ReleaseWindow request) {
-        for (int sharedAggregateIndex : request.sharedAggregateIndexes()) {
-            WindowPlan.SharedAggregate sharedAggregate =
-                    placed.plan.sharedAggregates().get(sharedAggregateIndex);
-            if (!incompleteSharedAggregates.get(sharedAggregateIndex)
-                    && openedHubs.containsAll(
-                            placed.assignSites(sharedAggregate.slice()).keySet())) {
-                context.planners
-                        .getPlanner(placed.kind)
-                        .observeTransfer(sharedAggregate, placed.getActualBytes(sharedAggregateIndex));
-            } else {
-                context.planners.getPlanner(placed.kind).forgetSharedAggregate(sharedAggregate);
-            }
-        }
-        if (request.isLast()) {
-            context.listener.onClosed(this);
-        }
     }
 }

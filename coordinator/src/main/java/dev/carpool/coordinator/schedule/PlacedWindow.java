@@ -8,7 +8,7 @@ import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.query.WindowPlan;
 import dev.carpool.core.query.WindowPlan.QueryPlan;
 import dev.carpool.core.query.WindowPlan.SharedAggregate;
-import dev.carpool.protocol.OpenWindow;
+import dev.carpool.protocol.FragmentGroup;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -111,40 +111,42 @@ final class PlacedWindow {
         return assigned;
     }
 
-    OpenWindow createOpenRequest(long term) {
-        List<SharedAggregate> sharedAggregates = plan.sharedAggregates().stream()
-                .map(sharedAggregate -> new SharedAggregate(
-                        sharedAggregate.slice(),
-                        expandQueryIds(sharedAggregate.queryIds()),
-                        sharedAggregate.estimatedBytes()))
-                .toList();
-        return new OpenWindow(
-                term,
-                windowId,
-                version,
-                isBurst,
-                siteAssignment,
-                new OpenWindow.Plan(sharedAggregates, plan.fragments(), getQueryIdsByFragment()).encode());
-    }
-
-    private Map<Integer, List<Long>> getQueryIdsByFragment() {
+    /** Returns the plan's shared aggregates by index, each with its fragments. */
+    List<FragmentGroup> createFragmentGroups() {
         BitSet unevenSharedAggregates = new BitSet();
-        plan.fragments().stream()
-                .filter(fragment -> !fragment.slice()
-                        .sites()
-                        .containsAll(plan.sharedAggregates()
-                                .get(fragment.sharedAggregateIndex())
-                                .slice()
-                                .sites()))
-                .forEach(fragment -> unevenSharedAggregates.set(fragment.sharedAggregateIndex()));
-        Map<Integer, List<Long>> queryIds = new HashMap<>();
-        for (QueryPlan query : plan.queries()) {
-            query.getFragmentIndexes().stream()
-                    .filter(index -> unevenSharedAggregates.get(getSharedAggregateIndex(index)))
-                    .forEach(index -> queryIds.computeIfAbsent(index, _ -> new ArrayList<>())
-                            .addAll(expandQueryIds(List.of(query.queryId()))));
+        List<FragmentGroup> groups = new ArrayList<>();
+        for (SharedAggregate sharedAggregate : plan.sharedAggregates()) {
+            groups.add(new FragmentGroup(
+                    groups.size(),
+                    new SharedAggregate(
+                            sharedAggregate.slice(),
+                            expandQueryIds(sharedAggregate.queryIds()),
+                            sharedAggregate.estimatedBytes()),
+                    new ArrayList<>()));
         }
-        return queryIds;
+        List<FragmentGroup.Task> tasks = new ArrayList<>();
+        for (WindowPlan.FragmentPlan fragment : plan.fragments()) {
+            FragmentGroup group = groups.get(fragment.sharedAggregateIndex());
+            tasks.add(new FragmentGroup.Task(tasks.size(), fragment, new ArrayList<>(), new ArrayList<>()));
+            group.tasks().add(tasks.getLast());
+            if (!fragment.slice()
+                    .sites()
+                    .containsAll(group.sharedAggregate().slice().sites())) {
+                unevenSharedAggregates.set(fragment.sharedAggregateIndex());
+            }
+        }
+        for (QueryPlan query : plan.queries()) {
+            for (int index : query.getFragmentIndexes()) {
+                FragmentGroup.Task task = tasks.get(index);
+                if (!task.mergeHubs().contains(query.mergeHub())) {
+                    task.mergeHubs().add(query.mergeHub());
+                }
+                if (unevenSharedAggregates.get(getSharedAggregateIndex(index))) {
+                    task.queryIds().addAll(expandQueryIds(List.of(query.queryId())));
+                }
+            }
+        }
+        return groups;
     }
 
     /** Returns the estimates of a query's shared aggregates that no earlier call has returned. Only the event loop calls it. */

@@ -18,11 +18,10 @@ import dev.carpool.protocol.HubCaller;
 import dev.carpool.protocol.LinkReport;
 import dev.carpool.protocol.LinkTraffic;
 import dev.carpool.protocol.ListRuns;
-import dev.carpool.protocol.OpenWindow;
 import dev.carpool.protocol.ReleaseWindow;
 import dev.carpool.protocol.ResolveFilters;
 import dev.carpool.protocol.RunQuery;
-import dev.carpool.transport.rpc.Empty;
+import dev.carpool.protocol.RunTasks;
 import dev.carpool.transport.rpc.RpcMethod;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.time.Duration;
@@ -32,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
 /**
  * Runs generated queries through a private scheduler, whose only hub is this class and returns no rows. A follower otherwise
@@ -108,10 +108,13 @@ final class SchedulerWarmUp implements HubCaller {
                                 resolve.filters().size(), new ResolveFilters.Selection(IntRanges.ALL, null)),
                         List.of(),
                         null);
-            case RunQuery _ ->
-                new RunQuery.Completed(List.of(hub), 0, 1, 0, null, new RunQuery.Profile(List.of(), 0, 0), null);
+            case RunTasks tasks ->
+                new RunTasks.Reply(tasks.queries().stream()
+                        .collect(Collectors.toMap(
+                                RunQuery::resultId,
+                                _ -> new RunQuery.Completed(
+                                        List.of(hub), 0, 1, 0, null, new RunQuery.Profile(List.of(), 0, 0), null))));
             case ReleaseWindow _ -> new ReleaseWindow.Reply(Map.of());
-            case OpenWindow _ -> Empty.INSTANCE;
             default -> throw new IllegalArgumentException("Unexpected request: " + request);
         };
     }

@@ -27,10 +27,6 @@ record Window(
         }
     }
 
-    Window(long version, long closedAtNanos, List<Attempt> attempts, List<Long> reusedQueryIds, boolean isBurst) {
-        this(version, closedAtNanos, attempts, reusedQueryIds, Kind.COLD, isBurst);
-    }
-
     /** Returns a window that was split off this one. */
     Window split(List<Attempt> subset) {
         return new Window(version, closedAtNanos, subset, List.of(), kind, isBurst);

@@ -64,6 +64,7 @@ final class WindowScheduler implements QueryScheduler {
     private final VersionAnnouncer announcer;
     private final SliceResolver resolver;
     private final OfflineVersions offlineVersions;
+    private final HubClocks hubClocks = new HubClocks();
     private final Catalog catalog;
     private final Planners planners;
 
@@ -148,8 +149,8 @@ final class WindowScheduler implements QueryScheduler {
         offlineVersions = new OfflineVersions(cluster);
         announcer = new VersionAnnouncer(loop, options, versions, cluster, resolver);
 
-        dispatchContext =
-                new DispatchedWindow.Context(term, options, loop, environment.random, calls, cluster, planners, events);
+        dispatchContext = new DispatchedWindow.Context(
+                term, options, loop, environment.random, calls, cluster, hubClocks, planners, events);
         reporter = new SchedulerReporter(loop, options, versions, cluster, tracker, environment.metrics);
         // Ids that start from the clock do not repeat those of an earlier scheduler.
         nextWindowId = loop.getEpochMicros();
@@ -436,7 +437,7 @@ final class WindowScheduler implements QueryScheduler {
         }
         DispatchedWindow dispatched;
         try {
-            dispatched = new DispatchedWindow(dispatchContext, placed);
+            dispatched = new DispatchedWindow(dispatchContext, placed, window.attempts());
         } catch (UncheckedIOException e) {
             bisectWindow(window, e);
             return;
@@ -444,7 +445,7 @@ final class WindowScheduler implements QueryScheduler {
         reporter.recordWindow(placed);
         window.attempts().forEach(tracker::markPlanned);
         openWindows.put(placed.windowId, dispatched);
-        dispatched.start(window.attempts());
+        dispatched.start();
     }
 
     private void recordHubLoss(String hub, List<Attempt> resolvingAttempts) {
@@ -494,6 +495,7 @@ final class WindowScheduler implements QueryScheduler {
 
         @Override
         public void onHeartbeatReply(String hub, Heartbeat.Reply reply) {
+            hubClocks.addReading(hub, reply.clock(), loop.getNanos());
             offlineVersions.setHeadVersions(hub, reply.headVersions());
             copyBarriers.handleReport(hub, reply.copies());
             versions.observeCommit(reply.latestCommitVersion());

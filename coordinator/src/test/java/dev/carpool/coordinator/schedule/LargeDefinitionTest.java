@@ -72,7 +72,7 @@ class LargeDefinitionTest {
                 Duration.ofMinutes(1));
         history.add(new PlacedWindow(
                 windowId,
-                new Window(1, 0, List.of(), List.of(), false),
+                new Window(1, 0, List.of(), List.of(), Window.Kind.COLD, false),
                 plan,
                 TestingSimulation.CATALOG,
                 new TestingEventLoop()));

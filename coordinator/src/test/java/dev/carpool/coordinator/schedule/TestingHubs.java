@@ -13,6 +13,7 @@ import dev.carpool.core.config.Topology;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.query.WindowPlan;
 import dev.carpool.core.statistics.TableStatistics;
+import dev.carpool.protocol.AwaitOutcomes;
 import dev.carpool.protocol.AwaitRun;
 import dev.carpool.protocol.ClockReading;
 import dev.carpool.protocol.Confirmation;
@@ -20,20 +21,21 @@ import dev.carpool.protocol.CopyOrder;
 import dev.carpool.protocol.CopyReport;
 import dev.carpool.protocol.ExitCause;
 import dev.carpool.protocol.Failure;
+import dev.carpool.protocol.FragmentGroup;
+import dev.carpool.protocol.FragmentGroupCodec;
 import dev.carpool.protocol.GetInventory;
 import dev.carpool.protocol.Heartbeat;
 import dev.carpool.protocol.HubCaller;
 import dev.carpool.protocol.LinkReport;
 import dev.carpool.protocol.LinkTraffic;
 import dev.carpool.protocol.ListRuns;
-import dev.carpool.protocol.OpenWindow;
 import dev.carpool.protocol.PartialResult;
 import dev.carpool.protocol.ProbeSite;
-import dev.carpool.protocol.ReassignSites;
 import dev.carpool.protocol.ReleaseWindow;
 import dev.carpool.protocol.ResolveFilters;
 import dev.carpool.protocol.ResultPage;
 import dev.carpool.protocol.RunQuery;
+import dev.carpool.protocol.RunTasks;
 import dev.carpool.transport.rpc.Empty;
 import dev.carpool.transport.rpc.RpcMethod;
 import java.time.Duration;
@@ -113,6 +115,9 @@ final class TestingHubs implements HubCaller {
     int violationCount;
     int runCount;
 
+    /** The leader's calls for windows, by method name. */
+    final Map<String, Integer> windowCallCounts = new TreeMap<>();
+
     /** The runs that needed a version which some site had not closed yet. */
     int siteWaitCount;
 
@@ -147,28 +152,55 @@ final class TestingHubs implements HubCaller {
 
     /** An open window at one hub. */
     static final class HubWindow {
-        final OpenWindow request;
-        final OpenWindow.Plan plan;
-        final long openedAtNanos;
+        final RunTasks request;
+        final long dispatchedAtNanos;
+
+        /** When the partial results of the hub's own sites reach the other hubs. */
+        final long readyAtNanos;
+
+        /** The same for the sites that it has taken over. */
+        long takeoverReadyAtNanos;
+
+        final Map<Integer, FragmentGroup> groupsByFragment = new TreeMap<>();
+        final Map<Integer, WindowPlan.FragmentPlan> fragments = new TreeMap<>();
+        final Map<String, RunQuery.Reply> outcomes = new TreeMap<>();
+        final List<Consumer<Object>> awaitingCalls = new ArrayList<>();
         final Set<Integer> releasedSharedAggregates = new HashSet<>();
         final Set<Integer> releasedFragments = new HashSet<>();
         final Map<String, Map<String, IntRanges>> replacements = new HashMap<>();
         final Map<String, Run> runs = new TreeMap<>();
 
-        HubWindow(OpenWindow request, long openedAtNanos) {
+        HubWindow(RunTasks request, long nowNanos, Duration delay) {
+            readyAtNanos = nowNanos + delay.toNanos();
             this.request = request;
-            this.openedAtNanos = openedAtNanos;
-            plan = request.decodePlan();
+            dispatchedAtNanos = nowNanos - request.elapsedNanos();
+        }
+
+        void reportOutcomes() {
+            while (!awaitingCalls.isEmpty()
+                    && (!outcomes.isEmpty() || runs.values().stream().allMatch(run -> run.reply.isDone()))) {
+                awaitingCalls.removeFirst().accept(new RunTasks.Reply(Map.copyOf(outcomes)));
+                outcomes.clear();
+            }
+        }
+
+        long getReadyAtNanos(PartialResult part) {
+            return request.siteAssignment()
+                            .getOrDefault(part.hub(), IntRanges.EMPTY)
+                            .containsAll(part.sites())
+                    ? readyAtNanos
+                    : takeoverReadyAtNanos;
+        }
+
+        boolean hasFragments(RunQuery query) {
+            return query.inputs().stream().allMatch(input -> fragments.keySet().containsAll(input.fragmentIndexes()));
         }
 
         List<PartialResult> getParts(RunQuery.Input input) {
             return input.fragmentIndexes().stream()
                     .flatMap(index -> splitPart(
                             new PartialResult(
-                                    "",
-                                    index,
-                                    plan.fragments().get(index).slice().sites(),
-                                    null),
+                                    "", index, fragments.get(index).slice().sites(), null),
                             request.siteAssignment()))
                     .toList();
         }
@@ -181,7 +213,7 @@ final class TestingHubs implements HubCaller {
         }
     }
 
-    record Run(RunQuery request, long receivedAtNanos, CompletableFuture<RunQuery.Reply> reply) {}
+    record Run(RunQuery request, CompletableFuture<RunQuery.Reply> reply) {}
 
     /** The volatile state of one hub. */
     static final class Hub {
@@ -289,6 +321,9 @@ final class TestingHubs implements HubCaller {
         Hub hub = hubs.get(name);
         CompletableFuture<R> future = new CompletableFuture<>();
         long callId = nextCallId++;
+        if (request instanceof RunTasks || request instanceof AwaitOutcomes || request instanceof ReleaseWindow) {
+            windowCallCounts.merge(method.name(), 1, Integer::sum);
+        }
         hub.calls.put(callId, future);
         EventLoop.Timer timer = loop.schedule(timeout, () -> future.completeExceptionally(createConnectionFailure()));
         var _ = future.whenComplete((_, _) -> {
@@ -435,14 +470,22 @@ final class TestingHubs implements HubCaller {
                 reply.accept(ResultPage.create(key, 0, ResultPage.encodeRows(List.of(List.of(version, version, "1")))));
             }
             case ResolveFilters resolve -> reply.accept(resolveFilters(resolve));
-            case OpenWindow open -> {
-                checkTerm(hub, open.term());
-                hub.windows.putIfAbsent(open.windowId(), new HubWindow(open, loop.getNanos()));
-                reply.accept(Empty.INSTANCE);
+            case RunTasks tasks -> runTasks(name, tasks, reply);
+            case AwaitOutcomes await -> {
+                checkTerm(hub, await.term());
+                HubWindow window = getWindow(hub, await.term(), await.windowId());
+                window.awaitingCalls.add(reply);
+                window.reportOutcomes();
             }
             case ReleaseWindow release -> {
                 checkTerm(hub, release.term());
                 HubWindow window = getWindow(hub, release.term(), release.windowId());
+                release.resultIds().stream()
+                        .filter(window.runs::containsKey)
+                        .forEach(resultId -> window.runs
+                                .get(resultId)
+                                .reply
+                                .complete(new RunQuery.Failed(Failure.of(ErrorCode.QUERY_CANCELED, "cancelled"))));
                 window.releasedSharedAggregates.addAll(release.sharedAggregateIndexes());
                 window.releasedFragments.addAll(release.fragmentIndexes());
                 if (release.isLast()) {
@@ -450,27 +493,15 @@ final class TestingHubs implements HubCaller {
                 }
                 reply.accept(new ReleaseWindow.Reply(Map.of()));
             }
-            case RunQuery query -> {
-                checkTerm(hub, query.term());
-                runCount++;
-                Run run = new Run(query, loop.getNanos(), new CompletableFuture<>());
-                getWindow(hub, query.term(), query.windowId()).runs.put(query.resultId(), run);
-                var _ = run.reply.thenAccept(reply);
-                loop.schedule(transferTime, () -> runQuery(name, run, loop.getNanos()));
-            }
-            case ReassignSites reassign -> {
-                checkTerm(hub, reassign.term());
-                getWindow(hub, reassign.term(), reassign.windowId())
-                        .replacements
-                        .putAll(reassign.replacements());
-                reply.accept(Empty.INSTANCE);
-            }
             case ListRuns list -> {
                 checkTerm(hub, list.term());
                 reply.accept(new ListRuns.Reply(hub.windows.values().stream()
                         .flatMap(window -> window.runs.values().stream()
                                 .map(Run::request)
-                                .filter(run -> run.term() < list.term() && run.handover() != null)
+                                .filter(run -> run.term() < list.term()
+                                        && run.handover() != null
+                                        && window.request.dispatchedAt() != null
+                                        && window.request.dispatchedAt().processId() == hub.processId)
                                 .map(run -> new ListRuns.Run(
                                         run.term(),
                                         run.windowId(),
@@ -489,6 +520,40 @@ final class TestingHubs implements HubCaller {
 
     private long getInventoryTag() {
         return Integer.toUnsignedLong(heldColumns.hashCode());
+    }
+
+    private void runTasks(String name, RunTasks tasks, Consumer<Object> reply) {
+        checkTerm(hubs.get(name), tasks.term());
+        HubWindow window = hubs.get(name)
+                .windows
+                .computeIfAbsent(
+                        tasks.windowId(),
+                        _ -> new HubWindow(tasks, loop.getNanos(), transferTime.plus(hubs.get(name).linkDelay)));
+        for (FragmentGroup group : FragmentGroupCodec.decode(tasks.fragmentGroups())) {
+            for (FragmentGroup.Task task : group.tasks()) {
+                window.groupsByFragment.put(task.fragmentIndex(), group);
+                window.fragments.put(task.fragmentIndex(), task.fragment());
+            }
+        }
+        if (!window.replacements.keySet().containsAll(tasks.replacements().keySet())) {
+            window.takeoverReadyAtNanos = loop.getNanos() + transferTime.toNanos();
+        }
+        window.replacements.putAll(tasks.replacements());
+        for (RunQuery query : tasks.queries()) {
+            runCount++;
+            Run run = new Run(query, new CompletableFuture<>());
+            window.runs.put(query.resultId(), run);
+            var _ = run.reply.thenAccept(outcome -> {
+                window.outcomes.put(query.resultId(), outcome);
+                window.reportOutcomes();
+            });
+            loop.schedule(transferTime, () -> runQuery(name, run, loop.getNanos()));
+        }
+        if (tasks.queries().isEmpty()) {
+            reply.accept(new RunTasks.Reply(Map.of()));
+        } else {
+            window.awaitingCalls.add(reply);
+        }
     }
 
     private void announceVersion(Hub hub, Heartbeat heartbeat) {
@@ -512,9 +577,10 @@ final class TestingHubs implements HubCaller {
         var _ = run.reply.thenAccept(outcome -> {
             if (outcome instanceof RunQuery.Completed completed) {
                 Confirmation first = completed.confirmation();
-                long completeAtNanos = Math.min(
-                        run.receivedAtNanos + first.completeAtOffsetNanos(),
-                        window.openedAtNanos - run.request.handover().ageNanos());
+                long completeAtNanos = window.request.dispatchedAt().nanos()
+                        + Math.min(
+                                first.completeAtOffsetNanos(),
+                                -run.request.handover().ageNanos());
                 reply.accept(new RunQuery.Completed(
                         completed.hubs(),
                         1,
@@ -550,6 +616,9 @@ final class TestingHubs implements HubCaller {
     /** A paused source hub, or replica hubs that are all paused, delay the reply. A lost source has a second to be replaced. */
     private void runQuery(String name, Run run, long startNanos) {
         RunQuery request = run.request;
+        if (run.reply.isDone()) {
+            return;
+        }
         try {
             HubWindow window = getWindow(hubs.get(name), request.term(), request.windowId());
             if (request.residualSql().equals(FATAL_SQL)) {
@@ -567,10 +636,12 @@ final class TestingHubs implements HubCaller {
                                             && !hubs.get(hub).isDiskStalled)
                                     .limit(1))
                     .toList();
-            List<String> sources = request.inputs().stream()
-                    .flatMap(input -> window.getParts(input).stream())
-                    .map(PartialResult::hub)
-                    .toList();
+            List<PartialResult> parts = window.hasFragments(request)
+                    ? request.inputs().stream()
+                            .flatMap(input -> window.getParts(input).stream())
+                            .toList()
+                    : List.of();
+            List<String> sources = parts.stream().map(PartialResult::hub).toList();
             boolean isPaused = Stream.concat(
                                     sources.stream(),
                                     holders.size() == 1 ? request.replicaHubs().stream() : Stream.empty())
@@ -578,9 +649,15 @@ final class TestingHubs implements HubCaller {
                     || hubs.get(name).isDiskStalled
                     || (holders.size() == 1
                             && request.replicaHubs().stream().anyMatch(hub -> hubs.get(hub).isDiskStalled));
-            boolean isSourceLost = sources.stream()
-                    .anyMatch(hub -> hubs.get(name).unreachableHubs.contains(hub)
-                            || !hubs.get(hub).windows.containsKey(request.windowId()));
+            boolean isSourceLost = !window.hasFragments(request)
+                    || parts.stream()
+                            .anyMatch(part -> hubs.get(name).unreachableHubs.contains(part.hub())
+                                    || !hubs.get(part.hub()).windows.containsKey(request.windowId())
+                                    || !hubs.get(part.hub())
+                                            .windows
+                                            .get(request.windowId())
+                                            .fragments
+                                            .containsKey(part.fragmentIndex()));
             if (isPaused
                     || (isSourceLost
                             && loop.getNanos() - startNanos
@@ -589,16 +666,21 @@ final class TestingHubs implements HubCaller {
             } else if (isSourceLost
                     || (holders.size() == 1 && !request.replicaHubs().isEmpty())) {
                 throw createConnectionFailure();
+            } else if (parts.stream()
+                    .anyMatch(part ->
+                            hubs.get(part.hub()).windows.get(request.windowId()).getReadyAtNanos(part)
+                                    > loop.getNanos())) {
+                loop.schedule(Duration.ofMillis(10), () -> runQuery(name, run, startNanos));
             } else {
-                run.reply.complete(computeAnswer(request, window, run.receivedAtNanos, holders));
+                run.reply.complete(computeAnswer(request, window, holders));
             }
         } catch (CarpoolException e) {
             run.reply.complete(new RunQuery.Failed(Failure.from(e)));
         }
     }
 
-    private RunQuery.Reply computeAnswer(
-            RunQuery run, HubWindow mergeWindow, long receivedAtNanos, List<String> holders) {
+    private RunQuery.Reply computeAnswer(RunQuery run, HubWindow mergeWindow, List<String> holders) {
+        long dispatchedAtNanos = mergeWindow.dispatchedAtNanos;
         long version = mergeWindow.request.version();
         List<List<Integer>> sitesByInput = new ArrayList<>();
         for (RunQuery.Input input : run.inputs()) {
@@ -606,9 +688,9 @@ final class TestingHubs implements HubCaller {
             Map<Integer, IntRanges> datesBySite = new HashMap<>();
             for (PartialResult part : mergeWindow.getParts(input)) {
                 HubWindow window = getWindow(hubs.get(part.hub()), run.term(), run.windowId());
-                WindowPlan.FragmentPlan fragment = window.plan.fragments().get(part.fragmentIndex());
+                WindowPlan.FragmentPlan fragment = window.fragments.get(part.fragmentIndex());
                 WindowPlan.SharedAggregate sharedAggregate =
-                        window.plan.sharedAggregates().get(fragment.sharedAggregateIndex());
+                        window.groupsByFragment.get(part.fragmentIndex()).sharedAggregate();
                 if (window.releasedFragments.contains(part.fragmentIndex())
                         || window.releasedSharedAggregates.contains(fragment.sharedAggregateIndex())) {
                     // A running attempt that sees this reports an error that the simulation does not accept.
@@ -647,12 +729,12 @@ final class TestingHubs implements HubCaller {
         if (failure.isPresent()) {
             return new RunQuery.Failed(failure.get());
         }
-        Confirmation confirmation = confirmVersion(sites, version, receivedAtNanos);
+        Confirmation confirmation = confirmVersion(sites, version, dispatchedAtNanos);
         RunQuery.AgeLimit limit = run.ageLimit();
         if (limit != null
                 && !sites.isEmpty()
                 && Math.max(limit.ageNanos(), -confirmation.completeAtOffsetNanos())
-                                + (limit.includesWait() ? loop.getNanos() - receivedAtNanos : 0)
+                                + (limit.includesWait() ? loop.getNanos() - dispatchedAtNanos : 0)
                         > limit.maxAgeNanos()) {
             return new RunQuery.Outdated(confirmation.latestCommitVersion());
         }
@@ -662,8 +744,17 @@ final class TestingHubs implements HubCaller {
             throw new CarpoolException(ErrorCode.DIVISION_BY_ZERO, "division by zero");
         }
         answers.put(run.resultId(), new Answer(run.residualSql(), version, sitesByInput, holders));
-        List<RunQuery.InputProfile> profiles =
-                Collections.nCopies(run.inputs().size(), new RunQuery.InputProfile(1, 2, 3, 1));
+        List<RunQuery.InputProfile> profiles = run.inputs().stream()
+                .map(input -> input.fragmentIndexes().stream()
+                                .allMatch(index -> mergeWindow
+                                                .groupsByFragment
+                                                .get(index)
+                                                .sharedAggregate()
+                                                .estimatedBytes()
+                                        == 0)
+                        ? new RunQuery.InputProfile(1, 2, 0, 0)
+                        : new RunQuery.InputProfile(1, 2, 3, 1))
+                .toList();
         return new RunQuery.Completed(holders, 1, 1, 0, confirmation, new RunQuery.Profile(profiles, 0, 0), null);
     }
 

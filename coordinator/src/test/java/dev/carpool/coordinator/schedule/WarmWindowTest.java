@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.carpool.coordinator.schedule.QueryScheduler.ExplainMode;
 import dev.carpool.coordinator.schedule.TestingSimulation.Sites;
 import dev.carpool.coordinator.schedule.TestingSimulation.Submission;
+import dev.carpool.core.IntRanges;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -69,6 +72,29 @@ class WarmWindowTest {
         }
 
         assertThat(first.outcome).isCompleted();
+    }
+
+    @Test
+    void sendsEachHubOneRequestForAHeldQuery() {
+        Submission query = submit("SELECT 1", "a");
+        simulation.runFor(SECOND);
+
+        assertThat(query.outcome).isCompleted();
+        assertThat(simulation.hubs.windowCallCounts).isEqualTo(Map.of("run_tasks", 3));
+        assertThat(simulation.hubs.hubs.values()).allMatch(hub -> hub.windows.isEmpty());
+    }
+
+    @Test
+    void sendsTheQueriesOfOneShardOnlyToItsHub() {
+        simulation.changeMembership(IntRanges.range(2, TestingHubs.SITE_COUNT + 1), Set.of());
+        simulation.hubs.transferTime = Duration.ofSeconds(5);
+        IntStream.range(0, 40).forEach(index -> submit("SELECT " + index, "a"));
+        simulation.runFor(SECOND);
+
+        assertThat(simulation.hubs.runCount).isEqualTo(40);
+        assertThat(simulation.hubs.hubs.values())
+                .filteredOn(hub -> !hub.windows.isEmpty())
+                .hasSize(1);
     }
 
     @Test

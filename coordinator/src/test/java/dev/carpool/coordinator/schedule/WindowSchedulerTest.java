@@ -347,7 +347,7 @@ class WindowSchedulerTest {
                         .flatMap(hub -> hub.windows.values().stream())
                         .filter(window -> !window.request.isBurst()))
                 .hasSize(50)
-                .allMatch(window -> window.plan.fragments().isEmpty());
+                .allMatch(window -> window.fragments.isEmpty());
     }
 
     @Test

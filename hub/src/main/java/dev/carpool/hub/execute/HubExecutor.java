@@ -31,6 +31,8 @@ import java.util.function.LongSupplier;
 /** Builds the hub's end of {@link HubMethods}: the handlers of heartbeats, windows, filters and results. */
 public final class HubExecutor implements AutoCloseable {
 
+    private static final long MAINTENANCE_INTERVAL_MS = 500;
+
     private final Catalog catalog;
     private final LiveTopology topology;
     private final ObservedSiteGateway gateway;
@@ -61,7 +63,7 @@ public final class HubExecutor implements AutoCloseable {
         this.topology = topology;
         gateway = sources.gateway;
         LongSupplier nanoClock = resources.nanoClock;
-        windows = new WindowRegistry(nanoClock);
+        windows = new WindowRegistry(nanoClock, resources.memory);
         catalog = config.catalog();
         Settings settings = config.settings();
         results = new ResultService(config, topology, peers, nanoClock);
@@ -70,6 +72,7 @@ public final class HubExecutor implements AutoCloseable {
                 sources.store,
                 gateway,
                 peers,
+                new PartialResultOutbox(peers),
                 resources,
                 PartialResultCache.createSharedCache(resources.memory));
         ResidualRunner runner = new ResidualRunner(
@@ -90,7 +93,7 @@ public final class HubExecutor implements AutoCloseable {
                 new PartitionedMerge(config.name(), peers, sources.references, loader, runner),
                 nanoClock);
         filters = new FilterEvaluator(config.catalog(), sources.references, resources);
-        windowHandler = new WindowHandler(windows, windowServices, services, nanoClock);
+        windowHandler = new WindowHandler(windows, windowServices, services);
         heartbeatHandler = new HeartbeatHandler(
                 windows,
                 gateway,
@@ -106,7 +109,8 @@ public final class HubExecutor implements AutoCloseable {
                 "carpool.hub.open_windows",
                 windows,
                 registry -> registry.getWindows().size());
-        var _ = timer.scheduleWithFixedDelay(windows::expireLeader, 1, 1, TimeUnit.SECONDS);
+        var _ = timer.scheduleWithFixedDelay(
+                this::maintainWindows, MAINTENANCE_INTERVAL_MS, MAINTENANCE_INTERVAL_MS, TimeUnit.MILLISECONDS);
         Metrics.gauge("carpool.hub.reserved.bytes", resources.memory, MemoryPool::getReservedBytes);
     }
 
@@ -134,5 +138,10 @@ public final class HubExecutor implements AutoCloseable {
         timer.shutdownNow();
         windows.closeAllWindows();
         results.close();
+    }
+
+    private void maintainWindows() {
+        windows.expireLeader();
+        windows.getWindows().forEach(window -> Thread.startVirtualThread(window.fetcher::requestOverdue));
     }
 }

@@ -3,7 +3,7 @@ package dev.carpool.hub.execute;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.IntRanges;
-import dev.carpool.protocol.ReassignSites;
+import dev.carpool.protocol.RunTasks;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -64,10 +64,11 @@ final class HubFailover {
         });
     }
 
-    void reassignSites(ReassignSites request) {
+    /** Applies the replacements of a {@link RunTasks}. */
+    void reassignSites(Map<String, Map<String, IntRanges>> newReplacements) {
         List<Runnable> redirections = new ArrayList<>();
         synchronized (this) {
-            replacements.putAll(request.replacements());
+            replacements.putAll(newReplacements);
             for (Call call : calls) {
                 Map<String, IntRanges> assignment = replacements.get(call.hub());
                 if (assignment != null) {

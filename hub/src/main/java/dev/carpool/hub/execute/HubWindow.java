@@ -1,40 +1,49 @@
 package dev.carpool.hub.execute;
 
 import com.github.benmanes.caffeine.cache.Cache;
+import dev.carpool.core.IntRanges;
 import dev.carpool.engine.compute.WorkerPool;
 import dev.carpool.hub.aggregate.ShardReader;
 import dev.carpool.hub.link.SiteGateway;
+import dev.carpool.protocol.ClockReading;
+import dev.carpool.protocol.FragmentGroup;
 import dev.carpool.protocol.HubCaller;
-import dev.carpool.protocol.ListRuns;
-import dev.carpool.protocol.OpenWindow;
 import dev.carpool.protocol.PartialResult;
+import dev.carpool.protocol.ReleaseWindow;
 import dev.carpool.protocol.RunQuery;
-import java.util.Collection;
+import dev.carpool.protocol.RunTasks;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** An open window at one hub: its partial results, and the work that ends with it. It is thread-safe. */
 final class HubWindow {
-    final OpenWindow request;
-    final long openedAtNanos;
+    /** The first request that arrived. */
+    final RunTasks request;
+
+    /**
+     * The arrival of that request, less the time for which the leader had the window before. It is not before the dispatch, so an
+     * offset from it, which the leader adds to the dispatch, can only overstate an age.
+     */
+    final long dispatchedAtNanos;
+
+    /** An instant that is not after the dispatch, if the leader has named one. */
+    final OptionalLong earliestDispatchNanos;
+
+    final WindowFragments fragments = new WindowFragments();
+    final WindowQueries queries = new WindowQueries();
     final HubFailover failover = new HubFailover();
-    final PartialResultFetcher fetcher;
+    final PartialResultInbox inbox;
+    final PartialResultCache cache;
+    final PartialResultReader reader;
     final PartialResultSender sender;
+    final PartialResultFetcher fetcher;
 
-    private final OpenWindow.Plan plan;
-    private final PartialResultCache cache;
-    private final PartialResultReader reader;
-
-    /** By result id. A finished one stays, since its leader may fail before it commits the outcome. */
-    private final Map<String, QueryExecution> executions = new ConcurrentHashMap<>();
-
+    private final String hubName;
     private final Set<Task<?>> tasks = ConcurrentHashMap.newKeySet();
     private volatile boolean isClosed;
 
@@ -44,17 +53,60 @@ final class HubWindow {
             ShardReader store,
             SiteGateway gateway,
             HubCaller peers,
+            PartialResultOutbox outbox,
             HubExecutor.Resources resources,
             Cache<PartialResultCache.Key, List<PartialResultData>> partialResults) {}
 
-    HubWindow(OpenWindow request, Services services) {
+    HubWindow(RunTasks request, ClockReading now, PartialResultInbox inbox, Services services) {
         this.request = request;
-        openedAtNanos = services.resources().nanoClock().getAsLong();
-        plan = request.decodePlan();
+        this.inbox = inbox;
+        hubName = services.hubName();
+        dispatchedAtNanos = now.nanos() - request.elapsedNanos();
+        ClockReading earliest = request.dispatchedAt();
+        earliestDispatchNanos = earliest != null && earliest.processId() == now.processId()
+                ? OptionalLong.of(earliest.nanos())
+                : OptionalLong.empty();
         cache = new PartialResultCache(services.partialResults());
-        reader = new PartialResultReader(request, plan, services, cache, this::fetchKeyHashes);
-        fetcher = new PartialResultFetcher(request, services, reader, cache, failover);
-        sender = new PartialResultSender(reader, services.resources().memory());
+        reader = new PartialResultReader(request, fragments, services, cache, this::fetchKeyHashes);
+        sender = new PartialResultSender(request, dispatchedAtNanos, services, reader, inbox);
+        fetcher = new PartialResultFetcher(this, services);
+    }
+
+    /** Starts to compute and push this hub's partial results of the groups that are new. */
+    void startFragments(List<FragmentGroup> groups) {
+        IntRanges ownSites = request.siteAssignment().getOrDefault(hubName, IntRanges.EMPTY);
+        List<FragmentGroup> added = fragments.addGroups(groups);
+        reader.acquireLeases(ownSites);
+        for (FragmentGroup group : added) {
+            for (FragmentGroup.Task task : group.tasks()) {
+                IntRanges sites = task.fragment().slice().sites().intersect(ownSites);
+                if (!sites.isEmpty()) {
+                    PartialResult partialResult = new PartialResult(hubName, task.fragmentIndex(), sites, null);
+                    task.mergeHubs().forEach(hub -> sender.pushPartialResult(partialResult, hub));
+                }
+            }
+        }
+    }
+
+    /** Returns whether the leader has told a partial result's hub to push it to this one. */
+    boolean isPushedHere(PartialResult partialResult) {
+        return partialResult.partition() == null
+                && request.siteAssignment()
+                        .getOrDefault(partialResult.hub(), IntRanges.EMPTY)
+                        .containsAll(partialResult.sites())
+                && fragments.getTask(partialResult.fragmentIndex()).mergeHubs().contains(hubName);
+    }
+
+    /** Throws unless {@code received} has each site of each of an input's fragments exactly once. */
+    void checkCoverage(RunQuery.Input input, List<PartialResultData> received) {
+        for (int index : input.fragmentIndexes()) {
+            PartialResult.checkCoverage(
+                    fragments.getFragment(index).slice().sites(),
+                    received.stream()
+                            .map(PartialResultData::partialResult)
+                            .filter(partialResult -> partialResult.fragmentIndex() == index)
+                            .toList());
+        }
     }
 
     /** Returns an input's partial results under the window's first site assignment. */
@@ -63,7 +115,7 @@ final class HubWindow {
     }
 
     List<RunQuery.InputProfile> summarizeInputs(List<List<PartialResultData>> inputs) {
-        return TransferAccounting.summarizeInputs(plan, inputs);
+        return TransferAccounting.summarizeInputs(fragments, inputs);
     }
 
     /** The sets of hashes have a small fixed size, so they need no reserved memory. */
@@ -81,7 +133,7 @@ final class HubWindow {
     private List<PartialResult> getFragmentPartialResults(List<Integer> fragmentIndexes) {
         return fragmentIndexes.stream()
                 .flatMap(index -> new PartialResult(
-                                "", index, plan.fragments().get(index).slice().sites(), null)
+                                "", index, fragments.getFragment(index).slice().sites(), null)
                         .splitAmong(request.siteAssignment()).stream())
                 .toList();
     }
@@ -97,30 +149,26 @@ final class HubWindow {
                 () -> WorkerPool.callWithPriority(reader.getPriority(0), body), Thread::startVirtualThread);
     }
 
-    void addExecution(String resultId, QueryExecution execution) {
-        executions.put(resultId, execution);
-    }
-
-    QueryExecution getExecution(String resultId) {
-        return Optional.ofNullable(executions.get(resultId)).orElseThrow(Replies::createReleasedError);
-    }
-
-    Stream<ListRuns.Run> streamRuns() {
-        return executions.values().stream().flatMap(execution -> execution.describeRun().stream());
+    /** Throws if the window is closed. */
+    void checkOpen() {
+        if (isClosed) {
+            throw Replies.createReleasedError();
+        }
     }
 
     /** Returns the bytes that crossed site links for each released shared aggregate. */
-    Map<Integer, Long> release(Collection<Integer> sharedAggregateIndexes, Collection<Integer> fragmentIndexes) {
-        cache.releaseFragments(fragmentIndexes);
-        return reader.releaseSharedAggregates(sharedAggregateIndexes);
+    Map<Integer, Long> release(ReleaseWindow release) {
+        queries.cancelQueries(release.resultIds());
+        inbox.releaseFragments(release.fragmentIndexes());
+        cache.releaseFragments(release.fragmentIndexes());
+        return reader.releaseSharedAggregates(release.sharedAggregateIndexes());
     }
 
     void close() {
         isClosed = true;
         tasks.forEach(task -> task.result.completeExceptionally(Replies.createReleasedError()));
-        release(
-                IntStream.range(0, plan.sharedAggregates().size()).boxed().toList(),
-                IntStream.range(0, plan.fragments().size()).boxed().toList());
         sender.close();
+        cache.close();
+        reader.close();
     }
 }

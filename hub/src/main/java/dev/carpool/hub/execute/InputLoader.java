@@ -19,7 +19,7 @@ record InputLoader(MemoryPool memory, WorkerPool workers) {
             Function<List<List<byte[]>>, T> statement) {
         long largeBytes = inputs.stream()
                 .flatMap(List::stream)
-                .filter(PartialResultData::isLarge)
+                .filter(PartialResultData::isAnnouncement)
                 .mapToLong(PartialResultData::byteCount)
                 .sum();
         try (MemoryPool.Reservation _ = largeBytes == 0

@@ -37,6 +37,9 @@ final class PartialResultCache {
     @GuardedBy("this")
     private final BitSet releasedFragments = new BitSet();
 
+    @GuardedBy("this")
+    private boolean isClosed;
+
     record Key(PartialResultCache window, PartialResult partialResult) {}
 
     /** {@code finished} is shared by the hub's windows. */
@@ -61,7 +64,7 @@ final class PartialResultCache {
             PartialResult partialResult, Supplier<CompletableFuture<List<PartialResultData>>> loader) {
         CompletableFuture<List<PartialResultData>> result = new CompletableFuture<>();
         synchronized (this) {
-            if (releasedFragments.get(partialResult.fragmentIndex())) {
+            if (isClosed || releasedFragments.get(partialResult.fragmentIndex())) {
                 return CompletableFuture.failedFuture(Replies.createReleasedError());
             }
             List<PartialResultData> cached = finished.getIfPresent(new Key(this, partialResult));
@@ -90,6 +93,15 @@ final class PartialResultCache {
                     }
                 });
         return result;
+    }
+
+    void close() {
+        List<Integer> fragmentIndexes;
+        synchronized (this) {
+            isClosed = true;
+            fragmentIndexes = List.copyOf(partialResultsByFragment.keySet());
+        }
+        releaseFragments(fragmentIndexes);
     }
 
     void releaseFragments(Collection<Integer> fragmentIndexes) {

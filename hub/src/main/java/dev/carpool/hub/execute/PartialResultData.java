@@ -15,7 +15,7 @@ import java.util.Objects;
 /**
  * The aggregate rows of a {@link PartialResult}. Aggregate rows of different partial results may have the same keys.
  *
- * @param chunks empty for a large partial result that has only been announced
+ * @param chunks empty for a partial result that has only been announced
  */
 record PartialResultData(
         PartialResult partialResult,
@@ -24,8 +24,8 @@ record PartialResultData(
         long byteCount,
         Freshness freshness,
         RunQuery.InputProfile profile) {
-    /** A partial result up to this size travels in the stream, so its receiver reserves this much before it knows the size. */
-    static final long MAX_INLINE_BYTES = 64 << 10;
+    /** A partial result up to this size is pushed. A larger one is pulled, once its receiver has reserved the memory. */
+    private static final long MAX_PUSHED_BYTES = 64 << 10;
 
     static PartialResultData create(
             PartialResult partialResult, List<byte[]> chunks, Freshness freshness, RunQuery.InputProfile profile) {
@@ -33,8 +33,9 @@ record PartialResultData(
                 partialResult, chunks, computeDigest(chunks), ChunkCodec.getByteCount(chunks), freshness, profile);
     }
 
-    /** Returns the aggregate rows of a reply to a request that was sent at {@code sentAtNanos}, or throws its failure. */
-    static PartialResultData fromReply(PartialResult partialResult, PartialResultReply reply, long sentAtNanos) {
+    /** Returns the aggregate rows of a reply, or throws its failure. Those that {@code hubName} has not computed count as backbone bytes. */
+    static PartialResultData fromReply(
+            PartialResult partialResult, PartialResultReply reply, String hubName, long dispatchedAtNanos) {
         PartialResultReply.Summary summary = reply.summary();
         if (summary == null) {
             throw new Replies.FailureException(Objects.requireNonNull(reply.failure()));
@@ -44,24 +45,26 @@ record PartialResultData(
                 reply.chunks(),
                 summary.digest(),
                 summary.byteCount(),
-                Replies.toFreshness(summary.confirmation(), sentAtNanos),
-                summary.profile().add(new RunQuery.InputProfile(0, summary.byteCount(), 0, 0)));
+                Replies.toFreshness(summary.confirmation(), dispatchedAtNanos),
+                partialResult.hub().equals(hubName)
+                        ? summary.profile()
+                        : summary.profile().add(new RunQuery.InputProfile(0, summary.byteCount(), 0, 0)));
     }
 
-    PartialResultReply toReply(long receivedAtNanos) {
+    PartialResultReply toReply(long dispatchedAtNanos) {
         return new PartialResultReply(
                 chunks,
                 new PartialResultReply.Summary(
-                        digest, byteCount, profile, Replies.toConfirmation(freshness, receivedAtNanos)),
+                        digest, byteCount, profile, Replies.toConfirmation(freshness, dispatchedAtNanos)),
                 null);
     }
 
-    boolean isLarge() {
-        return byteCount > MAX_INLINE_BYTES;
+    boolean isAnnouncement() {
+        return chunks.isEmpty() && byteCount > 0;
     }
 
-    PartialResultData toAnnouncement() {
-        return isLarge() ? withChunks(List.of()) : this;
+    PartialResultData dropLargeChunks() {
+        return byteCount > MAX_PUSHED_BYTES ? withChunks(List.of()) : this;
     }
 
     PartialResultData withChunks(List<byte[]> newChunks) {

@@ -1,42 +1,39 @@
 package dev.carpool.hub.execute;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.carpool.protocol.HubMethods;
-import dev.carpool.protocol.OpenWindow;
 import dev.carpool.protocol.PartialResult;
+import dev.carpool.protocol.PartialResultReply;
 import dev.carpool.protocol.ReadPartialResult;
 import dev.carpool.transport.codec.ChunkCodec;
 import io.micrometer.core.instrument.Metrics;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** Gets a window's partial results from whichever hubs compute them. It is thread-safe. */
 final class PartialResultFetcher {
-    private final OpenWindow window;
+    /** The timeout of a call that may wait for sites. The end of the window or of the connection ends it long before this. */
+    static final Duration TIMEOUT = Duration.ofDays(1);
+
+    private final HubWindow window;
     private final HubWindow.Services services;
-    private final PartialResultReader reader;
-    private final PartialResultCache cache;
-    private final HubFailover failover;
+    private final PartialResultRequester requester;
 
-    @GuardedBy("this")
-    private final Map<String, PartialResultStream> streams = new HashMap<>();
-
-    PartialResultFetcher(
-            OpenWindow window,
-            HubWindow.Services services,
-            PartialResultReader reader,
-            PartialResultCache cache,
-            HubFailover failover) {
+    PartialResultFetcher(HubWindow window, HubWindow.Services services) {
         this.window = window;
         this.services = services;
-        this.reader = reader;
-        this.cache = cache;
-        this.failover = failover;
+        requester = new PartialResultRequester(window.request, services.peers(), window.inbox);
+    }
+
+    /** Requests the partial results whose push may have been lost. The owner calls it periodically. */
+    void requestOverdue() {
+        window.inbox.takeOverdue().stream()
+                .collect(Collectors.groupingBy(PartialResult::hub))
+                .forEach(this::requestPartialResults);
     }
 
     /** Waits until the parts of each input are computed. Returns the small ones whole, and the announcements of the large ones. */
@@ -55,7 +52,7 @@ final class PartialResultFetcher {
     }
 
     private CompletableFuture<List<byte[]>> loadChunks(PartialResultData aggregateRows) {
-        return aggregateRows.isLarge()
+        return aggregateRows.isAnnouncement()
                 ? fetchWithFailover(List.of(aggregateRows.partialResult()), this::loadPartialResult)
                         .thenApply(partialResults -> partialResults.stream()
                                 .flatMap(partialResult -> partialResult.chunks().stream())
@@ -66,7 +63,7 @@ final class PartialResultFetcher {
     private CompletableFuture<List<PartialResultData>> fetchWithFailover(
             List<PartialResult> partialResults, Function<PartialResult, CompletableFuture<PartialResultData>> fetcher) {
         return Replies.concatenateAll(partialResults.stream()
-                .map(partialResult -> failover.<List<PartialResultData>>callHub(
+                .map(partialResult -> window.failover.<List<PartialResultData>>callHub(
                         partialResult.hub(), () -> fetcher.apply(partialResult).thenApply(List::of), assignment -> {
                             Metrics.counter("carpool.hub.reassigned_parts").increment();
                             return fetchWithFailover(partialResult.splitAmong(assignment), fetcher);
@@ -75,15 +72,30 @@ final class PartialResultFetcher {
     }
 
     private CompletableFuture<PartialResultData> awaitPartialResult(PartialResult partialResult) {
-        return partialResult.hub().equals(services.hubName())
-                ? readOwnPartialResult(partialResult).thenApply(PartialResultData::toAnnouncement)
-                : getStream(partialResult.hub()).requestPartialResult(partialResult);
+        CompletableFuture<PartialResultReply> reply = window.inbox.awaitPartialResult(partialResult);
+        if (!reply.isDone() && !window.isPushedHere(partialResult)) {
+            requestPartialResults(partialResult.hub(), List.of(partialResult));
+        }
+        return reply.thenApply(arrived -> toAggregateRows(partialResult, arrived));
+    }
+
+    private void requestPartialResults(String hub, List<PartialResult> partialResults) {
+        if (hub.equals(services.hubName())) {
+            partialResults.forEach(partialResult -> window.sender.pushPartialResult(partialResult, hub));
+        } else {
+            requester.requestPartialResults(hub, partialResults);
+        }
+    }
+
+    private PartialResultData toAggregateRows(PartialResult partialResult, PartialResultReply reply) {
+        return PartialResultData.fromReply(partialResult, reply, services.hubName(), window.dispatchedAtNanos);
     }
 
     private CompletableFuture<PartialResultData> loadPartialResult(PartialResult partialResult) {
         return partialResult.hub().equals(services.hubName())
                 ? readOwnPartialResult(partialResult)
-                : cache.getAggregateRows(
+                : window.cache
+                        .getAggregateRows(
                                 partialResult,
                                 () -> CompletableFuture.supplyAsync(
                                         () -> List.of(pullPartialResult(partialResult)), Thread::startVirtualThread))
@@ -92,21 +104,9 @@ final class PartialResultFetcher {
 
     /** An error has the form of one in another hub's reply, so that it does not count as a lost connection. */
     private CompletableFuture<PartialResultData> readOwnPartialResult(PartialResult partialResult) {
-        return reader.readPartialResult(partialResult).exceptionally(error -> {
+        return window.reader.readPartialResult(partialResult).exceptionally(error -> {
             throw new Replies.FailureException(Replies.toFailure(error));
         });
-    }
-
-    private synchronized PartialResultStream getStream(String hub) {
-        return streams.compute(
-                hub,
-                (_, stream) -> stream == null || stream.hasFailed()
-                        ? new PartialResultStream(
-                                window,
-                                hub,
-                                services.peers(),
-                                services.resources().nanoClock())
-                        : stream);
     }
 
     private PartialResultData pullPartialResult(PartialResult partialResult) {
@@ -114,19 +114,13 @@ final class PartialResultFetcher {
         List<byte[]> chunks = new ArrayList<>();
         PartialResultData page;
         do {
-            long sentAtNanos = services.resources().nanoClock().getAsLong();
-            ReadPartialResult request =
-                    new ReadPartialResult(window.term(), window.windowId(), partialResult, readId, chunks.size());
-            page = PartialResultData.fromReply(
+            ReadPartialResult request = new ReadPartialResult(
+                    window.request.term(), window.request.windowId(), partialResult, readId, chunks.size());
+            page = toAggregateRows(
                     partialResult,
                     services.peers()
-                            .call(
-                                    partialResult.hub(),
-                                    HubMethods.READ_PARTIAL_RESULT,
-                                    request,
-                                    PartialResultStream.TIMEOUT)
-                            .join(),
-                    sentAtNanos);
+                            .call(partialResult.hub(), HubMethods.READ_PARTIAL_RESULT, request, TIMEOUT)
+                            .join());
             chunks.addAll(page.chunks());
         } while (ChunkCodec.getByteCount(chunks) < page.byteCount());
         return page.withChunks(chunks);

@@ -4,7 +4,6 @@ import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.engine.compute.WorkerPool;
 import dev.carpool.hub.residual.DistinctCounter;
-import dev.carpool.protocol.OpenWindow;
 import dev.carpool.protocol.PartialResult;
 import dev.carpool.protocol.RunQuery;
 import dev.carpool.transport.codec.ChunkCodec;
@@ -22,7 +21,7 @@ import java.util.stream.IntStream;
  * @param keyHashFetcher returns the chunks of {@link KeyFilter#encodeHashes} from all hubs that have aggregate rows of a source
  */
 record PartialResultPartitioner(
-        OpenWindow.Plan plan,
+        WindowFragments fragments,
         WorkerPool workers,
         WorkerPool.Priority priority,
         Function<PartialResult.KeySource, CompletableFuture<List<byte[]>>> keyHashFetcher) {
@@ -32,8 +31,8 @@ record PartialResultPartitioner(
     /** Returns all partitions that differ from the given one only in their index. */
     CompletableFuture<List<PartialResultData>> partitionAggregateRows(
             PartialResultData whole, PartialResult.Partition partition) {
-        List<SqlType> types = AggregateRows.getTypes(plan.fragments()
-                .get(whole.partialResult().fragmentIndex())
+        List<SqlType> types = AggregateRows.getTypes(fragments
+                .getFragment(whole.partialResult().fragmentIndex())
                 .slice()
                 .definition());
         CompletableFuture<List<List<List<byte[]>>>> results = switch (partition.format()) {

@@ -8,9 +8,10 @@ import dev.carpool.core.query.WindowPlan.FragmentPlan;
 import dev.carpool.engine.compute.WorkerPool;
 import dev.carpool.hub.aggregate.ShardReader;
 import dev.carpool.protocol.Failure;
-import dev.carpool.protocol.OpenWindow;
+import dev.carpool.protocol.FragmentGroup;
 import dev.carpool.protocol.PartialResult;
 import dev.carpool.protocol.RunQuery;
+import dev.carpool.protocol.RunTasks;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -20,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -36,13 +36,13 @@ final class PartialResultReader {
     /** Converts the planner's estimate of a transfer to the aggregate rows that the hub must merge. */
     private static final int TRANSFER_BYTES_PER_AGGREGATE_ROW = 4;
 
-    private final OpenWindow window;
-    private final OpenWindow.Plan plan;
+    private final RunTasks window;
+    private final WindowFragments fragments;
     private final HubWindow.Services services;
     private final PartialResultCache cache;
 
     private final PartialResultPartitioner partitioner;
-    private final TransferAccounting transferAccounting;
+
     private final long arrivalNanos = System.nanoTime();
 
     @GuardedBy("this")
@@ -51,20 +51,22 @@ final class PartialResultReader {
     @GuardedBy("this")
     private final BitSet releasedSharedAggregates = new BitSet();
 
+    @GuardedBy("this")
+    private boolean isClosed;
+
     PartialResultReader(
-            OpenWindow window,
-            OpenWindow.Plan plan,
+            RunTasks window,
+            WindowFragments fragments,
             HubWindow.Services services,
             PartialResultCache cache,
             Function<PartialResult.KeySource, CompletableFuture<List<byte[]>>> keyHashFetcher) {
         this.window = window;
-        this.plan = plan;
+        this.fragments = fragments;
         this.services = services;
         this.cache = cache;
-        transferAccounting = new TransferAccounting(plan);
+
         partitioner =
-                new PartialResultPartitioner(plan, services.resources().workers(), getPriority(0), keyHashFetcher);
-        acquireLeases(window.siteAssignment().getOrDefault(services.hubName(), IntRanges.EMPTY));
+                new PartialResultPartitioner(fragments, services.resources().workers(), getPriority(0), keyHashFetcher);
     }
 
     WorkerPool.Priority getPriority(long baseRowCount) {
@@ -104,38 +106,47 @@ final class PartialResultReader {
         return transferredBytes;
     }
 
-    /**
-     * Leases the shared aggregates that are read at some sites, unless they have a lease or are released. A lease knows
-     * the fragments of all sites, so after a failover it requests the same shared transfers as the failed hub, which
-     * the sites have spooled.
-     */
-    private synchronized void acquireLeases(IntRanges sites) {
-        Map<Integer, List<Slice>> slicesBySharedAggregate = new TreeMap<>();
-        for (FragmentPlan fragment : plan.fragments()) {
-            int index = fragment.sharedAggregateIndex();
-            if (!leases.containsKey(index) && !releasedSharedAggregates.get(index)) {
-                slicesBySharedAggregate
-                        .computeIfAbsent(index, _ -> new ArrayList<>())
-                        .add(fragment.slice());
+    void close() {
+        List<Integer> sharedAggregateIndexes;
+        synchronized (this) {
+            isClosed = true;
+            sharedAggregateIndexes = List.copyOf(leases.keySet());
+        }
+        releaseSharedAggregates(sharedAggregateIndexes);
+    }
+
+    /** Leases the shared aggregates that are read at some of {@code sites}, unless they have a lease or are released. */
+    synchronized void acquireLeases(IntRanges sites) {
+        List<FragmentGroup> groups = new ArrayList<>();
+        for (FragmentGroup group : fragments.getGroups()) {
+            if (!leases.containsKey(group.sharedAggregateIndex())
+                    && !isReleased(group.sharedAggregateIndex())
+                    && group.tasks().stream()
+                            .anyMatch(task -> task.fragment().slice().sites().intersects(sites))) {
+                groups.add(group);
             }
         }
-        slicesBySharedAggregate
-                .values()
-                .removeIf(slices ->
-                        slices.stream().noneMatch(slice -> slice.sites().intersects(sites)));
-        List<ShardReader.SharedAggregateDemand> demands = new ArrayList<>();
-        slicesBySharedAggregate.forEach((index, slices) -> demands.add(new ShardReader.SharedAggregateDemand(
-                plan.sharedAggregates().get(index), slices, siteId -> transferAccounting.getQueryIds(index, siteId))));
+        if (groups.isEmpty()) {
+            return;
+        }
+        List<ShardReader.SharedAggregateDemand> demands = groups.stream()
+                .map(group -> new ShardReader.SharedAggregateDemand(
+                        group.sharedAggregate(),
+                        group.tasks().stream()
+                                .map(task -> task.fragment().slice())
+                                .toList(),
+                        siteId -> TransferAccounting.getQueryIds(group, siteId)))
+                .toList();
         Iterator<ShardReader.SharedAggregateLease> acquired =
                 services.store().acquire(demands, window.version()).iterator();
-        for (int index : slicesBySharedAggregate.keySet()) {
-            leases.put(index, acquired.next());
+        for (FragmentGroup group : groups) {
+            leases.put(group.sharedAggregateIndex(), acquired.next());
         }
     }
 
     /** A shared aggregate has no lease yet if this hub reads it only at sites that it has taken over. */
     private synchronized ShardReader.SharedAggregateLease getLease(int sharedAggregateIndex, IntRanges sites) {
-        if (releasedSharedAggregates.get(sharedAggregateIndex)) {
+        if (isReleased(sharedAggregateIndex)) {
             throw Replies.createReleasedError();
         }
         if (!leases.containsKey(sharedAggregateIndex)) {
@@ -144,8 +155,13 @@ final class PartialResultReader {
         return Objects.requireNonNull(leases.get(sharedAggregateIndex));
     }
 
+    @GuardedBy("this")
+    private boolean isReleased(int sharedAggregateIndex) {
+        return isClosed || releasedSharedAggregates.get(sharedAggregateIndex);
+    }
+
     private CompletableFuture<PartialResultData> evaluateFragment(PartialResult partialResult) {
-        FragmentPlan fragment = plan.fragments().get(partialResult.fragmentIndex());
+        FragmentPlan fragment = fragments.getFragment(partialResult.fragmentIndex());
 
         ShardReader.SharedAggregateLease lease = getLease(fragment.sharedAggregateIndex(), partialResult.sites());
         return WorkerPool.callWithPriority(
@@ -181,6 +197,11 @@ final class PartialResultReader {
     }
 
     private static Slice restrictSites(Slice slice, IntRanges sites) {
-        return new Slice(slice.definition(), slice.sites().intersect(sites), slice.dates());
+        if (!slice.sites().containsAll(sites)) {
+            throw new IllegalArgumentException(
+                    "A partial result names sites outside its fragment: sites=%s, fragment_sites=%s"
+                            .formatted(sites, slice.sites()));
+        }
+        return new Slice(slice.definition(), sites, slice.dates());
     }
 }

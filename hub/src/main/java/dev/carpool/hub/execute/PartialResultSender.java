@@ -1,71 +1,64 @@
 package dev.carpool.hub.execute;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.carpool.engine.memory.MemoryPool;
-import dev.carpool.protocol.FetchPartialResults;
 import dev.carpool.protocol.PartialResult;
 import dev.carpool.protocol.PartialResultReply;
+import dev.carpool.protocol.PushPartialResults;
 import dev.carpool.protocol.ReadPartialResult;
-import dev.carpool.transport.codec.ChunkCodec;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
-import java.util.HashMap;
+import dev.carpool.protocol.RunTasks;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.LongFunction;
 
-/**
- * The sending end of one window's streams and large partial results. Receivers pull, so a slow one delays only itself.
- * It is thread-safe.
- */
+/** The sending end of one window's exchange. It pushes small partial results, and serves the pulls of large ones. It is thread-safe. */
 final class PartialResultSender {
     private static final long MAX_REPLY_BYTES = 2 << 20;
 
-    /** A reply waits a millisecond for each part of its stream that is still being computed, up to this limit. */
-    private static final long MAX_LINGER_MS = 30;
-
+    private final RunTasks window;
+    private final long dispatchedAtNanos;
+    private final HubWindow.Services services;
     private final PartialResultReader reader;
-    private final MemoryPool memory;
-    private final Map<Long, OutboundStream> streams = new ConcurrentHashMap<>();
+    private final PartialResultInbox inbox;
+
+    /** The pushes that are being computed or sent. */
+    private final Set<Subscription> subscriptions = ConcurrentHashMap.newKeySet();
+
     private final Map<Long, LargeRead> largeReads = new ConcurrentHashMap<>();
     private volatile boolean isClosed;
 
+    private record Subscription(PartialResult partialResult, String hub) {}
+
     private record LargeRead(PartialResultData aggregateRows, MemoryPool.Reservation memory) {}
 
-    private record ReadyPartialResult(int requestId, long byteCount, LongFunction<PartialResultReply> createReply) {}
-
-    PartialResultSender(PartialResultReader reader, MemoryPool memory) {
+    PartialResultSender(
+            RunTasks window,
+            long dispatchedAtNanos,
+            HubWindow.Services services,
+            PartialResultReader reader,
+            PartialResultInbox inbox) {
+        this.window = window;
+        this.dispatchedAtNanos = dispatchedAtNanos;
+        this.services = services;
         this.reader = reader;
-        this.memory = memory;
+        this.inbox = inbox;
     }
 
-    /** Blocks until the reply is due. */
-    FetchPartialResults.Reply fetchPartialResults(FetchPartialResults request, long receivedAtNanos)
-            throws InterruptedException {
-        OutboundStream stream = streams.computeIfAbsent(request.streamId(), _ -> new OutboundStream());
-        long callNumber = stream.startCall(request.partialResults().size());
-        request.partialResults().forEach((requestId, partialResult) -> {
+    /** Computes one of this hub's partial results, and delivers it to {@code hub}, which may be this one. */
+    void pushPartialResult(PartialResult partialResult, String hub) {
+        Subscription subscription = new Subscription(partialResult, hub);
+        if (subscriptions.add(subscription)) {
             var _ = reader.readPartialResult(partialResult)
-                    .thenApply(PartialResultData::toAnnouncement)
-                    .whenComplete((aggregateRows, error) -> stream.addPartialResult(
+                    .whenComplete((aggregateRows, error) -> deliverReply(
+                            subscription,
                             error == null
-                                    ? new ReadyPartialResult(
-                                            requestId,
-                                            ChunkCodec.getByteCount(aggregateRows.chunks()),
-                                            aggregateRows::toReply)
-                                    : new ReadyPartialResult(requestId, 0, _ -> toFailedReply(error))));
-        });
-        Map<Integer, PartialResultReply> replies = new HashMap<>();
-        stream.takePartialResults(callNumber)
-                .forEach(partialResult -> replies.put(
-                        partialResult.requestId(), partialResult.createReply().apply(receivedAtNanos)));
-        return new FetchPartialResults.Reply(replies);
+                                    ? aggregateRows.dropLargeChunks().toReply(dispatchedAtNanos)
+                                    : toFailedReply(error)));
+        }
     }
 
     /** Blocks if the partial result has been evicted since its announcement. */
-    PartialResultReply readPartialResult(ReadPartialResult request, long receivedAtNanos) {
+    PartialResultReply readPartialResult(ReadPartialResult request) {
         try {
             LargeRead read = request.firstChunkIndex() == 0
                     ? startRead(request.partialResult())
@@ -85,7 +78,7 @@ final class PartialResultSender {
             }
             return read.aggregateRows()
                     .withChunks(chunks.subList(request.firstChunkIndex(), endIndex))
-                    .toReply(receivedAtNanos);
+                    .toReply(dispatchedAtNanos);
         } catch (RuntimeException e) {
             return toFailedReply(e);
         }
@@ -93,62 +86,35 @@ final class PartialResultSender {
 
     void close() {
         isClosed = true;
-        streams.values().forEach(stream -> stream.startCall(0));
+
         largeReads.values().forEach(read -> read.memory().close());
+    }
+
+    private void deliverReply(Subscription subscription, PartialResultReply reply) {
+        if (isClosed) {
+            return;
+        }
+        if (subscription.hub().equals(services.hubName())) {
+            inbox.addPartialResult(subscription.partialResult(), reply);
+            subscriptions.remove(subscription);
+        } else {
+            services.outbox()
+                    .push(
+                            subscription.hub(),
+                            new PushPartialResults.Delivery(
+                                    window.term(), window.windowId(), subscription.partialResult(), reply),
+                            window.isBurst(),
+                            () -> subscriptions.remove(subscription));
+        }
     }
 
     private LargeRead startRead(PartialResult partialResult) {
         PartialResultData aggregateRows =
                 reader.readPartialResult(partialResult).join();
-        return new LargeRead(aggregateRows, memory.account(aggregateRows.byteCount()));
+        return new LargeRead(aggregateRows, services.resources().memory().account(aggregateRows.byteCount()));
     }
 
     private static PartialResultReply toFailedReply(Throwable error) {
         return new PartialResultReply(List.of(), null, Replies.toFailure(error));
-    }
-
-    /** Only the call that arrived last waits, so the receiver never has more than one waiting. */
-    private final class OutboundStream {
-        @GuardedBy("this")
-        private final Deque<ReadyPartialResult> ready = new ArrayDeque<>();
-
-        @GuardedBy("this")
-        private int runningCount;
-
-        @GuardedBy("this")
-        private long lastCallNumber;
-
-        synchronized long startCall(int requestCount) {
-            runningCount += requestCount;
-            notifyAll();
-            return ++lastCallNumber;
-        }
-
-        synchronized void addPartialResult(ReadyPartialResult partialResult) {
-            ready.add(partialResult);
-            if (--runningCount == 0 || ready.size() == 1) {
-                notifyAll();
-            }
-        }
-
-        @SuppressWarnings("WaitNotInLoop") // A spurious wakeup only shortens the linger.
-        synchronized List<ReadyPartialResult> takePartialResults(long callNumber) throws InterruptedException {
-            while (ready.isEmpty() && callNumber == lastCallNumber && !isClosed) {
-                wait();
-            }
-            if (isClosed) {
-                throw Replies.createReleasedError();
-            }
-            if (runningCount > 0 && callNumber == lastCallNumber) {
-                wait(Math.min(runningCount, MAX_LINGER_MS));
-            }
-            List<ReadyPartialResult> partialResults = new ArrayList<>();
-            for (long size = 0;
-                    !ready.isEmpty() && size < MAX_REPLY_BYTES;
-                    size += partialResults.getLast().byteCount()) {
-                partialResults.add(ready.removeFirst());
-            }
-            return partialResults;
-        }
     }
 }

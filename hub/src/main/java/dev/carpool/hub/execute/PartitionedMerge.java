@@ -207,7 +207,7 @@ final class PartitionedMerge {
                                 query,
                                 hub.equals(hubName)
                                         ? runPartition(window, request)
-                                        : peers.call(hub, RunPartition.METHOD, request, PartialResultStream.TIMEOUT)),
+                                        : peers.call(hub, RunPartition.METHOD, request, PartialResultFetcher.TIMEOUT)),
                         _ -> cancelWith(query, runPartition(window, request)))
                 .thenApply(reply -> {
                     if (reply.failure() != null) {

@@ -1,7 +1,6 @@
 package dev.carpool.hub.execute;
 
 import dev.carpool.core.query.PartitionedResidual;
-import dev.carpool.engine.memory.MemoryPool;
 import dev.carpool.hub.link.Freshness;
 import dev.carpool.hub.link.ReferenceStore;
 import dev.carpool.hub.link.ReferenceStore.ReferenceSnapshot;
@@ -55,7 +54,7 @@ final class QueryExecution {
     }
 
     CompletableFuture<RunQuery.Reply> start() {
-        window.addExecution(request.resultId(), this);
+
         window.startTask(task, () -> {
             try {
                 return runQuery();
@@ -66,6 +65,10 @@ final class QueryExecution {
         return task.result;
     }
 
+    CompletableFuture<RunQuery.Reply> getOutcome() {
+        return task.result;
+    }
+
     /** Interrupts the residual. The partial results remain for the window's other queries. */
     void cancel() {
         task.result.completeExceptionally(Replies.createReleasedError());
@@ -73,6 +76,7 @@ final class QueryExecution {
 
     Optional<ListRuns.Run> describeRun() {
         return Optional.ofNullable(request.handover())
+                .filter(_ -> window.earliestDispatchNanos.isPresent())
                 .filter(_ -> task.result
                         .handle((reply, _) -> reply instanceof RunQuery.Completed)
                         .getNow(true))
@@ -80,21 +84,19 @@ final class QueryExecution {
                         request.term(), request.windowId(), request.resultId(), window.request.version(), handover));
     }
 
-    /**
-     * Returns the reply for a later leader, whose request has just arrived. The first leader measured the handover's age
-     * after this hub had opened the window, so counting back from the opening can only overstate it.
-     */
+    /** Returns the reply for a later leader, whose request has just arrived. Counting from the earliest possible dispatch can only overstate an age. */
     CompletableFuture<RunQuery.Reply> handOver() {
         long nowNanos = services.nanoClock.getAsLong();
         RunQuery.Handover handover = Objects.requireNonNull(request.handover());
-        Freshness known = new Freshness(window.openedAtNanos - handover.ageNanos(), 0, handover.laggingSites());
+        long dispatchedAtNanos = window.earliestDispatchNanos.orElseThrow();
+        Freshness known = new Freshness(dispatchedAtNanos - handover.ageNanos(), 0, handover.laggingSites());
         return task.result.thenApply(reply -> {
             if (!(reply instanceof RunQuery.Completed completed)) {
                 return reply;
             }
             Freshness freshness = completed.confirmation() == null
                     ? known
-                    : known.merge(Replies.toFreshness(completed.confirmation(), receivedAtNanos));
+                    : known.merge(Replies.toFreshness(completed.confirmation(), dispatchedAtNanos));
             return new RunQuery.Completed(
                     completed.hubs(),
                     completed.rowCount(),
@@ -109,48 +111,39 @@ final class QueryExecution {
     private RunQuery.Reply runQuery() {
         List<List<PartialResult>> partialResults =
                 request.inputs().stream().map(window::getPartialResults).toList();
-        long partialResultCount = partialResults.stream().mapToLong(List::size).sum();
-        try (MemoryPool.Reservation memory = task.reserve(
-                services.loader.memory(),
-                MemoryPool.Purpose.MERGE,
-                partialResultCount * PartialResultData.MAX_INLINE_BYTES)) {
-            CompletableFuture<List<List<PartialResultData>>> announced =
-                    window.fetcher.awaitPartialResults(partialResults);
-            ReferenceSnapshot references = request.referenceColumns().isEmpty() ? null : openReferences();
-            List<List<PartialResultData>> inputs = task.await(announced);
-            memory.resize(inputs.stream()
-                    .flatMap(List::stream)
-                    .mapToLong(aggregateRows -> ChunkCodec.getByteCount(aggregateRows.chunks()))
-                    .sum());
-            Optional<Freshness> freshness = Stream.concat(
-                            inputs.stream().flatMap(List::stream).map(PartialResultData::freshness),
-                            Stream.ofNullable(references).map(ReferenceSnapshot::getFreshness))
-                    .reduce(Freshness::merge);
-            long readyAtNanos = services.nanoClock.getAsLong();
-            if (freshness.isPresent() && isOutdated(freshness.get(), readyAtNanos)) {
-                return new RunQuery.Outdated(freshness.get().latestCommitVersion());
-            }
-            List<RunQuery.InputProfile> profiles = new ArrayList<>(window.summarizeInputs(inputs));
-            List<List<String>> digests = inputs.stream()
-                    .map(input -> input.stream().map(PartialResultData::digest).toList())
-                    .toList();
-            EncodedResult result = services.cache.getResult(
-                    request, digests, references, () -> computeResult(inputs, references, profiles));
-            RunQuery.Profile profile = new RunQuery.Profile(
-                    profiles, readyAtNanos - receivedAtNanos, services.nanoClock.getAsLong() - readyAtNanos);
-            List<String> hubs =
-                    task.await(services.results.storeResult(request.resultId(), result, request.replicaHubs()));
-            return new RunQuery.Completed(
-                    hubs,
-                    result.rowCount(),
-                    result.payloads().size(),
-                    result.digest(),
-                    freshness
-                            .map(known -> Replies.toConfirmation(known, receivedAtNanos))
-                            .orElse(null),
-                    profile,
-                    findFirstPage(result));
+        CompletableFuture<List<List<PartialResultData>>> announced = window.fetcher.awaitPartialResults(partialResults);
+        ReferenceSnapshot references = request.referenceColumns().isEmpty() ? null : openReferences();
+        List<List<PartialResultData>> inputs = task.await(announced);
+        for (int index = 0; index < inputs.size(); index++) {
+            window.checkCoverage(request.inputs().get(index), inputs.get(index));
         }
+        Optional<Freshness> freshness = Stream.concat(
+                        inputs.stream().flatMap(List::stream).map(PartialResultData::freshness),
+                        Stream.ofNullable(references).map(ReferenceSnapshot::getFreshness))
+                .reduce(Freshness::merge);
+        long readyAtNanos = services.nanoClock.getAsLong();
+        if (freshness.isPresent() && isOutdated(freshness.get(), readyAtNanos)) {
+            return new RunQuery.Outdated(freshness.get().latestCommitVersion());
+        }
+        List<RunQuery.InputProfile> profiles = new ArrayList<>(window.summarizeInputs(inputs));
+        List<List<String>> digests = inputs.stream()
+                .map(input -> input.stream().map(PartialResultData::digest).toList())
+                .toList();
+        EncodedResult result = services.cache.getResult(
+                request, digests, references, () -> computeResult(inputs, references, profiles));
+        RunQuery.Profile profile = new RunQuery.Profile(
+                profiles, readyAtNanos - receivedAtNanos, services.nanoClock.getAsLong() - readyAtNanos);
+        List<String> hubs = task.await(services.results.storeResult(request.resultId(), result, request.replicaHubs()));
+        return new RunQuery.Completed(
+                hubs,
+                result.rowCount(),
+                result.payloads().size(),
+                result.digest(),
+                freshness
+                        .map(known -> Replies.toConfirmation(known, window.dispatchedAtNanos))
+                        .orElse(null),
+                profile,
+                findFirstPage(result));
     }
 
     private @Nullable ResultPage findFirstPage(EncodedResult result) {
@@ -175,8 +168,8 @@ final class QueryExecution {
         if (limit == null) {
             return false;
         }
-        long confirmationAgeNanos = receivedAtNanos - freshness.completeAtNanos();
-        long waitNanos = limit.includesWait() ? nowNanos - receivedAtNanos : 0;
+        long confirmationAgeNanos = window.dispatchedAtNanos - freshness.completeAtNanos();
+        long waitNanos = limit.includesWait() ? nowNanos - window.dispatchedAtNanos : 0;
         return (freshness.unreachableSites().isEmpty()
                         ? Math.max(limit.ageNanos(), confirmationAgeNanos) + waitNanos
                         : confirmationAgeNanos)

@@ -1,38 +1,27 @@
 package dev.carpool.hub.execute;
 
 import dev.carpool.core.IntRanges;
-import dev.carpool.protocol.OpenWindow;
+import dev.carpool.protocol.FragmentGroup;
 import dev.carpool.protocol.PartialResult;
 import dev.carpool.protocol.RunQuery.InputProfile;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 
 /**
  * Divides a shared aggregate's transfer from a site equally among the queries that read the shared aggregate at that
- * site. The site's ledger and the query history both follow this rule. It is thread-safe.
+ * site. The site's ledger and the query history both follow this rule.
  */
 final class TransferAccounting {
-    private final OpenWindow.Plan plan;
-    private final Map<Integer, List<Integer>> fragmentIndexesBySharedAggregate;
+    private TransferAccounting() {}
 
-    TransferAccounting(OpenWindow.Plan plan) {
-        this.plan = plan;
-        fragmentIndexesBySharedAggregate = plan.queryIdsByFragment().keySet().stream()
-                .collect(Collectors.groupingBy(
-                        index -> plan.fragments().get(index).sharedAggregateIndex()));
-    }
-
-    List<Long> getQueryIds(int sharedAggregateIndex, int siteId) {
-        List<Integer> fragmentIndexes = fragmentIndexesBySharedAggregate.get(sharedAggregateIndex);
-        return fragmentIndexes == null
-                ? plan.sharedAggregates().get(sharedAggregateIndex).queryIds()
-                : fragmentIndexes.stream()
-                        .filter(index ->
-                                plan.fragments().get(index).slice().sites().contains(siteId))
-                        .flatMap(index -> plan.queryIdsByFragment().getOrDefault(index, List.of()).stream())
+    static List<Long> getQueryIds(FragmentGroup group, int siteId) {
+        return group.tasks().getFirst().queryIds().isEmpty()
+                ? group.sharedAggregate().queryIds()
+                : group.tasks().stream()
+                        .filter(task -> task.fragment().slice().sites().contains(siteId))
+                        .flatMap(task -> task.queryIds().stream())
                         .distinct()
                         .sorted()
                         .toList();
@@ -42,7 +31,7 @@ final class TransferAccounting {
      * Adds up the profiles of each input of a query. One that reads a shared aggregate several times is charged once
      * for each site.
      */
-    static List<InputProfile> summarizeInputs(OpenWindow.Plan plan, List<List<PartialResultData>> inputs) {
+    static List<InputProfile> summarizeInputs(WindowFragments fragments, List<List<PartialResultData>> inputs) {
         Map<Integer, IntRanges> chargedSitesBySharedAggregate = new HashMap<>();
         List<InputProfile> profiles = new ArrayList<>();
         for (List<PartialResultData> input : inputs) {
@@ -52,7 +41,7 @@ final class TransferAccounting {
                 InputProfile profile = aggregateRows.profile();
                 if (profile.chargedBytes() > 0) {
                     int sharedAggregateIndex =
-                            plan.fragments().get(partialResult.fragmentIndex()).sharedAggregateIndex();
+                            fragments.getFragment(partialResult.fragmentIndex()).sharedAggregateIndex();
                     IntRanges chargedSites =
                             chargedSitesBySharedAggregate.getOrDefault(sharedAggregateIndex, IntRanges.EMPTY);
                     chargedSitesBySharedAggregate.put(sharedAggregateIndex, chargedSites.union(partialResult.sites()));

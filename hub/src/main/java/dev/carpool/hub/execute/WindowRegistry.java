@@ -3,14 +3,19 @@ package dev.carpool.hub.execute;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.engine.memory.MemoryPool;
 import dev.carpool.protocol.ClockReading;
 import dev.carpool.protocol.Heartbeat;
+import dev.carpool.protocol.RunTasks;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -26,10 +31,11 @@ final class WindowRegistry {
     private static final Duration TAKEOVER_DELAY = Duration.ofSeconds(5);
 
     private final LongSupplier nanoClock;
+    private final MemoryPool memory;
     private final long processId = ThreadLocalRandom.current().nextLong();
 
     @GuardedBy("this")
-    private final Map<Key, HubWindow> windows = new HashMap<>();
+    private final Map<Key, Slot> slots = new HashMap<>();
 
     @GuardedBy("this")
     private long term;
@@ -42,7 +48,21 @@ final class WindowRegistry {
 
     private record Key(long term, long windowId) {}
 
-    WindowRegistry(LongSupplier nanoClock) {
+    /** A window from its first message on. That may be another hub's, and then the window opens later. */
+    record Slot(PartialResultInbox inbox, CompletableFuture<HubWindow> window) {
+        Optional<HubWindow> findWindow() {
+            return window.state() == Future.State.SUCCESS ? Optional.of(window.resultNow()) : Optional.empty();
+        }
+
+        private void close() {
+            window.completeExceptionally(Replies.createReleasedError());
+            findWindow().ifPresent(HubWindow::close);
+            inbox.close();
+        }
+    }
+
+    WindowRegistry(LongSupplier nanoClock, MemoryPool memory) {
+        this.memory = memory;
         this.nanoClock = nanoClock;
         heardAtNanos = nanoClock.getAsLong();
     }
@@ -75,29 +95,44 @@ final class WindowRegistry {
         Set<Long> openIds = Set.copyOf(heartbeat.openWindowIds());
         boolean hasRecoveryEnded = heardAtNanos - termStartNanos > TAKEOVER_DELAY.toNanos();
         removeWindows(key -> !openIds.contains(key.windowId())
-                && (key.term() == heartbeat.term() ? key.windowId() < heartbeat.nextWindowId() : hasRecoveryEnded));
+                && (key.term() == heartbeat.term()
+                        ? key.windowId() < heartbeat.nextWindowId()
+                        : key.term() < heartbeat.term() && hasRecoveryEnded));
     }
 
-    /** Takes ownership of the window, and closes it if it is refused. */
-    synchronized void addWindow(HubWindow window) {
-        Key key = new Key(window.request.term(), window.request.windowId());
-        if (key.term() != term || windows.putIfAbsent(key, window) != null) {
-            Thread.startVirtualThread(window::close);
-            throw new CarpoolException(
-                    ErrorCode.CANNOT_CONNECT_NOW,
-                    "Window is from another term or already open: window_id=%d, request_term=%d, term=%d"
-                            .formatted(key.windowId(), key.term(), term));
+    /** Returns a window's slot, which it creates if needed. The slot of a finished window is removed at the next heartbeat. */
+    synchronized Slot getSlot(long windowTerm, long windowId) {
+        return slots.computeIfAbsent(
+                new Key(windowTerm, windowId),
+                _ -> new Slot(new PartialResultInbox(memory), new CompletableFuture<>()));
+    }
+
+    /** Returns the window of a leader's request, and opens it if this is the first. */
+    HubWindow openWindow(RunTasks request, HubWindow.Services services) {
+        checkTerm(request.term());
+        Slot slot = getSlot(request.term(), request.windowId());
+        if (!slot.window().isDone()) {
+            slot.window().complete(new HubWindow(request, readClock(), slot.inbox(), services));
         }
+        return slot.window().join();
+    }
+
+    /** Blocks until a window is open. One of an earlier leader never opens, since its requests are refused. */
+    HubWindow awaitWindow(long windowTerm, long windowId) {
+        return isEarlierTerm(windowTerm)
+                ? getWindow(windowTerm, windowId)
+                : WindowFragments.awaitArrival(getSlot(windowTerm, windowId).window());
     }
 
     synchronized HubWindow getWindow(long windowTerm, long windowId) {
-        HubWindow window = windows.get(new Key(windowTerm, windowId));
-        if (window == null) {
+        Optional<HubWindow> window =
+                Optional.ofNullable(slots.get(new Key(windowTerm, windowId))).flatMap(Slot::findWindow);
+        if (window.isEmpty()) {
             throw new CarpoolException(
                     ErrorCode.CANNOT_CONNECT_NOW,
                     "Window is not open: window_id=%d, request_term=%d, term=%d".formatted(windowId, windowTerm, term));
         }
-        return window;
+        return window.get();
     }
 
     /** Like {@link #getWindow}, for a request of the window's leader, which must still be the newest. */
@@ -107,7 +142,9 @@ final class WindowRegistry {
     }
 
     synchronized List<HubWindow> getWindows() {
-        return List.copyOf(windows.values());
+        return slots.values().stream()
+                .flatMap(slot -> slot.findWindow().stream())
+                .toList();
     }
 
     void closeWindow(long windowTerm, long windowId) {
@@ -126,11 +163,15 @@ final class WindowRegistry {
         }
     }
 
+    private synchronized boolean isEarlierTerm(long requestTerm) {
+        return requestTerm < term;
+    }
+
     /** Closing calls into the store and completes futures, so it runs outside the lock. */
     private synchronized void removeWindows(Predicate<Key> isClosed) {
-        for (Key key : windows.keySet().stream().filter(isClosed).toList()) {
-            HubWindow window = Objects.requireNonNull(windows.remove(key));
-            Thread.startVirtualThread(window::close);
+        for (Key key : slots.keySet().stream().filter(isClosed).toList()) {
+            Slot slot = Objects.requireNonNull(slots.remove(key));
+            Thread.startVirtualThread(slot::close);
         }
     }
 }

@@ -197,6 +197,13 @@ public final class HubStore implements AggregateStore, AutoCloseable {
     }
 
     @Override
+    public long getHeadVersion(int siteId) {
+        return sites.findSite(siteId)
+                .map(site -> site.store().getState().headVersion())
+                .orElse(0L);
+    }
+
+    @Override
     public List<Slice> getRetained() {
         return sites.getRetainedSlices();
     }

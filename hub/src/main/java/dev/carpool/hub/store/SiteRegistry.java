@@ -14,6 +14,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -69,6 +70,10 @@ public final class SiteRegistry {
 
     public ShardPolicies getPolicies() {
         return policies;
+    }
+
+    Optional<RetainedSite> findSite(int siteId) {
+        return Optional.ofNullable(sites.get(siteId));
     }
 
     Collection<RetainedSite> getSites() {

@@ -31,20 +31,25 @@ import dev.carpool.core.query.FragmentFilter.Domain;
 import dev.carpool.core.query.PartitionedResidual;
 import dev.carpool.core.query.WindowPlan;
 import dev.carpool.engine.compute.WorkerPool;
+import dev.carpool.engine.memory.MemoryPool;
+import dev.carpool.protocol.AwaitOutcomes;
 import dev.carpool.protocol.AwaitRun;
+import dev.carpool.protocol.ClockReading;
 import dev.carpool.protocol.CopyOrder;
 import dev.carpool.protocol.Failure;
+import dev.carpool.protocol.FragmentGroup;
+import dev.carpool.protocol.FragmentGroupCodec;
 import dev.carpool.protocol.Heartbeat;
 import dev.carpool.protocol.HubCaller;
 import dev.carpool.protocol.HubConnections;
 import dev.carpool.protocol.HubMethods;
 import dev.carpool.protocol.ListRuns;
-import dev.carpool.protocol.OpenWindow;
-import dev.carpool.protocol.ReassignSites;
 import dev.carpool.protocol.ReleaseWindow;
+import dev.carpool.protocol.RequestPartialResults;
 import dev.carpool.protocol.ResolveFilters;
 import dev.carpool.protocol.ResultPage;
 import dev.carpool.protocol.RunQuery;
+import dev.carpool.protocol.RunTasks;
 import dev.carpool.sql.function.ExpressionFactory;
 import dev.carpool.transport.rpc.RpcMethod;
 import dev.carpool.transport.security.CertificateAuthority;
@@ -53,11 +58,13 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -102,6 +109,9 @@ class HubExecutorTest {
     private final Map<String, HubCaller> peers = new ConcurrentHashMap<>();
     private HubCaller coordinator;
     private RunQuery.Partitioning partitioning;
+    private final Map<Long, IntRanges> secondHubSitesByWindow = new HashMap<>();
+    private final Map<String, ClockReading> clocksByHub = new HashMap<>();
+    private final Map<String, CompletableFuture<RunQuery.Reply>> outcomes = new ConcurrentHashMap<>();
     private int resultCount;
 
     @TempDir
@@ -110,7 +120,7 @@ class HubExecutorTest {
     @BeforeEach
     void startHubs() {
         addHubs("hub-1", "hub-2");
-        openWindow(1, IntRanges.of(3));
+        secondHubSitesByWindow.put(1L, IntRanges.of(3));
     }
 
     @AfterEach
@@ -121,7 +131,8 @@ class HubExecutorTest {
     }
 
     @Test
-    void readsAndPullsAFragmentOnceAndStoresEachResultOnTwoHubs() {
+    void readsAFragmentOnceAndStoresEachResultOnTwoHubs() {
+        openWindow(1, IntRanges.of(3));
         assertThat(runForRows(SUM_SQL)).containsExactly(List.of("6"));
         assertThat(runForRows("SELECT (count(*) + max(region) + " + CompiledQuery.SNAPSHOT_VERSION_TOKEN
                         + ")::VARCHAR FROM \"$fragment0\", \"stores\""))
@@ -130,7 +141,68 @@ class HubExecutorTest {
     }
 
     @Test
+    void keepsAPartialResultThatArrivesBeforeItsTasks() throws InterruptedException {
+        List<String> methodNames = recordPeerCalls("hub-1");
+        call("hub-2", HubMethods.RUN_TASKS, createTasks("hub-2", 1, Map.of(), List.of()));
+        waitUntil(() -> hubs.get("hub-1").memory.getReservedBytes() > 0);
+
+        assertThat(runForRows(SUM_SQL)).containsExactly(List.of("6"));
+        assertThat(methodNames).containsOnly(HubMethods.STORE_PAGE.name());
+    }
+
+    @Test
+    void requestsAPartialResultWhosePushWasLost() {
+        HubCaller connections = peers.get("hub-2");
+        peers.put("hub-2", new HubCaller() {
+            @Override
+            public <Q, R> CompletableFuture<R> call(String hub, RpcMethod<Q, R> method, Q request, Duration timeout) {
+                peers.put("hub-2", connections);
+                return CompletableFuture.failedFuture(new CarpoolException(ErrorCode.CONNECTION_FAILURE, "lost"));
+            }
+        });
+        openWindow(1, IntRanges.of(3));
+
+        assertThat(runForRows(SUM_SQL)).containsExactly(List.of("6"));
+        assertThat(hubs.get("hub-2").readCount).hasValue(1);
+    }
+
+    @Test
+    void pullsASmallPartialResultThatFoundNoMemory() {
+        List<String> methodNames = recordPeerCalls("hub-1");
+        MemoryPool memory = hubs.get("hub-1").memory;
+        try (MemoryPool.Reservation _ = memory.reserve(MemoryPool.Purpose.MERGE, memory.getCapacityBytes())) {
+            openWindow(1, IntRanges.of(3));
+
+            assertThat(runForRows(SUM_SQL)).containsExactly(List.of("6"));
+        }
+        assertThat(methodNames).contains(HubMethods.READ_PARTIAL_RESULT.name());
+    }
+
+    @Test
+    void runsARepeatedQueryOnce() {
+        openWindow(1, IntRanges.of(3));
+        RunQuery query = createQuery(1, "SELECT random()::VARCHAR", null);
+
+        RunQuery.Completed first = (RunQuery.Completed) startQuery(query).join();
+        RunQuery.Completed second = (RunQuery.Completed) startQuery(query).join();
+
+        assertThat(second.digest()).isEqualTo(first.digest());
+    }
+
+    @Test
+    void failsAQueryWhoseReplacementsReadOneSiteTwiceAndOmitAnother() {
+        addHubs("hub-4");
+        hubs.get("hub-2").readGate = new CompletableFuture<>();
+        openWindow(2, IntRanges.of(3, 4));
+
+        replaceSecondHub("hub-1", 2, Map.of("hub-1", IntRanges.of(3), "hub-4", IntRanges.of(3)));
+
+        assertThat(runForFailure(2, SUM_SQL).message()).contains("do not cover each site exactly once");
+    }
+
+    @Test
     void reportsTheOldestConfirmationOfAllHubs() {
+        openWindow(1, IntRanges.of(3));
         RunQuery.Completed completed =
                 (RunQuery.Completed) startQuery(1, SUM_SQL, null).join();
         RunQuery.AgeLimit limit = new RunQuery.AgeLimit(0, TimeUnit.MINUTES.toNanos(2), true);
@@ -143,6 +215,7 @@ class HubExecutorTest {
     @Test
     void anOldConfirmationOfAnUnreachableSiteIsOutdated() {
         hubs.values().forEach(hub -> hub.unreachableSites = IntRanges.of(3));
+        openWindow(1, IntRanges.of(3));
         RunQuery.AgeLimit limit = new RunQuery.AgeLimit(0, TimeUnit.MINUTES.toNanos(2), true);
 
         assertThat(startQuery(1, SUM_SQL, limit).join()).isEqualTo(new RunQuery.Outdated(77));
@@ -150,6 +223,7 @@ class HubExecutorTest {
 
     @Test
     void keepsTheOrderOfRowsAcrossPages() {
+        openWindow(1, IntRanges.of(3));
         List<List<String>> rows = runForRows("SELECT n::VARCHAR FROM range(25000) AS t(n) ORDER BY n DESC");
 
         assertThat(rows)
@@ -161,6 +235,7 @@ class HubExecutorTest {
 
     @Test
     void failsOnlyTheQueryWithAnErrorOrAnOversizedResult() {
+        openWindow(1, IntRanges.of(3));
         assertThat(runForFailure(1, "SELECT error('22012: division by zero') FROM \"$fragment0\"")
                         .code())
                 .isEqualTo(ErrorCode.DIVISION_BY_ZERO);
@@ -171,13 +246,18 @@ class HubExecutorTest {
 
     @Test
     void runsQueriesBesideAnEndlessResidualAndInterruptsItWhenCancelled() {
+        openWindow(1, IntRanges.of(3));
         // The pool of one thread grows to at most four, so the last round ends only if cancellation frees threads.
         for (int round = 0; round < 4; round++) {
             CompletableFuture<RunQuery.Reply> endless =
                     startQuery(1, "SELECT max(hash(n))::VARCHAR FROM range(1000000000000000) AS t(n)", null);
             assertThatThrownBy(() -> endless.get(200, TimeUnit.MILLISECONDS)).isInstanceOf(TimeoutException.class);
             assertThat(runForRows(SUM_SQL)).containsExactly(List.of("6"));
-            endless.cancel(false);
+            call(
+                    "hub-1",
+                    HubMethods.RELEASE_WINDOW,
+                    new ReleaseWindow(TERM, 1, List.of("result-" + (resultCount - 1)), List.of(), List.of(), false));
+            assertThat(endless.join()).isInstanceOf(RunQuery.Failed.class);
         }
     }
 
@@ -192,16 +272,18 @@ class HubExecutorTest {
 
     @Test
     void releasesLeasesAndReportsTheirBytes() {
-        ReleaseWindow release = new ReleaseWindow(TERM, 1, List.of(0), List.of(0), false);
+        hubs.get("hub-2").readGate = new CompletableFuture<>();
+        openWindow(1, IntRanges.of(3));
 
-        assertThat(call("hub-2", HubMethods.RELEASE_WINDOW, release).transferredBytes())
-                .isEqualTo(Map.of(0, 100L));
+        assertThat(releaseFragment("hub-2", 1).transferredBytes()).isEqualTo(Map.of(0, 100L));
         assertThat(hubs.get("hub-2").openLeaseCount).hasValue(0);
         assertThat(runForFailure(1, SUM_SQL).code()).isEqualTo(ErrorCode.CANNOT_CONNECT_NOW);
     }
 
     @Test
     void rejectsAnOlderTermAndDropsItsWindows() {
+        hubs.get("hub-2").readGate = new CompletableFuture<>();
+        openWindow(1, IntRanges.of(3));
         Heartbeat heartbeat = new Heartbeat(
                 TERM + 1, List.of(), 0, 0, IntRanges.EMPTY, Heartbeat.Control.EMPTY, CopyOrder.Revision.INITIAL);
         call("hub-2", HubMethods.HEARTBEAT, heartbeat);
@@ -236,6 +318,8 @@ class HubExecutorTest {
     @Test
     void closesItsWindowsOnceTheLeaderIsSilent() throws InterruptedException {
         TestingHub hub = hubs.get("hub-2");
+        hub.readGate = new CompletableFuture<>();
+        openWindow(1, IntRanges.of(3));
         assertThat(hub.openLeaseCount).hasValue(1);
 
         hub.clockOffsetNanos = TimeUnit.SECONDS.toNanos(21);
@@ -248,13 +332,13 @@ class HubExecutorTest {
     void handsARunningQueryOverToTheNextLeader() throws InterruptedException {
         CompletableFuture<?> gate = new CompletableFuture<>();
         hubs.get("hub-2").readGate = gate;
-        CompletableFuture<RunQuery.Reply> abandoned = startQuery(1, SUM_SQL, null);
-        waitUntil(() -> hubs.get("hub-2").readCount.get() == 1);
-
+        openWindow(1, IntRanges.of(3));
+        var _ = startQuery(1, SUM_SQL, null);
+        waitUntil(() -> hubs.get("hub-1").openCount.get() == 1);
         ListRuns.Run run = call("hub-1", HubMethods.LIST_RUNS, new ListRuns(TERM + 1))
                 .runs()
                 .getFirst();
-        abandoned.cancel(false);
+
         hubs.get("hub-1").clockOffsetNanos = TimeUnit.SECONDS.toNanos(1);
         gate.complete(null);
         RunQuery.Reply reply =
@@ -269,13 +353,11 @@ class HubExecutorTest {
     @Test
     void computesOnlyThePartialResultOfAReplacedHubAgain() throws InterruptedException {
         hubs.get("hub-2").readGate = new CompletableFuture<>();
+        openWindow(1, IntRanges.of(3));
         CompletableFuture<RunQuery.Reply> reply = startQuery(1, SUM_SQL, null);
-        waitUntil(() -> hubs.get("hub-2").readCount.get() == 1);
+        waitUntil(() -> hubs.get("hub-1").openCount.get() == 1);
 
-        call(
-                "hub-1",
-                HubMethods.REASSIGN_SITES,
-                new ReassignSites(TERM, 1, Map.of("hub-2", Map.of("hub-1", IntRanges.of(3)))));
+        replaceSecondHub("hub-1", 1, Map.of("hub-1", IntRanges.of(3)));
 
         assertThat(readRows(reply.join())).containsExactly(List.of("6"));
         assertThat(hubs.get("hub-1").readCount).hasValue(2);
@@ -307,16 +389,20 @@ class HubExecutorTest {
                 new WorkerPool.Priority(true, System.nanoTime(), 0), () -> failedHub.workers.submit(0, gate::join));
         CountDownLatch partitionStarted = new CountDownLatch(1);
         HubCaller connections = peers.get("hub-2");
-        peers.put("hub-2", createCaller(() -> {
-            partitionStarted.countDown();
-            return connections;
-        }));
+        peers.put("hub-2", new HubCaller() {
+            @Override
+            public <Q, R> CompletableFuture<R> call(String hub, RpcMethod<Q, R> method, Q request, Duration timeout) {
+                if (request instanceof RequestPartialResults) {
+                    partitionStarted.countDown();
+                }
+                return connections.call(hub, method, request, timeout);
+            }
+        });
 
         CompletableFuture<RunQuery.Reply> reply = startQuery(2, SUM_SQL, null);
         partitionStarted.await();
         assertThat(reply).isNotDone();
-        ReassignSites reassignment = new ReassignSites(TERM, 2, Map.of("hub-2", Map.of(standby, IntRanges.of(siteId))));
-        List.of("hub-4", "hub-1").forEach(hub -> call(hub, HubMethods.REASSIGN_SITES, reassignment));
+        List.of("hub-4", "hub-1").forEach(hub -> replaceSecondHub(hub, 2, Map.of(standby, IntRanges.of(siteId))));
 
         assertThat(readRows(reply.join())).containsExactly(List.of(aggregateRowCount + " " + aggregateRowCount));
         assertThat(hubs.get(standby).readCount).hasValueGreaterThan(standby.equals("hub-1") ? 1 : 0);
@@ -332,6 +418,7 @@ class HubExecutorTest {
 
         assertThat(replies).allSatisfy(reply -> assertThat(reply.join()).isInstanceOf(RunQuery.Completed.class));
         assertThat(readRows(replies.getLast().join())).containsExactly(List.of("1000007"));
+        releaseFragment("hub-1", 2);
         waitUntil(() -> hubs.values().stream().allMatch(hub -> hub.memory.getReservedBytes() == 0));
     }
 
@@ -369,6 +456,9 @@ class HubExecutorTest {
     @Test
     void resolvesFiltersAtEachVersion() {
         Expression region = new Lookup("stores", "region", List.of(AggregateRows.SITE), SqlType.INTEGER);
+        List<ResolveFilters.ReferenceColumn> columns = List.of(
+                new ResolveFilters.ReferenceColumn("stores", "region"),
+                new ResolveFilters.ReferenceColumn("days", "is_open"));
         List<FragmentFilter> filters = List.of(
                 new FragmentFilter(
                         Domain.SITES,
@@ -382,17 +472,18 @@ class HubExecutorTest {
         assertThat(call(
                                 "hub-1",
                                 HubMethods.RESOLVE_FILTERS,
-                                new ResolveFilters(VERSION, IntRanges.of(1, 2, 3), filters))
+                                new ResolveFilters(VERSION, IntRanges.of(1, 2, 3), filters, columns))
                         .selections())
                 .extracting(ResolveFilters.Selection::values)
                 .containsExactly(IntRanges.of(1), IntRanges.of(2, 3), IntRanges.of(5, 9));
-        assertThat(call(
-                                "hub-1",
-                                HubMethods.RESOLVE_FILTERS,
-                                new ResolveFilters(VERSION + 1, IntRanges.of(1, 2, 3), filters))
-                        .selections()
-                        .getFirst())
-                .isEqualTo(new ResolveFilters.Selection(IntRanges.EMPTY, null));
+        ResolveFilters.Reply later = call(
+                "hub-1",
+                HubMethods.RESOLVE_FILTERS,
+                new ResolveFilters(VERSION + 1, IntRanges.of(1, 2, 3), filters, columns));
+        assertThat(later.selections().getFirst()).isEqualTo(new ResolveFilters.Selection(IntRanges.EMPTY, null));
+        assertThat(later.lastChanges())
+                .extracting(ResolveFilters.LastChange::version)
+                .containsExactly(VERSION + 1, VERSION + 1);
     }
 
     private void addHubs(String... names) {
@@ -407,27 +498,50 @@ class HubExecutorTest {
     }
 
     private void openWindow(long windowId, IntRanges secondHubSites) {
+        secondHubSitesByWindow.put(windowId, secondHubSites);
+        hubs.keySet().forEach(hub -> call(hub, HubMethods.RUN_TASKS, createTasks(hub, windowId, Map.of(), List.of())));
+    }
+
+    /** Every request repeats the window's only fragment. */
+    private RunTasks createTasks(
+            String hub, long windowId, Map<String, Map<String, IntRanges>> replacements, List<RunQuery> queries) {
+        IntRanges secondHubSites = secondHubSitesByWindow.get(windowId);
         Slice slice = new Slice(COUNT, IntRanges.of(1, 2).union(secondHubSites), IntRanges.ALL);
-        OpenWindow.Plan plan = new OpenWindow.Plan(
-                List.of(new WindowPlan.SharedAggregate(slice, List.of(1L), 0)),
-                List.of(new WindowPlan.FragmentPlan(slice, 0)));
-        OpenWindow request = new OpenWindow(
+        FragmentGroup group = new FragmentGroup(
+                0,
+                new WindowPlan.SharedAggregate(slice, List.of(1L), 0),
+                List.of(new FragmentGroup.Task(0, new WindowPlan.FragmentPlan(slice, 0), List.of("hub-1"), List.of())));
+        return new RunTasks(
                 TERM,
                 windowId,
                 VERSION,
                 false,
+                0,
+                clocksByHub.computeIfAbsent(
+                        hub,
+                        _ -> call(hub, HubMethods.HEARTBEAT, createHeartbeat(TERM))
+                                .clock()),
                 Map.of("hub-1", IntRanges.of(1, 2), "hub-2", secondHubSites),
-                plan.encode());
-        hubs.keySet().forEach(hub -> call(hub, HubMethods.OPEN_WINDOW, request));
+                replacements,
+                List.of(FragmentGroupCodec.encode(List.of(group))),
+                queries);
     }
 
-    private CompletableFuture<RunQuery.Reply> startQuery(long windowId, String sql, RunQuery.AgeLimit limit) {
-        List<RunQuery.Input> inputs = List.of(new RunQuery.Input(AggregateRows.getColumns(COUNT), List.of(0)));
-        RunQuery request = new RunQuery(
+    private static Heartbeat createHeartbeat(long term) {
+        return new Heartbeat(
+                term, List.of(), 0, 0, IntRanges.EMPTY, Heartbeat.Control.EMPTY, CopyOrder.Revision.INITIAL);
+    }
+
+    private void replaceSecondHub(String receiver, long windowId, Map<String, IntRanges> assignment) {
+        call(receiver, HubMethods.RUN_TASKS, createTasks(receiver, windowId, Map.of("hub-2", assignment), List.of()));
+    }
+
+    private RunQuery createQuery(long windowId, String sql, RunQuery.AgeLimit limit) {
+        return new RunQuery(
                 TERM,
                 windowId,
                 "result-" + ++resultCount,
-                inputs,
+                List.of(new RunQuery.Input(AggregateRows.getColumns(COUNT), List.of(0))),
                 sql,
                 1,
                 Map.of("stores", List.of("id")),
@@ -435,7 +549,43 @@ class HubExecutorTest {
                 limit,
                 partitioning,
                 new RunQuery.Handover(1, List.of(42L), TimeUnit.MINUTES.toNanos(10), IntRanges.EMPTY));
-        return coordinator.call("hub-1", HubMethods.RUN_QUERY, request, Duration.ofMinutes(1));
+    }
+
+    private CompletableFuture<RunQuery.Reply> startQuery(long windowId, String sql, RunQuery.AgeLimit limit) {
+        return startQuery(createQuery(windowId, sql, limit));
+    }
+
+    private CompletableFuture<RunQuery.Reply> startQuery(RunQuery query) {
+        CompletableFuture<RunQuery.Reply> outcome = new CompletableFuture<>();
+        outcomes.put(query.resultId(), outcome);
+        awaitOutcomes(query, HubMethods.RUN_TASKS, createTasks("hub-1", query.windowId(), Map.of(), List.of(query)));
+        return outcome;
+    }
+
+    /** A call can return the outcome of any query of the window. */
+    private <Q> void awaitOutcomes(RunQuery query, RpcMethod<Q, RunTasks.Reply> method, Q request) {
+        CompletableFuture<RunQuery.Reply> outcome = outcomes.get(query.resultId());
+        var _ = coordinator
+                .call("hub-1", method, request, Duration.ofMinutes(1))
+                .whenComplete((reply, error) -> {
+                    if (error != null) {
+                        outcome.complete(new RunQuery.Failed(Failure.from(error)));
+                        return;
+                    }
+                    reply.outcomes()
+                            .forEach((resultId, received) ->
+                                    outcomes.get(resultId).complete(received));
+                    if (!outcome.isDone()) {
+                        awaitOutcomes(query, HubMethods.AWAIT_OUTCOMES, new AwaitOutcomes(TERM, query.windowId()));
+                    }
+                });
+    }
+
+    private ReleaseWindow.Reply releaseFragment(String hub, long windowId) {
+        return call(
+                hub,
+                HubMethods.RELEASE_WINDOW,
+                new ReleaseWindow(TERM, windowId, List.of(), List.of(0), List.of(0), false));
     }
 
     private Failure runForFailure(long windowId, String sql) {
@@ -451,6 +601,11 @@ class HubExecutorTest {
         assertThat(reply).isInstanceOf(RunQuery.Completed.class);
         RunQuery.Completed completed = (RunQuery.Completed) reply;
         assertThat(completed.hubs()).containsExactly("hub-1", "hub-2");
+        ResultPage.Key firstKey = new ResultPage.Key("result-" + resultCount, 0);
+        if (completed.rowCount() <= 1) {
+            assertThat(completed.firstPage().decodeRows(firstKey, completed.digest()))
+                    .isEqualTo(call("hub-2", HubMethods.READ_PAGE, firstKey).decodeRows(firstKey, completed.digest()));
+        }
         return IntStream.range(0, completed.pageCount())
                 .mapToObj(index -> new ResultPage.Key("result-" + resultCount, index))
                 .flatMap(key -> call("hub-2", HubMethods.READ_PAGE, key).decodeRows(key, completed.digest()).stream())
@@ -459,6 +614,20 @@ class HubExecutorTest {
 
     private <Q, R> R call(String hub, RpcMethod<Q, R> method, Q request) {
         return coordinator.call(hub, method, request, Duration.ofMinutes(1)).join();
+    }
+
+    /** Returns the names of the methods that a hub calls at other hubs from now on. */
+    private List<String> recordPeerCalls(String name) {
+        List<String> methodNames = new CopyOnWriteArrayList<>();
+        HubCaller connections = peers.get(name);
+        peers.put(name, new HubCaller() {
+            @Override
+            public <Q, R> CompletableFuture<R> call(String hub, RpcMethod<Q, R> method, Q request, Duration timeout) {
+                methodNames.add(method.name());
+                return connections.call(hub, method, request, timeout);
+            }
+        });
+        return methodNames;
     }
 
     private static HubCaller createCaller(Supplier<HubCaller> delegate) {

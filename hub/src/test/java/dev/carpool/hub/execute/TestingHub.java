@@ -52,6 +52,10 @@ final class TestingHub implements AggregateStore, ReferenceStore, SiteGateway, A
     static final int LARGE_SITE_ID = 8;
 
     final AtomicInteger readCount = new AtomicInteger();
+
+    /** The opened snapshots of the reference tables. A query opens one once it has started. */
+    final AtomicInteger openCount = new AtomicInteger();
+
     final List<SharedAggregateDemand> demands = new CopyOnWriteArrayList<>();
     final AtomicInteger openLeaseCount = new AtomicInteger();
     final int port;
@@ -124,6 +128,7 @@ final class TestingHub implements AggregateStore, ReferenceStore, SiteGateway, A
 
     @Override
     public CompletableFuture<ReferenceSnapshot> open(long version) {
+        openCount.incrementAndGet();
         return CompletableFuture.completedFuture(new ReferenceSnapshot() {
             @Override
             public String getRelationSql(String table) {

@@ -9,35 +9,42 @@ import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.query.WindowPlan.FragmentPlan;
 import dev.carpool.core.query.WindowPlan.SharedAggregate;
 import dev.carpool.hub.link.Freshness;
-import dev.carpool.protocol.OpenWindow;
+import dev.carpool.protocol.FragmentGroup;
+import dev.carpool.protocol.FragmentGroupCodec;
 import dev.carpool.protocol.PartialResult;
 import dev.carpool.protocol.RunQuery.InputProfile;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class TransferAccountingTest {
     private static final IntRanges BOTH_SITES = IntRanges.of(1, 2);
 
     /** Query 7 reads the shared aggregate at site 1 and at both sites, and query 8 only at site 1. */
-    private static final OpenWindow.Plan PLAN = new OpenWindow.Plan(
-            List.of(new SharedAggregate(createSlice(BOTH_SITES), List.of(7L, 8L), 0)),
-            List.of(new FragmentPlan(createSlice(IntRanges.of(1)), 0), new FragmentPlan(createSlice(BOTH_SITES), 0)),
-            Map.of(0, List.of(8L, 7L), 1, List.of(7L)));
+    private static final FragmentGroup GROUP = new FragmentGroup(
+            0,
+            new SharedAggregate(createSlice(BOTH_SITES), List.of(7L, 8L), 0),
+            List.of(
+                    new FragmentGroup.Task(
+                            0, new FragmentPlan(createSlice(IntRanges.of(1)), 0), List.of(), List.of(8L, 7L)),
+                    new FragmentGroup.Task(1, new FragmentPlan(createSlice(BOTH_SITES), 0), List.of(), List.of(7L))));
 
     @Test
     void chargesASitesTransferToTheQueriesThatReadIt() {
-        TransferAccounting transferAccounting =
-                new TransferAccounting(new OpenWindow(1, 1, 1, false, Map.of(), PLAN.encode()).decodePlan());
+        FragmentGroup decoded = FragmentGroupCodec.decode(List.of(FragmentGroupCodec.encode(List.of(GROUP))))
+                .getFirst();
 
-        assertThat(transferAccounting.getQueryIds(0, 1)).containsExactly(7L, 8L);
-        assertThat(transferAccounting.getQueryIds(0, 2)).containsExactly(7L);
+        assertThat(decoded).isEqualTo(GROUP);
+
+        assertThat(TransferAccounting.getQueryIds(decoded, 1)).containsExactly(7L, 8L);
+        assertThat(TransferAccounting.getQueryIds(decoded, 2)).containsExactly(7L);
     }
 
     @Test
     void chargesAQueryOnceForEachSiteOfASharedAggregate() {
+        WindowFragments fragments = new WindowFragments();
+        fragments.addGroups(List.of(GROUP));
         List<InputProfile> profiles = TransferAccounting.summarizeInputs(
-                PLAN,
+                fragments,
                 List.of(
                         List.of(createAggregateRows(0, IntRanges.of(1), 100)),
                         List.of(createAggregateRows(1, BOTH_SITES, 200))));
