@@ -6,6 +6,7 @@ import static dev.carpool.core.ErrorCode.WRONG_OBJECT_TYPE;
 import static dev.carpool.sql.value.SqlErrors.fail;
 import static dev.carpool.sql.value.SqlErrors.unsupported;
 
+import dev.carpool.core.Lists;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
@@ -128,7 +129,7 @@ final class Aggregation {
     }
 
     Relation attachTo(Relation input) {
-        List<List<Integer>> sets = groupingSets.stream().map(List::copyOf).toList();
+        List<List<Integer>> sets = Lists.map(groupingSets, List::copyOf);
         if (unverifiedTableNames.isEmpty()) {
             return builder.build(inputStage.attachTo(input), sets);
         }
@@ -156,12 +157,13 @@ final class Aggregation {
                 || (!node.getChildren().isEmpty()
                         && !(node instanceof Node.Construct construct && construct.form() == Node.Form.ROW));
         if (!isCompound
-                || (keysByNode.keySet().stream()
-                                .allMatch(key -> key.getChildren().isEmpty())
-                        && keyIndexes.keySet().stream()
-                                .allMatch(key -> key.value() instanceof Column
-                                        && inputScope.getFields().stream()
-                                                .anyMatch(field -> new Key(field.value()).equals(key))))) {
+                || (Lists.allMatch(keysByNode.keySet(), key -> key.getChildren().isEmpty())
+                        && Lists.allMatch(
+                                keyIndexes.keySet(),
+                                key -> key.value() instanceof Column
+                                        && Lists.anyMatch(
+                                                inputScope.getFields(),
+                                                field -> new Key(field.value()).equals(key))))) {
             return Optional.empty();
         }
         return findInputKey(node)
@@ -200,9 +202,7 @@ final class Aggregation {
                         || TableFunctions.isTableFunction(call.name());
             default -> false;
         };
-        return !isSpecial
-                && queries.getContext()
-                        .runNested(() -> node.getChildren().stream().allMatch(this::isPlain));
+        return !isSpecial && queries.getContext().runNested(() -> Lists.allMatch(node.getChildren(), this::isPlain));
     }
 
     private Optional<Expression> findGroupedValue(Key key) {
@@ -222,15 +222,13 @@ final class Aggregation {
     }
 
     private boolean isDeterminedByKeys(Field field) {
-        return !field.primaryKey().isEmpty() && field.primaryKey().stream().allMatch(this::isExplicitKey);
+        return !field.primaryKey().isEmpty() && Lists.allMatch(field.primaryKey(), this::isExplicitKey);
     }
 
     /** Returns whether GROUP BY names a value in every grouping set. */
     private boolean isExplicitKey(Expression value) {
         Integer index = keyIndexes.get(new Key(value));
-        return index != null
-                && index < explicitKeyCount
-                && groupingSets.stream().allMatch(set -> set.contains(index));
+        return index != null && index < explicitKeyCount && Lists.allMatch(groupingSets, set -> set.contains(index));
     }
 
     /** The value of a merged USING column can be an expression over other columns. */

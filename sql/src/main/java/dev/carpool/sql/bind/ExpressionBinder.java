@@ -16,6 +16,7 @@ import static dev.carpool.sql.value.SqlErrors.fail;
 import static dev.carpool.sql.value.SqlErrors.unsupported;
 import static java.util.Objects.requireNonNull;
 
+import dev.carpool.core.Lists;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Literal;
@@ -101,9 +102,7 @@ record ExpressionBinder(
     }
 
     List<SortKey> bindSortKeys(List<Node.SortItem> items) {
-        return items.stream()
-                .map(item -> new SortKey(bind(item.value()), item.isDescending(), item.isNullsFirst()))
-                .toList();
+        return Lists.map(items, item -> new SortKey(bind(item.value()), item.isDescending(), item.isNullsFirst()));
     }
 
     static boolean isRow(Node node) {
@@ -116,7 +115,7 @@ record ExpressionBinder(
     }
 
     private List<Expression> bindAll(List<Node> nodes) {
-        return nodes.stream().map(this::bind).toList();
+        return Lists.map(nodes, this::bind);
     }
 
     private Expression bindNode(Node node) {
@@ -167,13 +166,8 @@ record ExpressionBinder(
     private Expression bindConstruct(Node.Form form, List<Node> operands) {
         return switch (form) {
             case AND ->
-                and(ExclusionLists.mergeExclusions(operands.stream()
-                        .map(operand -> bindPredicate(operand, "AND"))
-                        .toList()));
-            case OR ->
-                or(operands.stream()
-                        .map(operand -> bindPredicate(operand, "OR"))
-                        .toList());
+                and(ExclusionLists.mergeExclusions(Lists.map(operands, operand -> bindPredicate(operand, "AND"))));
+            case OR -> or(Lists.map(operands, operand -> bindPredicate(operand, "OR")));
             case NOT -> not(bindPredicate(operands.getFirst(), "NOT"));
             case IS_NULL ->
                 and(bindRow(operands.getFirst()).stream()
@@ -192,9 +186,7 @@ record ExpressionBinder(
                 List<Expression> value = bindRow(operands.getFirst());
                 List<Node> candidates = operands.subList(1, operands.size());
                 yield isRow(operands.getFirst())
-                        ? or(candidates.stream()
-                                .map(candidate -> RowComparisons.create("=", value, bindRow(candidate)))
-                                .toList())
+                        ? or(Lists.map(candidates, candidate -> RowComparisons.create("=", value, bindRow(candidate))))
                         : ExpressionFactory.in(value.getFirst(), bindAll(candidates));
             }
             case CASE -> bindCase(operands);
@@ -392,8 +384,7 @@ record ExpressionBinder(
 
     private List<Expression> bindUntilNotNull(List<Node> nodes) {
         List<Expression> values = new ArrayList<>();
-        Supplier<Expression> isReached =
-                () -> and(values.stream().map(ExpressionFactory::isNull).toList());
+        Supplier<Expression> isReached = () -> and(Lists.map(values, ExpressionFactory::isNull));
         nodes.forEach(node -> values.add(stage.bindGuarded(isReached, () -> bind(node))));
         return values;
     }

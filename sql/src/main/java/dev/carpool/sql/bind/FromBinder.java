@@ -10,6 +10,7 @@ import static dev.carpool.sql.function.ExpressionFactory.compare;
 import static dev.carpool.sql.function.ExpressionFactory.literal;
 import static dev.carpool.sql.value.SqlErrors.fail;
 
+import dev.carpool.core.Lists;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
@@ -73,14 +74,9 @@ final class FromBinder {
             case FromItem.Join join -> bindJoin(join, lateral);
             case FromItem.AliasedJoin aliased -> {
                 Input join = bindItem(aliased.join(), lateral);
-                List<Field> fields = join.fields().stream()
-                        .filter(field -> !field.isMerged())
-                        .toList();
+                List<Field> fields = Lists.filter(join.fields(), field -> !field.isMerged());
                 yield expose(
-                        new Plan(
-                                join.relation(),
-                                fields.stream().map(Field::name).toList(),
-                                fields.stream().map(Field::value).toList()),
+                        new Plan(join.relation(), Lists.map(fields, Field::name), Lists.map(fields, Field::value)),
                         aliased.alias(),
                         List.of());
             }
@@ -125,7 +121,7 @@ final class FromBinder {
         List<Expression> values;
         if (returnsSet) {
             TableFunction rows = TableFunctions.create(
-                    name, function.call().arguments().stream().map(binder::bind).toList(), context::createColumn);
+                    name, Lists.map(function.call().arguments(), binder::bind), context::createColumn);
             stage.addTableFunction(rows);
             values = List.copyOf(rows.output());
         } else {
@@ -172,10 +168,13 @@ final class FromBinder {
         JoinKind kind = isSwapped ? JoinKind.LEFT : JoinKind.valueOf(join.type().name());
         JoinBuilder builder = new JoinBuilder(kind, isSwapped ? right : left, isSwapped ? left : right, isLateral);
         List<String> using = join.isNatural() ? findCommonNames(left, right) : join.using();
-        List<Field> merged = using.stream()
-                .map(name -> mergeColumn(
-                        join.type(), findUsingField(left, name, "left"), findUsingField(right, name, "right"), builder))
-                .toList();
+        List<Field> merged = Lists.map(
+                using,
+                name -> mergeColumn(
+                        join.type(),
+                        findUsingField(left, name, "left"),
+                        findUsingField(right, name, "right"),
+                        builder));
         fields.replaceAll(field -> using.contains(field.name()) ? field.toMerged() : field);
         fields.addAll(0, merged);
         Node condition = join.condition();
@@ -202,14 +201,14 @@ final class FromBinder {
             return input;
         }
         Column marker = context.createColumn(SqlType.BOOLEAN);
-        List<Field> fields = input.fields().stream()
-                .map(field -> field.rowMarker() != null
+        List<Field> fields = Lists.map(
+                input.fields(),
+                field -> field.rowMarker() != null
                         ? field
                         : field.withRowMarker(
                                 field.primaryKey().isEmpty()
                                         ? marker
-                                        : field.primaryKey().getFirst()))
-                .toList();
+                                        : field.primaryKey().getFirst()));
         if (fields.stream().noneMatch(field -> field.table() != null && marker.equals(field.rowMarker()))) {
             return new Input(input.relation(), fields, input.order());
         }
@@ -232,9 +231,8 @@ final class FromBinder {
     }
 
     private static Field findUsingField(Input input, String name, String side) {
-        List<Field> matches = input.fields().stream()
-                .filter(field -> !field.isMerged() && field.name().equals(name))
-                .toList();
+        List<Field> matches = Lists.filter(
+                input.fields(), field -> !field.isMerged() && field.name().equals(name));
         if (matches.isEmpty()) {
             throw fail(
                     UNDEFINED_COLUMN, "column \"%s\" specified in USING clause does not exist in %s table", name, side);

@@ -11,6 +11,7 @@ import static dev.carpool.sql.function.ExpressionFactory.literal;
 import static dev.carpool.sql.function.ExpressionFactory.or;
 import static dev.carpool.sql.value.SqlErrors.fail;
 
+import dev.carpool.core.Lists;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Literal;
@@ -71,14 +72,14 @@ record Ordering(QueryBinder queries, Query query, @Nullable Scope outer) {
                 .toList();
         Stage stage = new Stage(false);
         ExpressionBinder binder = new ExpressionBinder(queries, new Scope(outer, fields), stage, "ORDER BY");
-        List<SortKey> keys = getItems().stream()
-                .map(item -> new SortKey(
+        List<SortKey> keys = Lists.map(
+                getItems(),
+                item -> new SortKey(
                         findOutput(item.value(), plan.names(), plan.values(), "ORDER BY")
                                 .map(plan.values()::get)
                                 .orElseGet(() -> binder.bind(item.value())),
                         item.isDescending(),
-                        item.isNullsFirst()))
-                .toList();
+                        item.isNullsFirst()));
         return new Plan(sort(stage.attachTo(plan.relation()), keys, List.of()), plan.names(), plan.values());
     }
 

@@ -3,6 +3,7 @@ package dev.carpool.sql.bind;
 import static dev.carpool.core.ErrorCode.INVALID_COLUMN_REFERENCE;
 import static dev.carpool.sql.value.SqlErrors.fail;
 
+import dev.carpool.core.Lists;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.sql.function.Casts;
 import dev.carpool.sql.function.ExpressionFactory;
@@ -36,9 +37,8 @@ record Plan(Relation relation, List<String> names, List<Expression> values, List
     /** Projects each value to one column. */
     Plan materialize(BindContext context) {
         List<Assignment> assignments = new ArrayList<>();
-        List<Expression> columns = values.stream()
-                .map(value -> assign(Casts.resolveUnknown(value), assignments, context))
-                .toList();
+        List<Expression> columns =
+                Lists.map(values, value -> assign(Casts.resolveUnknown(value), assignments, context));
         return new Plan(new Relation.Project(relation, assignments), names, columns);
     }
 

@@ -7,6 +7,7 @@ import static dev.carpool.core.ErrorCode.UNDEFINED_TABLE;
 import static dev.carpool.sql.value.SqlErrors.fail;
 
 import dev.carpool.core.CarpoolException;
+import dev.carpool.core.Lists;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.sql.function.BindingSession;
 import dev.carpool.sql.function.ExpressionFactory;
@@ -59,7 +60,7 @@ final class Scope {
 
     /** Returns the innermost level that has one of the columns. */
     Optional<Scope> findLevel(List<List<String>> columnNames) {
-        return columnNames.stream().anyMatch(this::hasName)
+        return Lists.anyMatch(columnNames, this::hasName)
                 ? Optional.of(this)
                 : Optional.ofNullable(parent).flatMap(outer -> outer.findLevel(columnNames));
     }
@@ -70,8 +71,8 @@ final class Scope {
         List<List<String>> columnNames = nodes.stream()
                 .flatMap(node -> node instanceof Node.Name name ? Stream.of(name.parts()) : Stream.empty())
                 .toList();
-        boolean canBeLocal = columnNames.stream().anyMatch(this::hasName)
-                || nodes.stream().anyMatch(node -> node instanceof Node.Subquery || node instanceof Node.Star);
+        boolean canBeLocal = Lists.anyMatch(columnNames, this::hasName)
+                || Lists.anyMatch(nodes, node -> node instanceof Node.Subquery || node instanceof Node.Star);
         return canBeLocal ? Optional.empty() : findLevel(columnNames);
     }
 
@@ -107,8 +108,7 @@ final class Scope {
     }
 
     boolean hasColumn(String name) {
-        return fields.stream()
-                .anyMatch(field -> !field.isMerged() && field.name().equals(name));
+        return Lists.anyMatch(fields, field -> !field.isMerged() && field.name().equals(name));
     }
 
     Expression resolve(int fieldIndex) {
@@ -151,9 +151,8 @@ final class Scope {
         }
         List<String> qualifier = parts.subList(0, parts.size() - 1);
         List<Integer> candidates = findFields(qualifier);
-        List<Integer> matches = candidates.stream()
-                .filter(index -> fields.get(index).name().equals(parts.getLast()))
-                .toList();
+        List<Integer> matches =
+                Lists.filter(candidates, index -> fields.get(index).name().equals(parts.getLast()));
         if (matches.size() == 1) {
             Field field = fields.get(matches.getFirst());
             TableBinder.checkExists(field);

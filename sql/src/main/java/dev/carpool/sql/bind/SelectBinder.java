@@ -6,6 +6,7 @@ import static dev.carpool.sql.function.ExpressionFactory.compare;
 import static dev.carpool.sql.function.ExpressionFactory.literal;
 import static dev.carpool.sql.value.SqlErrors.fail;
 
+import dev.carpool.core.Lists;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.sql.function.AggregateExpander;
@@ -71,11 +72,11 @@ final class SelectBinder {
                         select.windows(),
                         windowCalls,
                         inputOrder));
-        List<Expression> values = items.stream()
-                .map(item -> Optional.ofNullable(aggregation)
+        List<Expression> values = Lists.map(
+                items,
+                item -> Optional.ofNullable(aggregation)
                         .flatMap(grouping -> grouping.findItemKey(item))
-                        .orElseGet(() -> binder.bind(item)))
-                .toList();
+                        .orElseGet(() -> binder.bind(item)));
         derivedNameIndexes.stream()
                 .forEach(index -> names.set(index, context.getColumnNames().derive(items.get(index))));
         Stage whereStage = new Stage(false);
@@ -84,13 +85,12 @@ final class SelectBinder {
                 new ExpressionBinder(queries, scope, whereStage, "WHERE").bindPredicate(select.where(), "WHERE"));
         Stage havingStage = new Stage(false);
         Expression having = createBinder.apply(havingStage, "HAVING").bindPredicate(select.having(), "HAVING");
-        List<SortKey> sortKeys = ordering.getItems().stream()
-                .map(item -> new SortKey(
-                        bindKey(item.value(), values, binder, "ORDER BY"), item.isDescending(), item.isNullsFirst()))
-                .toList();
-        List<Expression> distinctKeys = select.distinctOn().stream()
-                .map(key -> bindKey(key, values, binder, "DISTINCT ON"))
-                .toList();
+        List<SortKey> sortKeys = Lists.map(
+                ordering.getItems(),
+                item -> new SortKey(
+                        bindKey(item.value(), values, binder, "ORDER BY"), item.isDescending(), item.isNullsFirst()));
+        List<Expression> distinctKeys =
+                Lists.map(select.distinctOn(), key -> bindKey(key, values, binder, "DISTINCT ON"));
 
         relation = havingStage.filter(aggregation == null ? relation : aggregation.attachTo(relation), having);
         relation = windowCalls.attachTo(windowStage.attachTo(relation));
@@ -100,8 +100,8 @@ final class SelectBinder {
         // PostgreSQL evaluates set-returning functions after ORDER BY and DISTINCT ON, unless one is part of a key.
         Optional<Stage> expansion = sortKeys.isEmpty()
                 ? Optional.empty()
-                : outputStage.extractTableFunctions(Predicates.concat(
-                        distinctKeys, sortKeys.stream().map(SortKey::value).toList()));
+                : outputStage.extractTableFunctions(
+                        Predicates.concat(distinctKeys, Lists.map(sortKeys, SortKey::value)));
         relation = outputStage.attachTo(relation);
         if (!distinctKeys.isEmpty()) {
             relation = keepFirstRows(relation, distinctKeys, sortKeys, inputOrder);
@@ -197,7 +197,7 @@ final class SelectBinder {
                     return true;
                 }
             }
-            return node.getChildren().stream().anyMatch(child -> containsAggregate(child, scope));
+            return Lists.anyMatch(node.getChildren(), child -> containsAggregate(child, scope));
         });
     }
 
@@ -215,9 +215,7 @@ final class SelectBinder {
             itemIndex.ifPresent(itemIndexes::add);
             return itemIndex.map(items::get).orElse(key);
         };
-        List<List<Node>> sets = select.groupingSets().stream()
-                .map(set -> set.stream().map(resolveKey).toList())
-                .toList();
+        List<List<Node>> sets = Lists.map(select.groupingSets(), set -> Lists.map(set, resolveKey));
         Aggregation aggregation = new Aggregation(
                 queries, scope, inputOrder, sets.isEmpty() ? List.of(List.of()) : sets, select.isGroupByDistinct());
         itemIndexes.forEach(index -> aggregation.checkNotRepeated(items.get(index), items.subList(0, index)));

@@ -4,6 +4,7 @@ import static dev.carpool.sql.function.ExpressionFactory.and;
 import static dev.carpool.sql.value.SqlErrors.unsupported;
 import static java.util.Objects.requireNonNull;
 
+import dev.carpool.core.Lists;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.core.expression.Expression.Column;
@@ -83,7 +84,7 @@ final class Stage {
     }
 
     Column addSubquery(ApplyKind kind, Relation subquery, @Nullable Expression comparison, Column output) {
-        Expression isReached = and(guards.stream().map(Supplier::get).toList());
+        Expression isReached = and(Lists.map(guards, Supplier::get));
         Set<Column> compared =
                 Relations.getColumns(Stream.ofNullable(comparison).toList());
         comparedColumns.addAll(compared);

@@ -3,6 +3,7 @@ package dev.carpool.sql.bind;
 import static dev.carpool.sql.value.SqlErrors.fail;
 
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.Lists;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.TableSchema;
@@ -208,10 +209,10 @@ final class TableBinder {
         List<ColumnSchema> columns = namespace.privileges().filterColumns(table);
         Relation.Scan scan = new Relation.Scan(
                 table.name(),
-                columns.stream()
-                        .map(column -> new ScanColumn(
-                                createDeclaredColumn(column.type(), column.timePrecision(), null), column.name()))
-                        .toList());
+                Lists.map(
+                        columns,
+                        column -> new ScanColumn(
+                                createDeclaredColumn(column.type(), column.timePrecision(), null), column.name())));
         List<Expression> primaryKey = table.primaryKey().stream()
                 .<Expression>flatMap(name -> Relations.findScanColumn(scan, name).stream())
                 .toList();
@@ -226,8 +227,7 @@ final class TableBinder {
         return new Reference(
                 table.declaredName(),
                 false,
-                new Plan(
-                        scan, columns.stream().map(ColumnSchema::declaredName).toList(), List.copyOf(scan.getOutput())),
+                new Plan(scan, Lists.map(columns, ColumnSchema::declaredName), List.copyOf(scan.getOutput())),
                 primaryKey.size() == table.primaryKey().size() ? primaryKey : List.of());
     }
 
@@ -243,19 +243,17 @@ final class TableBinder {
 
     private Plan bindRows(InlineTable table) {
         context.countSteps(table.rows().size() * table.columns().size());
-        List<Column> output = table.columns().stream()
-                .map(column -> createDeclaredColumn(column.type(), column.timePrecision(), column.intervalUnit()))
-                .toList();
-        List<List<Expression>> rows = table.rows().stream()
-                .map(row -> IntStream.range(0, output.size())
+        List<Column> output = Lists.map(
+                table.columns(),
+                column -> createDeclaredColumn(column.type(), column.timePrecision(), column.intervalUnit()));
+        List<List<Expression>> rows = Lists.map(
+                table.rows(),
+                row -> IntStream.range(0, output.size())
                         .mapToObj(index ->
                                 toLiteral(row.get(index), output.get(index).type()))
-                        .toList())
-                .toList();
+                        .toList());
         return new Plan(
-                new Relation.Values(rows, output),
-                table.columns().stream().map(ResultColumn::name).toList(),
-                List.copyOf(output));
+                new Relation.Values(rows, output), Lists.map(table.columns(), ResultColumn::name), List.copyOf(output));
     }
 
     private Column createDeclaredColumn(SqlType type, @Nullable Integer timePrecision, @Nullable String intervalUnit) {

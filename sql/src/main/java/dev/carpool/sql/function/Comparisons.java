@@ -12,6 +12,7 @@ import static dev.carpool.sql.function.ExpressionFactory.or;
 import static dev.carpool.sql.value.SqlErrors.fail;
 import static java.util.Objects.requireNonNull;
 
+import dev.carpool.core.Lists;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.SqlType.Kind;
 import dev.carpool.core.expression.Expression;
@@ -221,10 +222,10 @@ public final class Comparisons {
     public static Expression createNotDistinct(Expression left, Expression right) {
         SqlType type = getOperandType("=", left.type(), right.type());
         List<Expression> operands = List.of(Casts.convert(left, type), Casts.convert(right, type));
-        if (operands.stream().anyMatch(Literals::isNull)) {
-            return and(operands.stream().map(ExpressionFactory::isNull).toList());
+        if (Lists.anyMatch(operands, Literals::isNull)) {
+            return and(Lists.map(operands, ExpressionFactory::isNull));
         }
-        if (operands.stream().allMatch(Literal.class::isInstance)) {
+        if (Lists.allMatch(operands, Literal.class::isInstance)) {
             return create("=", left, right);
         }
         if (left.type().isBlankPadded() || right.type().isBlankPadded()) {
@@ -240,8 +241,7 @@ public final class Comparisons {
 
     /** IN converts several constants to one type, where ANY does not. Among string types, that of the value wins. */
     static Expression createIn(Expression value, List<Expression> candidates) {
-        List<Expression> constants =
-                candidates.stream().filter(Literal.class::isInstance).toList();
+        List<Expression> constants = Lists.filter(candidates, Literal.class::isInstance);
         SqlType common = Types.findCommonType(Stream.concat(Stream.of(value), constants.stream())
                         .map(Expression::type)
                         .toList())
@@ -250,19 +250,14 @@ public final class Comparisons {
         if (common == null || constants.size() < 2) {
             return createAnyEqual(value, candidates);
         }
-        return createAnyEqual(
-                value,
-                candidates.stream()
-                        .map(candidate -> {
-                            if (!(candidate instanceof Literal)
-                                    || (common.isString() && Types.isUnknown(candidate.type()))) {
-                                return candidate;
-                            }
-                            return common.isString() && !common.isBlankPadded()
-                                    ? ExpressionFactory.cast(candidate, SqlType.TEXT)
-                                    : Casts.convert(candidate, common);
-                        })
-                        .toList());
+        return createAnyEqual(value, Lists.map(candidates, candidate -> {
+            if (!(candidate instanceof Literal) || (common.isString() && Types.isUnknown(candidate.type()))) {
+                return candidate;
+            }
+            return common.isString() && !common.isBlankPadded()
+                    ? ExpressionFactory.cast(candidate, SqlType.TEXT)
+                    : Casts.convert(candidate, common);
+        }));
     }
 
     /** Collects the equalities with literals into sorted lists. */

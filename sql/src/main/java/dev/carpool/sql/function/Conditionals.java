@@ -6,6 +6,7 @@ import static dev.carpool.sql.function.ExpressionFactory.compare;
 import static dev.carpool.sql.function.ExpressionFactory.nullOf;
 import static dev.carpool.sql.value.SqlErrors.fail;
 
+import dev.carpool.core.Lists;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.SqlType.Kind;
 import dev.carpool.core.expression.Expression;
@@ -30,14 +31,14 @@ public final class Conditionals {
 
     /** Converts the values to their common type. Numerics keep their own precision and scale. */
     public static List<Expression> convertToCommonType(String construct, List<Expression> values) {
-        List<SqlType> types = values.stream().map(Expression::type).toList();
+        List<SqlType> types = Lists.map(values, Expression::type);
         List<SqlType> usedTypes = values.stream()
                 .filter(value -> !Literals.isNull(value))
                 .map(Expression::type)
                 .distinct()
                 .toList();
         // Among string types the first one wins, and character values keep their own padding.
-        if (types.stream().allMatch(SqlType::isString)
+        if (Lists.allMatch(types, SqlType::isString)
                 && types.stream()
                         .filter(type -> !Types.isUnknown(type))
                         .limit(1)
@@ -45,7 +46,7 @@ public final class Conditionals {
             SqlType character = usedTypes.size() == 1 && usedTypes.getFirst().isBlankPadded()
                     ? usedTypes.getFirst()
                     : Types.CHARACTER;
-            return values.stream().map(value -> Casts.convert(value, character)).toList();
+            return Lists.map(values, value -> Casts.convert(value, character));
         }
         SqlType common = Types.findCommonType(types)
                 .orElseThrow(() -> fail(
@@ -57,12 +58,12 @@ public final class Conditionals {
                                 .map(Types::describe)
                                 .distinct()
                                 .collect(Collectors.joining(" and "))));
-        return values.stream()
-                .map(value -> value.type().isBlankPadded()
+        return Lists.map(
+                values,
+                value -> value.type().isBlankPadded()
                                 || (common.isString() && value.type().kind() != common.kind())
                         ? cast(value, common)
-                        : Casts.convert(value, common))
-                .toList();
+                        : Casts.convert(value, common));
     }
 
     /** Converts the values to one exact type, which for numerics of several scales is the variable-scale one. */
@@ -72,7 +73,7 @@ public final class Conditionals {
         SqlType type = common.kind() == Kind.NUMERIC && haveOneScale(converted)
                 ? findCommonExactType(converted).orElse(common)
                 : common;
-        return converted.stream().map(value -> cast(value, type)).toList();
+        return Lists.map(converted, value -> cast(value, type));
     }
 
     /** Returns the common type of converted values, without modifiers unless it is a character type. */
@@ -124,18 +125,13 @@ public final class Conditionals {
         SqlType common = getSharedType(values);
         Optional<SqlType> exactType = common.kind() == Kind.NUMERIC ? findCommonExactType(values) : Optional.empty();
         if (exactType.isEmpty()) {
-            return valueChooser.apply(
-                    values.stream().map(value -> cast(value, common)).toList());
+            return valueChooser.apply(Lists.map(values, value -> cast(value, common)));
         }
-        Expression choice = valueChooser.apply(values.stream()
-                .map(value -> cast(MixedScale.getValue(value), exactType.get()))
-                .toList());
+        Expression choice =
+                valueChooser.apply(Lists.map(values, value -> cast(MixedScale.getValue(value), exactType.get())));
         return haveOneScale(values)
                 ? choice
-                : MixedScale.of(
-                        choice,
-                        scaleChooser.apply(
-                                values.stream().map(MixedScale::getScale).toList()));
+                : MixedScale.of(choice, scaleChooser.apply(Lists.map(values, MixedScale::getScale)));
     }
 
     static Expression createCase(List<Expression> arguments) {
@@ -165,7 +161,7 @@ public final class Conditionals {
 
     private static Expression createTypedCase(List<Expression> conditions, List<Expression> results) {
         if (conditions.isEmpty()
-                || (results.getFirst() instanceof Literal && results.stream().allMatch(results.getFirst()::equals))) {
+                || (results.getFirst() instanceof Literal && Lists.allMatch(results, results.getFirst()::equals))) {
             return results.getFirst();
         }
         List<Expression> arguments = new ArrayList<>();
@@ -228,7 +224,7 @@ public final class Conditionals {
     /** The name is {@code greatest} or {@code least}. */
     static Expression createExtreme(String name, List<Expression> arguments) {
         List<Expression> values = convertToCommonType(name.toUpperCase(Locale.ROOT), arguments);
-        if (values.stream().allMatch(Literal.class::isInstance)) {
+        if (Lists.allMatch(values, Literal.class::isInstance)) {
             String operator = name.equals("greatest") ? ">" : "<";
             Expression extreme = values.stream()
                     .reduce((best, value) -> Literals.isNull(best)

@@ -6,12 +6,13 @@ import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.core.expression.Expression.Literal;
 import dev.carpool.core.expression.Expressions;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Builds expressions with PostgreSQL's typing, in canonical form and with constants folded. */
 public final class ExpressionFactory {
@@ -57,11 +58,11 @@ public final class ExpressionFactory {
     /** DuckDB does not short-circuit, so an operand that can fail is evaluated only if those before it do not decide. */
     private static Expression createJunction(
             String name, List<Expression> operands, Literal identity, Literal absorbing) {
-        List<Expression> terms = operands.stream()
-                .flatMap(operand -> operand.isCall(name) ? operand.getChildren().stream() : Stream.of(operand))
-                .filter(operand -> !operand.equals(identity))
-                .distinct()
-                .toList();
+        Set<Expression> distinctTerms = new LinkedHashSet<>();
+        operands.forEach(
+                operand -> distinctTerms.addAll(operand.isCall(name) ? operand.getChildren() : List.of(operand)));
+        distinctTerms.remove(identity);
+        List<Expression> terms = List.copyOf(distinctTerms);
         if (terms.contains(absorbing)) {
             return absorbing;
         }

@@ -3,6 +3,7 @@ package dev.carpool.sql.function;
 import static dev.carpool.sql.value.SqlErrors.unsupported;
 import static java.util.Objects.requireNonNull;
 
+import dev.carpool.core.Lists;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
 import java.util.ArrayList;
@@ -73,9 +74,9 @@ final class FunctionRegistry {
 
     Expression createCall(String name, List<Expression> operands) {
         List<Expression> arguments = OUTPUT_FUNCTION.matcher(name).matches()
-                ? operands.stream().map(ByteaFunctions::applyOutputFormat).toList()
+                ? Lists.map(operands, ByteaFunctions::applyOutputFormat)
                 : operands;
-        List<SqlType> types = arguments.stream().map(Expression::type).toList();
+        List<SqlType> types = Lists.map(arguments, Expression::type);
         Overload overload = OverloadResolver.resolve(name, types, overloadsByName.getOrDefault(name, List.of()));
         List<Expression> converted = new ArrayList<>();
         for (int index = 0; index < arguments.size(); index++) {

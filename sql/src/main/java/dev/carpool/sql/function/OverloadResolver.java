@@ -5,6 +5,7 @@ import static dev.carpool.core.ErrorCode.UNDEFINED_FUNCTION;
 import static dev.carpool.sql.value.SqlErrors.fail;
 
 import dev.carpool.core.CarpoolException;
+import dev.carpool.core.Lists;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.sql.value.Types;
 import java.util.List;
@@ -45,7 +46,7 @@ final class OverloadResolver {
     }
 
     private static String describeCall(String name, List<SqlType> types) {
-        List<String> names = types.stream().map(Types::describe).toList();
+        List<String> names = Lists.map(types, Types::describe);
         if (!isOperator(name) || names.isEmpty()) {
             return "function " + name + "(" + String.join(", ", names) + ")";
         }
@@ -53,11 +54,10 @@ final class OverloadResolver {
     }
 
     private void narrow(boolean isOperator) {
-        List<SqlType> knownTypes =
-                types.stream().filter(type -> !Types.isUnknown(type)).toList();
+        List<SqlType> knownTypes = Lists.filter(types, type -> !Types.isUnknown(type));
         if (isOperator && types.size() == 2 && knownTypes.size() == 1) {
             keepBest(overload ->
-                    overload.parameterTypes().stream().allMatch(type -> Types.isSameType(type, knownTypes.getFirst()))
+                    Lists.allMatch(overload.parameterTypes(), type -> Types.isSameType(type, knownTypes.getFirst()))
                             ? 1
                             : 0);
         }
@@ -69,9 +69,9 @@ final class OverloadResolver {
             }
         }
         if (!knownTypes.isEmpty()
-                && knownTypes.stream().allMatch(type -> Types.isSameType(type, knownTypes.getFirst()))) {
-            keepBest(overload -> overload.parameterTypes().stream()
-                            .allMatch(type -> Types.convertsImplicitly(knownTypes.getFirst(), type))
+                && Lists.allMatch(knownTypes, type -> Types.isSameType(type, knownTypes.getFirst()))) {
+            keepBest(overload -> Lists.allMatch(
+                            overload.parameterTypes(), type -> Types.convertsImplicitly(knownTypes.getFirst(), type))
                     ? 1
                     : 0);
         }
@@ -109,9 +109,7 @@ final class OverloadResolver {
     private void keepBest(ToLongFunction<Overload> score) {
         if (candidates.size() > 1) {
             long best = candidates.stream().mapToLong(score).max().orElseThrow();
-            candidates = candidates.stream()
-                    .filter(overload -> score.applyAsLong(overload) == best)
-                    .toList();
+            candidates = Lists.filter(candidates, overload -> score.applyAsLong(overload) == best);
         }
     }
 }

@@ -4,6 +4,7 @@ import static dev.carpool.core.ErrorCode.STATEMENT_TOO_COMPLEX;
 import static dev.carpool.sql.function.ExpressionFactory.nullOf;
 
 import dev.carpool.core.CarpoolException;
+import dev.carpool.core.Lists;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Call;
@@ -141,16 +142,16 @@ final class ScalarFunction {
 
     /** Builds a call from converted arguments. A constant call that fails is left to fail if it is reached. */
     Expression createCall(List<Expression> arguments, SqlType resultType) {
-        if (isStrict && arguments.stream().anyMatch(Literals::isNull)) {
+        if (isStrict && Lists.anyMatch(arguments, Literals::isNull)) {
             return nullOf(resultType);
         }
         JavaCall javaCall = new JavaCall(
                 this,
-                arguments.stream().map(Expression::type).toList(),
+                Lists.map(arguments, Expression::type),
                 resultType,
                 BindingSession.getZone(),
                 ZoneDependencies.findArgumentDigest(name, arguments, resultType));
-        if (arguments.stream().allMatch(Literal.class::isInstance)) {
+        if (Lists.allMatch(arguments, Literal.class::isInstance)) {
             List<@Nullable String> texts = arguments.stream()
                     .<@Nullable String>map(argument -> ((Literal) argument).text())
                     .toList();

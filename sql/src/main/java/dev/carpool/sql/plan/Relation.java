@@ -1,9 +1,11 @@
 package dev.carpool.sql.plan;
 
+import dev.carpool.core.Lists;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,18 +17,16 @@ public sealed interface Relation {
     /** Returns the output columns, in order. */
     default List<Column> getOutput() {
         return switch (this) {
-            case Scan scan -> scan.columns().stream().map(ScanColumn::output).toList();
+            case Scan scan -> Lists.map(scan.columns(), ScanColumn::output);
             case Filter filter -> filter.input().getOutput();
-            case Project project ->
-                project.assignments().stream().map(Assignment::output).toList();
-            case Join join -> concat(join.left().getOutput(), join.right().getOutput().stream());
-            case Apply apply -> concat(apply.input().getOutput(), Stream.of(apply.output()));
+            case Project project -> Lists.map(project.assignments(), Assignment::output);
+            case Join join -> concat(join.left().getOutput(), join.right().getOutput());
+            case Apply apply -> concat(apply.input().getOutput(), List.of(apply.output()));
             case Aggregate aggregate ->
                 concat(
-                        aggregate.keys().stream().map(Assignment::output).toList(),
-                        aggregate.calls().stream().map(AggregateCall::output));
-            case Window window ->
-                concat(window.input().getOutput(), window.calls().stream().map(WindowCall::output));
+                        Lists.map(aggregate.keys(), Assignment::output),
+                        Lists.map(aggregate.calls(), AggregateCall::output));
+            case Window window -> concat(window.input().getOutput(), Lists.map(window.calls(), WindowCall::output));
             case SetOperation operation -> operation.output();
             case Sort sort -> sort.input().getOutput();
             case Values values -> values.output();
@@ -36,8 +36,10 @@ public sealed interface Relation {
         };
     }
 
-    private static List<Column> concat(List<Column> first, Stream<Column> second) {
-        return Stream.concat(first.stream(), second).toList();
+    private static List<Column> concat(List<Column> first, List<Column> second) {
+        List<Column> all = new ArrayList<>(first);
+        all.addAll(second);
+        return Collections.unmodifiableList(all);
     }
 
     /** Defines a column. */

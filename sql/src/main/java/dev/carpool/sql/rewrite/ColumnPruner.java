@@ -1,5 +1,6 @@
 package dev.carpool.sql.rewrite;
 
+import dev.carpool.core.Lists;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.sql.plan.Relation;
 import dev.carpool.sql.plan.Relation.Aggregate;
@@ -35,11 +36,7 @@ public final class ColumnPruner {
     public static Relation prune(Relation relation, Set<Column> required) {
         return switch (relation) {
             case Scan scan ->
-                new Scan(
-                        scan.name(),
-                        scan.columns().stream()
-                                .filter(column -> required.contains(column.output()))
-                                .toList());
+                new Scan(scan.name(), Lists.filter(scan.columns(), column -> required.contains(column.output())));
             case Values _, TableFunction _ -> relation;
             case Project project -> {
                 List<Assignment> assignments = project.assignments().stream()
@@ -55,14 +52,10 @@ public final class ColumnPruner {
                                 aggregate.input(),
                                 aggregate.keys(),
                                 aggregate.groupingSets(),
-                                aggregate.calls().stream()
-                                        .filter(call -> required.contains(call.output()))
-                                        .toList()),
+                                Lists.filter(aggregate.calls(), call -> required.contains(call.output()))),
                         Set.of());
             case Window window -> {
-                List<WindowCall> calls = window.calls().stream()
-                        .filter(call -> required.contains(call.output()))
-                        .toList();
+                List<WindowCall> calls = Lists.filter(window.calls(), call -> required.contains(call.output()));
                 yield calls.isEmpty()
                         ? prune(window.input(), required)
                         : pruneInputs(new Window(window.input(), calls), required);
@@ -105,9 +98,8 @@ public final class ColumnPruner {
                                         ? scan.columns().stream().map(ScanColumn::storedName)
                                         : Stream.empty())
                         .collect(Collectors.toSet());
-                List<Column> columns = with.definition().getOutput().stream()
-                        .filter(column -> storedNames.contains(column.name()))
-                        .toList();
+                List<Column> columns =
+                        Lists.filter(with.definition().getOutput(), column -> storedNames.contains(column.name()));
                 yield new With(with.name(), pruneTo(with.definition(), columns), body);
             }
             case SetOperation _, Recursive _ ->
@@ -143,7 +135,7 @@ public final class ColumnPruner {
     }
 
     private static List<Column> select(List<Column> columns, List<Integer> indexes) {
-        return indexes.stream().map(columns::get).toList();
+        return Lists.map(indexes, columns::get);
     }
 
     private static Set<Column> union(Set<Column> first, Set<Column> second) {

@@ -5,6 +5,7 @@ import static dev.carpool.sql.rewrite.Predicates.extract;
 import static dev.carpool.sql.rewrite.Predicates.isSafeOver;
 import static dev.carpool.sql.rewrite.Predicates.splitConjuncts;
 
+import dev.carpool.core.Lists;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
@@ -178,9 +179,9 @@ final class FilterPushdown {
         if (!(input instanceof Scan scan) || !scan.name().equals(tableName)) {
             return Relations.getInputs(relation).stream().flatMap(child -> streamReferenceFilters(child, tableName));
         }
-        List<Column> storedColumns = scan.columns().stream()
-                .map(column -> new Column(column.storedName(), column.output().type()))
-                .toList();
+        List<Column> storedColumns = Lists.map(
+                scan.columns(),
+                column -> new Column(column.storedName(), column.output().type()));
         List<Expression> implied = Predicates.findImplied(
                 Relations.streamExpressions(relation).toList(), term -> isSafeOver(term, scan.getOutput()));
         return Stream.of(ExpressionFactory.and(
@@ -225,9 +226,7 @@ final class FilterPushdown {
             List<Assignment> keys = Relations.getCommonKeys(aggregate).stream()
                     .filter(key -> Predicates.hasExactEquality(key.output().type()))
                     .toList();
-            pushed = Substitution.of(keys)
-                    .applyAll(extractPushable(
-                            conjuncts, keys.stream().map(Assignment::output).toList()));
+            pushed = Substitution.of(keys).applyAll(extractPushable(conjuncts, Lists.map(keys, Assignment::output)));
         }
         return new Aggregate(
                 push(aggregate.input(), pushed), aggregate.keys(), aggregate.groupingSets(), aggregate.calls());
@@ -237,9 +236,8 @@ final class FilterPushdown {
         boolean isConcatenation = operation.kind() == SetKind.UNION && operation.isAll();
         List<Expression> pushed = extractPushable(
                 conjuncts,
-                operation.output().stream()
-                        .filter(column -> isConcatenation || Predicates.hasExactEquality(column.type()))
-                        .toList());
+                Lists.filter(
+                        operation.output(), column -> isConcatenation || Predicates.hasExactEquality(column.type())));
         return Relations.mapInputs(operation, input -> {
             List<Column> columns = input.getOutput();
             return Relations.createProject(

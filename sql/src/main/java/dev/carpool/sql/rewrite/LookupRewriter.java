@@ -1,5 +1,6 @@
 package dev.carpool.sql.rewrite;
 
+import dev.carpool.core.Lists;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
@@ -51,9 +52,7 @@ final class LookupRewriter {
                 findMatch(apply.input(), SelectBlock.of(apply.subquery()), List.of())
                         .map(match -> apply.kind() == ApplyKind.SCALAR
                                 ? match.getNullableValues().getFirst().value()
-                                : ExpressionFactory.and(match.conjuncts().stream()
-                                        .map(Predicates::isTrue)
-                                        .toList()))
+                                : ExpressionFactory.and(Lists.map(match.conjuncts(), Predicates::isTrue)))
                         .map(value ->
                                 Relations.addColumns(apply.input(), List.of(new Assignment(apply.output(), value))))
                         .orElse(apply);
@@ -155,9 +154,7 @@ final class LookupRewriter {
             Relation table = inputs.get(index);
             Relation other = inputs.get(otherIndex);
             List<Column> columns = Predicates.concat(table.getOutput(), other.getOutput());
-            List<Expression> condition = conjuncts.stream()
-                    .filter(conjunct -> Predicates.isSafeOver(conjunct, columns))
-                    .toList();
+            List<Expression> condition = Lists.filter(conjuncts, conjunct -> Predicates.isSafeOver(conjunct, columns));
             Optional<LookupMatch> match = LookupMatch.findSiteMatch(SelectBlock.of(table), condition, other, catalog);
             if (match.isEmpty()) {
                 return false;

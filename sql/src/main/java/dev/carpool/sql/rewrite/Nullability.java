@@ -1,5 +1,6 @@
 package dev.carpool.sql.rewrite;
 
+import dev.carpool.core.Lists;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.expression.Expression;
@@ -82,9 +83,9 @@ public record Nullability(Catalog catalog, Set<Column> nonNullColumns, List<Expr
     }
 
     private List<Expression> reduceLeaf(Expression leaf) {
-        boolean isRejected = conjuncts.stream()
-                .anyMatch(conjunct ->
-                        Predicates.isContradiction(List.of(NullPropagation.assumeNull(conjunct, leaf::equals))));
+        boolean isRejected = Lists.anyMatch(
+                conjuncts,
+                conjunct -> Predicates.isContradiction(List.of(NullPropagation.assumeNull(conjunct, leaf::equals))));
         return isRejected ? List.of() : List.of(ExpressionFactory.isNotNull(leaf));
     }
 
@@ -100,11 +101,10 @@ public record Nullability(Catalog catalog, Set<Column> nonNullColumns, List<Expr
                 switch (call.name()) {
                     case "is_null", "is_not_null", "is_not_distinct_from" -> ExpressionFactory.TRUE;
                     case "and", "or" ->
-                        arguments.stream().allMatch(this::isNeverNull) ? ExpressionFactory.TRUE : unreduced;
+                        Lists.allMatch(arguments, this::isNeverNull) ? ExpressionFactory.TRUE : unreduced;
                     case "coalesce" ->
-                        ExpressionFactory.or(arguments.stream()
-                                .map(argument -> ExpressionFactory.and(toNotNullConjuncts(argument)))
-                                .toList());
+                        ExpressionFactory.or(
+                                Lists.map(arguments, argument -> ExpressionFactory.and(toNotNullConjuncts(argument))));
                     case "case" -> CaseBranch.isSplittable(call) ? reduceCase(call) : unreduced;
                     default -> unreduced;
                 });

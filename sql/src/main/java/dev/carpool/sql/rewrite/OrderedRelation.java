@@ -1,5 +1,6 @@
 package dev.carpool.sql.rewrite;
 
+import dev.carpool.core.Lists;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.sql.plan.Relation;
 import dev.carpool.sql.plan.Relation.Aggregate;
@@ -51,14 +52,14 @@ public record OrderedRelation(Relation relation, List<SortKey> keys) {
                         input.keys);
             }
             case Aggregate aggregate
-            when aggregate.calls().stream().anyMatch(OrderedRelation::usesInputOrder) -> {
+            when Lists.anyMatch(aggregate.calls(), OrderedRelation::usesInputOrder) -> {
                 OrderedRelation input = of(sortFunctionRows(aggregate.input()), allocator);
-                List<AggregateCall> calls = aggregate.calls().stream()
-                        .map(call -> usesInputOrder(call)
+                List<AggregateCall> calls = Lists.map(
+                        aggregate.calls(),
+                        call -> usesInputOrder(call)
                                 ? new AggregateCall(
                                         call.output(), call.name(), call.arguments(), false, call.filter(), input.keys)
-                                : call)
-                        .toList();
+                                : call);
                 yield new OrderedRelation(
                         new Aggregate(input.relation, aggregate.keys(), aggregate.groupingSets(), calls), List.of());
             }
@@ -81,7 +82,7 @@ public record OrderedRelation(Relation relation, List<SortKey> keys) {
     }
 
     public List<Column> getKeyColumns() {
-        return keys.stream().map(key -> (Column) key.value()).toList();
+        return Lists.map(keys, key -> (Column) key.value());
     }
 
     private static Relation makeOrderExplicit(Relation relation, ColumnAllocator allocator) {

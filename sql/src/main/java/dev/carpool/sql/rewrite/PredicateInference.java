@@ -1,5 +1,6 @@
 package dev.carpool.sql.rewrite;
 
+import dev.carpool.core.Lists;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.expression.Expression;
@@ -139,8 +140,7 @@ final class PredicateInference {
                 .filter(schema -> schema.isReference() && schema.primaryKey().size() == 1);
         Optional<Column> key = table.flatMap(
                 schema -> Relations.findScanColumn(scan, schema.primaryKey().getFirst()));
-        if (key.isEmpty()
-                || conjuncts.stream().allMatch(conjunct -> Predicates.usesOnly(conjunct, List.of(key.get())))) {
+        if (key.isEmpty() || Lists.allMatch(conjuncts, conjunct -> Predicates.usesOnly(conjunct, List.of(key.get())))) {
             return List.of();
         }
         LookupTable lookups = new LookupTable(table.orElseThrow(), scan, List.of(key.get()));

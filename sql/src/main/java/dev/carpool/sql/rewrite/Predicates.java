@@ -1,5 +1,6 @@
 package dev.carpool.sql.rewrite;
 
+import dev.carpool.core.Lists;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
@@ -43,14 +44,14 @@ public final class Predicates {
     public static boolean usesAny(Expression expression, Collection<Column> columns) {
         return expression instanceof Column column
                 ? columns.contains(column)
-                : expression.getChildren().stream().anyMatch(child -> usesAny(child, columns));
+                : Lists.anyMatch(expression.getChildren(), child -> usesAny(child, columns));
     }
 
     /** Returns whether expression reads no column outside the given subexpressions. */
     public static boolean isFunctionOf(Expression expression, Collection<? extends Expression> inputs) {
         return inputs.contains(expression)
                 || (!(expression instanceof Column)
-                        && expression.getChildren().stream().allMatch(child -> isFunctionOf(child, inputs)));
+                        && Lists.allMatch(expression.getChildren(), child -> isFunctionOf(child, inputs)));
     }
 
     /** Returns whether expression cannot fail and reads nothing but the columns and lookups. */
@@ -76,8 +77,8 @@ public final class Predicates {
 
     /** Returns whether a conjunct is the constant false or NULL. */
     public static boolean isContradiction(Collection<Expression> conjuncts) {
-        return conjuncts.stream()
-                .anyMatch(conjunct -> conjunct instanceof Literal && !conjunct.equals(ExpressionFactory.TRUE));
+        return Lists.anyMatch(
+                conjuncts, conjunct -> conjunct instanceof Literal && !conjunct.equals(ExpressionFactory.TRUE));
     }
 
     public static List<Expression> splitConjuncts(Expression predicate) {
@@ -113,13 +114,11 @@ public final class Predicates {
     }
 
     private static List<Expression> factorDisjunction(List<Expression> disjuncts) {
-        List<List<Expression>> branches =
-                disjuncts.stream().map(Predicates::splitConjuncts).toList();
+        List<List<Expression>> branches = Lists.map(disjuncts, Predicates::splitConjuncts);
         List<Expression> common = findCommonConjuncts(branches);
         List<Expression> result = new ArrayList<>(common);
-        result.add(createDisjunction(branches.stream()
-                .map(branch -> ExpressionFactory.and(Expressions.toCanonicalList(subtract(branch, common))))
-                .toList()));
+        result.add(createDisjunction(Lists.map(
+                branches, branch -> ExpressionFactory.and(Expressions.toCanonicalList(subtract(branch, common))))));
         return result;
     }
 
@@ -149,9 +148,7 @@ public final class Predicates {
     }
 
     public static List<Expression> subtract(Collection<Expression> conjuncts, Collection<Expression> removed) {
-        return conjuncts.stream()
-                .filter(conjunct -> !removed.contains(conjunct))
-                .toList();
+        return Lists.filter(conjuncts, conjunct -> !removed.contains(conjunct));
     }
 
     public static <T> List<T> concat(Collection<? extends T> first, Collection<? extends T> second) {
@@ -163,7 +160,7 @@ public final class Predicates {
 
     /** Removes the conjuncts that satisfy the condition from a mutable list, and returns them. */
     public static List<Expression> extract(List<Expression> conjuncts, Predicate<Expression> condition) {
-        List<Expression> extracted = conjuncts.stream().filter(condition).toList();
+        List<Expression> extracted = Lists.filter(conjuncts, condition);
         conjuncts.removeAll(extracted);
         return extracted;
     }
@@ -173,17 +170,14 @@ public final class Predicates {
      * x) OR (b AND y)} implies {@code a OR b}.
      */
     public static List<Expression> findImplied(Collection<Expression> conjuncts, Predicate<Expression> isAllowed) {
-        return splitConjuncts(
-                conjuncts.stream().map(conjunct -> weaken(conjunct, isAllowed)).toList());
+        return splitConjuncts(Lists.map(conjuncts, conjunct -> weaken(conjunct, isAllowed)));
     }
 
     private static Expression weaken(Expression predicate, Predicate<Expression> isAllowed) {
         if (!predicate.isCall("and") && !predicate.isCall("or")) {
             return isAllowed.test(predicate) ? predicate : ExpressionFactory.TRUE;
         }
-        List<Expression> terms = predicate.getChildren().stream()
-                .map(term -> weaken(term, isAllowed))
-                .toList();
+        List<Expression> terms = Lists.map(predicate.getChildren(), term -> weaken(term, isAllowed));
         return predicate.isCall("and") ? ExpressionFactory.and(terms) : ExpressionFactory.or(terms);
     }
 

@@ -1,5 +1,6 @@
 package dev.carpool.sql.rewrite;
 
+import dev.carpool.core.Lists;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
@@ -137,16 +138,14 @@ public final class Relations {
         return new AggregateCall(
                 call.output(),
                 call.name(),
-                call.arguments().stream().map(mapper).toList(),
+                Lists.map(call.arguments(), mapper),
                 call.isDistinct(),
                 filter == null ? null : mapper.apply(filter),
                 mapSortKeys(call.orderBy(), mapper));
     }
 
     public static List<SortKey> mapSortKeys(List<SortKey> keys, UnaryOperator<Expression> mapper) {
-        return keys.stream()
-                .map(key -> new SortKey(mapper.apply(key.value()), key.isDescending(), key.isNullsFirst()))
-                .toList();
+        return Lists.map(keys, key -> new SortKey(mapper.apply(key.value()), key.isDescending(), key.isNullsFirst()));
     }
 
     /** Returns the operator and all operators below it. */
@@ -207,7 +206,7 @@ public final class Relations {
                 ? catalog.findTable(scan.name())
                         .filter(table -> !table.isReference())
                         .isPresent()
-                : getInputs(relation).stream().anyMatch(input -> readsSiteTable(input, catalog));
+                : Lists.anyMatch(getInputs(relation), input -> readsSiteTable(input, catalog));
     }
 
     /** Returns the output that exposes a stored column. */
@@ -219,7 +218,7 @@ public final class Relations {
     }
 
     public static List<Expression> getValues(List<Assignment> assignments) {
-        return assignments.stream().map(Assignment::value).toList();
+        return Lists.map(assignments, Assignment::value);
     }
 
     /** Assigns to each output the value at the same index. */
@@ -231,7 +230,7 @@ public final class Relations {
 
     /** Returns assignments that pass the columns through. */
     public static List<Assignment> toIdentity(Collection<Column> columns) {
-        return columns.stream().map(column -> new Assignment(column, column)).toList();
+        return Lists.map(columns, column -> new Assignment(column, column));
     }
 
     public static Relation createFilter(Relation input, List<Expression> conjuncts) {
@@ -247,7 +246,10 @@ public final class Relations {
             return createProject(
                     inner.input(), Substitution.of(inner.assignments()).applyToValues(assignments));
         }
-        return assignments.equals(toIdentity(input.getOutput())) ? input : new Project(input, assignments);
+        boolean isIdentity =
+                Lists.allMatch(assignments, assignment -> assignment.value().equals(assignment.output()))
+                        && getValues(assignments).equals(input.getOutput());
+        return isIdentity ? input : new Project(input, assignments);
     }
 
     /** Returns input with additional columns. */
@@ -287,9 +289,7 @@ public final class Relations {
                                 SetKind.UNION,
                                 true,
                                 half,
-                                output.stream()
-                                        .map(column -> columnFactory.apply(column.type()))
-                                        .toList(),
+                                Lists.map(output, column -> columnFactory.apply(column.type())),
                                 columnFactory))
                 .toList();
         return new SetOperation(kind, isAll, halves.getFirst(), halves.getLast(), output);
@@ -304,7 +304,7 @@ public final class Relations {
     /** Returns the keys that belong to every grouping set. */
     public static List<Assignment> getCommonKeys(Aggregate aggregate) {
         return IntStream.range(0, aggregate.keys().size())
-                .filter(index -> aggregate.groupingSets().stream().allMatch(set -> set.contains(index)))
+                .filter(index -> Lists.allMatch(aggregate.groupingSets(), set -> set.contains(index)))
                 .mapToObj(aggregate.keys()::get)
                 .toList();
     }
@@ -323,7 +323,7 @@ public final class Relations {
         return streamNodes(relation).allMatch(node -> switch (node) {
             case Sort sort -> !isLimited(sort);
             case Window _ -> false;
-            case Aggregate aggregate -> aggregate.calls().stream().allMatch(Relations::isDeterministic);
+            case Aggregate aggregate -> Lists.allMatch(aggregate.calls(), Relations::isDeterministic);
             default -> true;
         });
     }
@@ -363,9 +363,8 @@ public final class Relations {
 
     /** Returns the operator with its own expressions replaced. The lists of a table function keep their top call. */
     public static Relation mapExpressions(Relation relation, UnaryOperator<Expression> mapper) {
-        Function<List<Assignment>, List<Assignment>> mapValues = assignments -> assignments.stream()
-                .map(assignment -> new Assignment(assignment.output(), mapper.apply(assignment.value())))
-                .toList();
+        Function<List<Assignment>, List<Assignment>> mapValues = assignments -> Lists.map(
+                assignments, assignment -> new Assignment(assignment.output(), mapper.apply(assignment.value())));
         return switch (relation) {
             case Scan _, SetOperation _, Recursive _, With _ -> relation;
             case Filter(Relation input, Expression predicate) -> new Filter(input, mapper.apply(predicate));
@@ -385,30 +384,19 @@ public final class Relations {
                         aggregate.input(),
                         mapValues.apply(aggregate.keys()),
                         aggregate.groupingSets(),
-                        aggregate.calls().stream()
-                                .map(call -> mapOperands(call, mapper))
-                                .toList());
+                        Lists.map(aggregate.calls(), call -> mapOperands(call, mapper)));
             case Window window ->
                 new Window(
                         window.input(),
-                        window.calls().stream()
-                                .map(call -> new WindowCall(
-                                        call.output(),
-                                        call.template(),
-                                        call.operands().stream().map(mapper).toList()))
-                                .toList());
+                        Lists.map(
+                                window.calls(),
+                                call -> new WindowCall(
+                                        call.output(), call.template(), Lists.map(call.operands(), mapper))));
             case Sort sort -> new Sort(sort.input(), mapSortKeys(sort.keys(), mapper), sort.limit(), sort.offset());
-            case Values values ->
-                new Values(
-                        values.rows().stream()
-                                .map(row -> row.stream().map(mapper).toList())
-                                .toList(),
-                        values.output());
+            case Values values -> new Values(Lists.map(values.rows(), row -> Lists.map(row, mapper)), values.output());
             case TableFunction function ->
                 new TableFunction(
-                        function.lists().stream()
-                                .map(list -> list.mapChildren(mapper))
-                                .toList(),
+                        Lists.map(function.lists(), list -> list.mapChildren(mapper)),
                         function.streamTemplate(),
                         function.output());
         };
