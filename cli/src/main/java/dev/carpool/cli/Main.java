@@ -19,6 +19,7 @@ import picocli.CommandLine.ScopeType;
         scope = ScopeType.INHERIT,
         subcommands = {
             BenchCommand.class,
+            BenchLeaderCommand.class,
             BenchShardCommand.class,
             CheckHistoryCommand.class,
             ClusterCommand.class,

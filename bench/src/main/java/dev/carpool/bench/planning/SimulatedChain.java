@@ -33,7 +33,7 @@ import java.util.stream.IntStream;
 
 /** The planner's inputs for a generated chain, without a cluster. Sites beyond the generated ones copy their statistics. */
 public final class SimulatedChain implements AutoCloseable {
-    private static final Set<String> REFERENCE_TABLES =
+    public static final Set<String> REFERENCE_TABLES =
             Set.of("sites", "suppliers", "products", "promotions", "calendar");
     private static final int SITES_PER_HUB = 32;
 
@@ -103,17 +103,23 @@ public final class SimulatedChain implements AutoCloseable {
                 .toList();
     }
 
+    public Map<String, TableStatistics> getStatistics(int siteId) {
+        return view.statistics().getOrDefault(siteId, Map.of());
+    }
+
+    /** Returns the site ids or the dates that pass a filter. */
+    public synchronized IntRanges evaluateFilter(FragmentFilter filter) {
+        return selections.computeIfAbsent(
+                filter, _ -> FilterQuery.evaluate(references, catalog, filter, sites, SqlText::quoteIdentifier));
+    }
+
     @Override
     public void close() {
         references.close();
     }
 
     private IntRanges select(Domain domain, List<Expression> conjuncts, IntRanges values) {
-        return conjuncts.isEmpty()
-                ? values
-                : values.intersect(selections.computeIfAbsent(
-                        new FragmentFilter(domain, conjuncts),
-                        filter -> FilterQuery.evaluate(references, catalog, filter, sites, SqlText::quoteIdentifier)));
+        return conjuncts.isEmpty() ? values : values.intersect(evaluateFilter(new FragmentFilter(domain, conjuncts)));
     }
 
     private Map<String, TableStatistics> readStatistics(Path dataDirectory, int siteId) throws IOException {

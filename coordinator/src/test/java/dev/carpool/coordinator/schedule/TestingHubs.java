@@ -127,6 +127,7 @@ final class TestingHubs implements HubCaller {
     ExitCause fatalExitCause = ExitCause.FAULT;
     int recoveryCount;
     int probeCount;
+    int inventoryCount;
     int copyOrderStoreCount;
     /** By site id, the copies that the leader has not admitted. Their sites are not connected. */
     final Map<Integer, Long> newCopyIds = new HashMap<>();
@@ -461,9 +462,11 @@ final class TestingHubs implements HubCaller {
                                     ? createConnectionFailure()
                                     : new ProbeSite.Reply(getSiteClockMicros(probe.siteId())));
                 });
-            case GetInventory _ ->
+            case GetInventory _ -> {
+                inventoryCount++;
                 reply.accept(new GetInventory.Reply(
                         getInventoryTag(), STATISTICS, new GetInventory.Retained(false, List.of()), heldColumns));
+            }
             case ResultPage.Key key -> {
                 // The only key that a key query finds is the version that it read.
                 String version = Long.toString(answers.get(key.resultId()).version());

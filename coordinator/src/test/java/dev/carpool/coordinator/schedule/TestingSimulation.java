@@ -41,6 +41,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -195,15 +196,32 @@ final class TestingSimulation {
     /** Commits a membership that lacks some of the initial sites and hubs. */
     void changeMembership(IntRanges absentSites, Set<String> absentHubs) {
         Topology next = new Topology(
-                        List.of(),
-                        topology.hubs().stream()
-                                .filter(hub -> !absentHubs.contains(hub.name()))
-                                .toList(),
-                        topology.sites().stream()
-                                .filter(site -> !absentSites.contains(site.siteId()))
-                                .toList(),
-                        topology.backboneMbit())
-                .planShards(topology);
+                List.of(),
+                topology.hubs().stream()
+                        .filter(hub -> !absentHubs.contains(hub.name()))
+                        .toList(),
+                topology.sites().stream()
+                        .filter(site -> !absentSites.contains(site.siteId()))
+                        .toList(),
+                topology.backboneMbit());
+        commitTopology(next);
+    }
+
+    /** Commits a membership in which the hubs have zones. */
+    void assignZones(UnaryOperator<String> getZone) {
+        Topology next = new Topology(
+                List.of(),
+                topology.hubs().stream()
+                        .map(hub ->
+                                new NodeAddress(hub.name(), hub.host(), 0, 0, hub.region(), getZone.apply(hub.name())))
+                        .toList(),
+                topology.sites(),
+                topology.backboneMbit());
+        commitTopology(next);
+    }
+
+    private void commitTopology(Topology nodes) {
+        Topology next = nodes.planShards(topology);
         membership = membership.change(membership.version() + 1, next, List.of(), next.getSiteIds(), answeredVersion);
         scheduler.updateMembership(membership);
     }
