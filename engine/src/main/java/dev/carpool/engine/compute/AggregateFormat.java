@@ -3,6 +3,7 @@ package dev.carpool.engine.compute;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.ColumnDemand;
+import dev.carpool.core.aggregate.HeapSize;
 import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.expression.Expression;
@@ -50,6 +51,9 @@ final class AggregateFormat {
 
     final boolean hasExtremes;
 
+    /** The heap of the definition. */
+    final long byteCount;
+
     private final ColumnAggregator aggregator;
 
     /** For each column of the definition's aggregate rows, its name in those of the periodDefinition. */
@@ -90,6 +94,7 @@ final class AggregateFormat {
                 .<Expression>flatMap(Expressions::streamLookups)
                 .distinct()
                 .toList();
+        byteCount = HeapSize.estimateBytes(definition);
         countedColumn = findCountedColumn(definition.measures());
         hasExtremes = new Shape(Set.of(), Set.copyOf(definition.measures())).hasExtremes();
     }

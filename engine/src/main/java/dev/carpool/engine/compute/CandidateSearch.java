@@ -25,17 +25,20 @@ import org.jspecify.annotations.Nullable;
  * thread-safe.
  */
 final class CandidateSearch {
-    private static final double BUILD_COST_PER_INPUT_ROW = 2.5;
+    private static final double BUILD_COST_PER_INPUT_ROW = 5;
 
     /** Hashing, packing and storing a row, and maintaining it. */
-    private static final double BUILD_COST_PER_OUTPUT_ROW = 16;
+    private static final double BUILD_COST_PER_OUTPUT_ROW = 70;
 
     private static final double BUILD_COST_PER_PERIOD = 2000;
 
-    /** Moving an aggregate of any size through the versions of half an hour. */
+    /** Moving an aggregate of any size through the versions of 20 minutes. */
     private static final double COST_PER_AGGREGATE = 8_000_000;
 
-    private static final double MAX_ROWS_PER_SOURCE_ROW = 0.35;
+    /** The same if its lookups must be compiled for each version. */
+    private static final double COST_PER_AGGREGATE_WITH_LOOKUPS = 40_000_000;
+
+    private static final double MAX_ROWS_PER_SOURCE_ROW = 0.25;
 
     /** A dimension that adds at most this share of rows is added without any saving, for the queries to come. */
     private static final double FREE_GROWTH = 1.1;
@@ -126,10 +129,16 @@ final class CandidateSearch {
                 .map(aggregate -> evaluateCandidate(Demand.Candidate.of(aggregate), aggregate));
         // A further aggregate has its own maintenance, so it must be clearly better than an extension.
         return Stream.concat(extensions, widened)
-                .filter(proposal -> !proposal.dates().isEmpty()
-                        && proposal.gain() > (proposal.existing() == null ? COST_PER_AGGREGATE / repeatCount : 0))
+                .filter(proposal -> !proposal.dates().isEmpty() && proposal.gain() > getMaintenanceCost(proposal))
                 .max(Comparator.comparingDouble(proposal -> proposal.gain() * (proposal.existing() == null ? 1 : 1.5)))
                 .map(proposal -> proposal.existing() == null ? addCommonElements(proposal) : proposal);
+    }
+
+    private static double getMaintenanceCost(Proposal proposal) {
+        if (proposal.existing() != null) {
+            return 0;
+        }
+        return proposal.candidate().shape().hasLookups() ? COST_PER_AGGREGATE_WITH_LOOKUPS : COST_PER_AGGREGATE;
     }
 
     /** A moved key is likely to hold some minimum or maximum on every date, so those are stored without lookups. */
@@ -208,11 +217,7 @@ final class CandidateSearch {
     private Optional<Demand.Candidate> estimateCandidate(Shape shape, boolean hasSiteKey, int periodLength) {
         if (shape.dimensions().size() > MAX_DIMENSION_COUNT
                 || shape.measures().size() > MAX_MEASURE_COUNT
-                || (shape.hasExtremes()
-                        && shape.streamExpressions()
-                                .flatMap(Expressions::streamLookups)
-                                .findAny()
-                                .isPresent())
+                || (shape.hasExtremes() && shape.hasLookups())
                 || !isComputable(shape)
                 || !shape.dimensions().stream()
                         .flatMap(Expressions::streamColumns)

@@ -14,7 +14,9 @@ import dev.carpool.core.expression.Expression.Lookup;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.storage.CancellationScope;
 import dev.carpool.storage.ChunkIo;
+import dev.carpool.storage.columnar.AggregationPlan;
 import dev.carpool.storage.columnar.BlockLayout;
+import dev.carpool.storage.columnar.ColumnAggregator;
 import dev.carpool.storage.columnar.ColumnBlock;
 import dev.carpool.storage.columnar.LookupTables;
 import dev.carpool.storage.columnar.Sized;
@@ -86,21 +88,53 @@ record ChangedKeys(Column column, Set<String> values) implements Sized {
             }
         }
         return valuesByColumn.entrySet().stream()
-                .map(entry -> new ChangedKeys(entry.getKey(), entry.getValue()))
+                .map(entry -> new ChangedKeys(entry.getKey(), entry.getValue())
+                        .retainAccepted(table, definition, earlier, later))
+                .filter(keys -> !keys.values.isEmpty())
                 .toList();
     }
 
     ValueSet toValueSet() {
-        return ValueSet.of(
-                ValueDictionary.isTextType(column.type())
-                        ? new ColumnVector.Texts(new ArrayList<>(values))
-                        : ColumnVector.Longs.of(
-                                values.stream().mapToLong(Long::parseLong).toArray()));
+        return ValueSet.of(toVector());
     }
 
     @Override
     public long getByteCount() {
         return HeapSize.estimateBytes(values);
+    }
+
+    private ColumnVector toVector() {
+        return ValueDictionary.isTextType(column.type())
+                ? new ColumnVector.Texts(new ArrayList<>(values))
+                : ColumnVector.Longs.of(
+                        values.stream().mapToLong(Long::parseLong).toArray());
+    }
+
+    /** Leaves out the keys whose rows a definition rejects in both snapshots. */
+    private ChangedKeys retainAccepted(
+            ScanSource.StoredRows table, AggregateDefinition definition, LookupTables earlier, LookupTables later) {
+        List<Expression> conjuncts = definition.predicate().stream()
+                .filter(conjunct -> Expressions.streamColumns(conjunct).allMatch(column::equals))
+                .toList();
+        if (conjuncts.isEmpty()) {
+            return this;
+        }
+        ColumnAggregator aggregator = table.context().aggregator();
+        Rollup rollup = Rollup.fromRows(
+                new AggregateDefinition(definition.source(), conjuncts, List.of(column), List.of()), null);
+        Set<String> accepted = new HashSet<>();
+        for (LookupTables tables : List.of(earlier, later)) {
+            AggregationPlan plan =
+                    aggregator.plan(rollup, aggregator.createLayout(List.of(column), null, key -> key), tables);
+            ColumnVector keys = plan.projectRows(
+                            plan.getLayout().createBlock(0, new ColumnBatch(values.size(), List.of(toVector()))),
+                            IntRanges.ALL)
+                    .columns()
+                    .getFirst();
+            IntStream.range(0, keys.size())
+                    .forEach(row -> accepted.add(Objects.requireNonNull(ColumnBatches.getText(keys, row))));
+        }
+        return new ChangedKeys(column, accepted);
     }
 
     /** Only a value that is a primary key of the innermost table, in either snapshot, can have another result than NULL. */

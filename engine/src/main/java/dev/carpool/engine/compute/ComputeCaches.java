@@ -22,6 +22,7 @@ import java.util.function.ToLongBiFunction;
 final class ComputeCaches implements ColumnAggregator.CacheFactory {
     private static final Duration IDLE_TIMEOUT = Duration.ofHours(2);
     private static final Duration TEMPORARY_IDLE_TIMEOUT = Duration.ofSeconds(45);
+    private static final Duration KEY_ROWS_TIMEOUT = Duration.ofMinutes(20);
     private static final int ENTRY_BYTES = 256;
     private static final int MAX_SHARD_ROWS_COUNT = 128;
 
@@ -33,6 +34,9 @@ final class ComputeCaches implements ColumnAggregator.CacheFactory {
 
     /** Large results of single blocks. */
     final Cache<Object, Sized> chunks;
+
+    /** The rows of reference keys that have changed lately. Results catch up with them at different times. */
+    final Cache<Object, Sized> keyRows;
 
     /** What depends on one version's changes. */
     final Cache<Object, Sized> temporary;
@@ -53,6 +57,12 @@ final class ComputeCaches implements ColumnAggregator.CacheFactory {
         this.memory = memory;
         this.isRetaining = isRetaining;
         temporary = createExpiringCache(memory, 1, isRetaining ? TEMPORARY_IDLE_TIMEOUT : Duration.ZERO);
+        keyRows = isRetaining
+                ? memory.createCache(
+                        1,
+                        Caffeine.newBuilder().expireAfterWrite(KEY_ROWS_TIMEOUT).executor(Runnable::run),
+                        (_, value) -> ENTRY_BYTES + value.getByteCount())
+                : temporary;
         columns = isRetaining ? createExpiringCache(memory, 10, IDLE_TIMEOUT) : temporary;
         summaries = isRetaining ? createExpiringCache(memory, 1, IDLE_TIMEOUT) : temporary;
         chunks = isRetaining ? createExpiringCache(memory, 2, IDLE_TIMEOUT) : temporary;
@@ -76,7 +86,7 @@ final class ComputeCaches implements ColumnAggregator.CacheFactory {
 
     @Override
     public void onDictionaryEvicted() {
-        Thread.startVirtualThread(() -> List.of(columns, summaries, chunks, temporary)
+        Thread.startVirtualThread(() -> List.of(columns, summaries, chunks, keyRows, temporary)
                 .forEach(cache -> cache.asMap().values().removeIf(Sized::hasEvictedDictionary)));
     }
 
@@ -91,7 +101,7 @@ final class ComputeCaches implements ColumnAggregator.CacheFactory {
 
     void clear() {
         shardRows.invalidateAll();
-        List.of(columns, summaries, chunks, temporary).forEach(Cache::invalidateAll);
+        List.of(columns, summaries, chunks, keyRows, temporary).forEach(Cache::invalidateAll);
     }
 
     private static Cache<Object, Sized> createExpiringCache(MemoryPool memory, double share, Duration idleTimeout) {

@@ -1,6 +1,8 @@
 package dev.carpool.engine.compute;
 
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.expression.Expression;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -11,6 +13,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The costs of reads of one table at one shard, by shape and week, in scanned rows. It is not thread-safe. */
 final class Demand {
@@ -20,6 +23,11 @@ final class Demand {
 
     /** The cost at which no aggregate repaid its build for a shape. */
     private final Map<Shape, Double> rejectedCosts = new HashMap<>();
+
+    /** Numbers the dimensions and the measures of the shapes, so that a search compares bits. */
+    private final Map<Object, Integer> elementIndexes = new HashMap<>();
+
+    private final IdentityHashMap<Shape, BitSet> elementsByShape = new IdentityHashMap<>();
 
     private long decayNanos = System.nanoTime();
 
@@ -155,6 +163,8 @@ final class Demand {
         if (costsByShape.size() > MAX_SHAPE_COUNT) {
             listShapes().stream().skip(MAX_SHAPE_COUNT / 2).forEach(costsByShape::remove);
         }
+        elementIndexes.clear();
+        elementsByShape.clear();
         rejectedCosts.keySet().retainAll(costsByShape.keySet());
         rejectedCosts.replaceAll((_, cost) -> cost * weight);
     }
@@ -191,15 +201,23 @@ final class Demand {
                             needsSiteKey,
                             Long.numberOfLeadingZeros(siteIds.getSize()) / 2),
                     _ -> new Cost());
-            double rowCount = (double) shard.countRows(date);
+            double rowCount = read.rowCost * (double) shard.countRows(date);
             cost.current += rowCount * ratio;
             cost.unreduced += rowCount * siteCost;
         });
     }
 
     private void forEachImprovedCell(Candidate candidate, BiConsumer<Cell, Cost> action) {
+        BitSet missing = new BitSet();
+        costsByShape.keySet().forEach(shape -> elementsByShape.computeIfAbsent(shape, this::indexElements));
+        elementIndexes.forEach((element, index) -> missing.set(
+                index,
+                !(element instanceof Expression dimension
+                        ? candidate.shape().determines(dimension)
+                        : candidate.shape().measures().contains(element))));
         costsByShape.forEach((shape, costs) -> {
-            if (candidate.shape().covers(shape)) {
+            if (!missing.intersects(elementsByShape.get(shape))
+                    && candidate.shape().covers(shape)) {
                 costs.forEach((cell, cost) -> {
                     if (isImproved(cell, cost, candidate)) {
                         action.accept(cell, cost);
@@ -212,5 +230,12 @@ final class Demand {
     private static boolean isImproved(Cell cell, Cost cost, Candidate candidate) {
         return candidate.isFineEnough(cell.needsSiteKey(), cell.periodLength())
                 && cost.unreduced * candidate.rowsPerSourceRow() < cost.current;
+    }
+
+    private BitSet indexElements(Shape shape) {
+        BitSet elements = new BitSet();
+        Stream.concat(shape.dimensions().stream(), shape.measures().stream())
+                .forEach(element -> elements.set(elementIndexes.computeIfAbsent(element, _ -> elementIndexes.size())));
+        return elements;
     }
 }

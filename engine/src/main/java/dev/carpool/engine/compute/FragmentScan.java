@@ -4,7 +4,6 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.aggregate.Rollup;
-import dev.carpool.core.expression.Expression.Lookup;
 import dev.carpool.storage.columnar.AggregationPlan;
 import dev.carpool.storage.columnar.Block;
 import java.util.List;
@@ -100,11 +99,7 @@ final class FragmentScan {
         if (!directPlan.hashesKeys()) {
             return 1;
         }
-        // The test of an inner join with a reference table rarely rejects a row.
-        boolean isFiltered = Shape.selectVariable(fragment.predicate(), source.date()).stream()
-                .anyMatch(conjunct -> !(conjunct.isCall("is_not_null")
-                        && conjunct.getChildren().getFirst() instanceof Lookup));
-        return (isFiltered || projection != null || source instanceof GroupedRows)
+        return (Shape.isFiltered(fragment, source.date()) || projection != null || source instanceof GroupedRows)
                 ? PARTLY_HASHED_ROW_COST
                 : HASHED_ROW_COST;
     }

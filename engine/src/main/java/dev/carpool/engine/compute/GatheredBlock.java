@@ -108,6 +108,15 @@ final class GatheredBlock implements Block, Sized {
         return new GatheredBlock(List.of(new Part(this, rows, sign, null)));
     }
 
+    /** Returns the rows of some sites. */
+    GatheredBlock selectSites(IntRanges siteIds) {
+        long[] rowSites = readColumn(SITE_FORM);
+        int[] rows = IntStream.range(0, rowSites.length)
+                .filter(row -> siteIds.contains((int) rowSites[row]))
+                .toArray();
+        return rows.length == rowSites.length ? this : new GatheredBlock(List.of(new Part(this, rows, 1, null)));
+    }
+
     /** Returns the rows on some dates. */
     GatheredBlock selectDates(IntRanges dates) {
         int[] rows = IntStream.range(0, dateRuns.getRunCount())

@@ -62,6 +62,12 @@ record Inputs(
         return rows;
     }
 
+    /** Returns some sites, and the others of their shards that are held. */
+    ShardRows openShardsOf(IntRanges siteIds) {
+        return openSitesWith(
+                replicas.getShards().stream().filter(siteIds::intersects).reduce(siteIds, IntRanges::union), _ -> true);
+    }
+
     /** Returns those of some sites that are held and pass a test. */
     ShardRows openSitesWith(IntRanges siteIds, Predicate<SiteSnapshot> filter) {
         List<SiteSnapshot> sites = new ArrayList<>();

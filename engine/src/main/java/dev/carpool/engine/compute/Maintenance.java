@@ -42,6 +42,9 @@ final class Maintenance {
     /** A partition absorbs its signed rows when it has fewer other rows than this for each. */
     private static final int ROWS_PER_SIGNED_ROW = 4;
 
+    /** No other aggregate shares the clusters that a result needs, and each key has many. */
+    private static final int MAX_CLUSTERED_KEY_COUNT = 4;
+
     private final Inputs inputs;
     private final ScanSource.StoredRows table;
     private final AggregateFormat format;
@@ -129,9 +132,15 @@ final class Maintenance {
 
     private void applyChangedKeys(List<ChangedKeys> keys, AggregationPlan earlierPlan, AggregationPlan laterPlan) {
         Column counted = format.countedColumn;
+        if (counted != null
+                && format.periodLength == AggregateFormat.WHOLE
+                && keys.stream().mapToInt(changed -> changed.values().size()).sum() > MAX_CLUSTERED_KEY_COUNT) {
+            throw new UnsupportedAggregationException("Counting a result again is cheaper than correcting it");
+        }
+        ShardRows shard = inputs.fixSites(target.sites).openShardsOf(target.siteIds);
         List<GatheredBlock> affected = new ArrayList<>();
         for (IntRanges period : listPeriods(target.getDates())) {
-            GatheredBlock rows = target.selectKeys(keys, period);
+            GatheredBlock rows = target.selectOwnSites(shard.selectKeys(keys, period));
             rows = counted == null ? rows : target.selectClusters(rows, counted, period);
             affected.add(format.definition.isAdditive() ? rows : cancelRows(rows, earlierPlan));
         }

@@ -4,9 +4,7 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateRows;
-import dev.carpool.core.aggregate.HeapSize;
 import dev.carpool.core.aggregate.Source;
-import dev.carpool.storage.columnar.ColumnBlock;
 import dev.carpool.storage.columnar.Sized;
 import dev.carpool.storage.columnar.UnsupportedAggregationException;
 import java.time.Duration;
@@ -41,6 +39,7 @@ final class MaterializedAggregate implements Sized {
     /** The latest revision, then the others from the most recently created. It is replaced under this object's lock. */
     private volatile List<Revision> revisions = List.of();
 
+    private volatile long byteCount;
     private volatile double rowsPerSourceRow;
     private volatile long readNanos = System.nanoTime();
 
@@ -104,13 +103,13 @@ final class MaterializedAggregate implements Sized {
         boolean isLatest = inputs.version() >= latest.version();
         try {
             Revision moved = moveRevision(nearest, inputs, inputs.openSites(siteIds));
-            revisions = Stream.concat(
+            setRevisions(Stream.concat(
                             isLatest ? Stream.of(moved) : Stream.of(latest, moved),
                             current.stream()
                                     .filter(other -> other.version() != moved.version()
                                             && (isLatest || other.version() != latest.version())))
                     .limit(MAX_REVISION_COUNT)
-                    .toList();
+                    .toList());
             return moved;
         } catch (UnsupportedAggregationException | CarpoolException e) {
             // The error may come from a site or a column that the reader does not need.
@@ -119,7 +118,7 @@ final class MaterializedAggregate implements Sized {
             }
             LOG.debug("An aggregate cannot move to version={}: {}", inputs.version(), e.getMessage());
             if (isLatest) {
-                revisions = List.of();
+                setRevisions(List.of());
             }
             return null;
         }
@@ -134,7 +133,7 @@ final class MaterializedAggregate implements Sized {
     synchronized void addRevision(Revision built, double sizeRatio, LongFunction<Inputs> getInputs) {
         rowsPerSourceRow = revisions.isEmpty() ? sizeRatio : (rowsPerSourceRow + sizeRatio) / 2;
         if (revisions.isEmpty()) {
-            revisions = List.of(built);
+            setRevisions(List.of(built));
             return;
         }
         Inputs inputs =
@@ -146,22 +145,26 @@ final class MaterializedAggregate implements Sized {
         ShardRows target = inputs.openSites(siteIds);
         Revision added = moveRevision(built, inputs, target);
         Revision held = moveRevision(revisions.getFirst(), inputs, target);
-        revisions = List.of(added.withPieces(
+        setRevisions(List.of(added.withPieces(
                 held.dates().union(added.dates()),
                 Stream.concat(
                                 added.pieces().stream(),
                                 Revision.selectDates(held.pieces(), held.dates().subtract(added.dates())).stream())
-                        .toList()));
+                        .toList())));
     }
 
     @Override
     public long getByteCount() {
-        return HeapSize.estimateBytes(format.definition)
-                + revisions.stream()
-                        .flatMap(revision -> revision.pieces().stream())
-                        .map(Revision.Piece::rows)
-                        .distinct()
-                        .mapToLong(ColumnBlock::getByteCount)
+        return format.byteCount + byteCount;
+    }
+
+    /** Earlier revisions share most pieces with the latest, and are replaced within a few versions, so they are not counted. */
+    private void setRevisions(List<Revision> newRevisions) {
+        revisions = newRevisions;
+        byteCount = newRevisions.isEmpty()
+                ? 0
+                : newRevisions.getFirst().pieces().stream()
+                        .mapToLong(piece -> piece.rows().getByteCount())
                         .sum();
     }
 

@@ -1,10 +1,18 @@
 package dev.carpool.engine.compute;
 
+import dev.carpool.core.aggregate.AggregateDefinition;
 import java.util.List;
 
 /** A fragment's read of a table's rows, which aggregates could make cheaper. Instances compare by identity. */
 final class ObservedRead {
+    /** Rejecting a row costs less than aggregating it. */
+    private static final double FILTERED_ROW_COST = 0.5;
+
     final Inputs inputs;
+
+    /** The cost of one row, relative to that of a plain sum. */
+    final double rowCost;
+
     final Shape shape;
     final boolean readsSite;
     final DateGroups dateGroups;
@@ -15,14 +23,15 @@ final class ObservedRead {
 
     ObservedRead(
             Inputs inputs,
+            AggregateDefinition fragment,
             Shape shape,
-            boolean readsSite,
             DateGroups dateGroups,
             List<ReadPlan.Region> regions,
             long cost) {
         this.inputs = inputs;
         this.shape = shape;
-        this.readsSite = readsSite;
+        readsSite = ReadPlan.readsSite(fragment);
+        rowCost = Shape.isFiltered(fragment, inputs.table().date()) ? FILTERED_ROW_COST : 1;
         this.dateGroups = dateGroups;
         this.regions = regions;
         this.cost = cost;

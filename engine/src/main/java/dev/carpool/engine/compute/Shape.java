@@ -7,6 +7,7 @@ import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expression.Literal;
+import dev.carpool.core.expression.Expression.Lookup;
 import dev.carpool.core.expression.Expressions;
 import java.util.HashSet;
 import java.util.List;
@@ -77,8 +78,24 @@ record Shape(Set<Expression> dimensions, Set<Measure> measures) {
                 || expression.getChildren().stream().anyMatch(child -> readsColumn(child, column));
     }
 
+    /** Returns whether a definition rejects rows by more than the test of an inner join, which few rows fail. */
+    static boolean isFiltered(AggregateDefinition definition, @Nullable Column date) {
+        return selectVariable(definition.predicate(), date).stream()
+                .anyMatch(conjunct -> !(conjunct.isCall("is_not_null")
+                        && conjunct.getChildren().getFirst() instanceof Lookup));
+    }
+
+    boolean hasLookups() {
+        return streamExpressions().flatMap(Expressions::streamLookups).findAny().isPresent();
+    }
+
     boolean countsDistinct() {
-        return measures.stream().anyMatch(Shape::isDistinct);
+        for (Measure measure : measures) {
+            if (isDistinct(measure)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns whether a removed row can make an aggregate of this shape unknown. */

@@ -7,7 +7,6 @@ import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.engine.table.ColumnSegment;
 import dev.carpool.engine.table.SiteSnapshot;
 import dev.carpool.engine.table.TableReplica;
-import dev.carpool.storage.columnar.Block;
 import dev.carpool.storage.columnar.DateRuns;
 import dev.carpool.storage.columnar.UnsupportedAggregationException;
 import dev.carpool.storage.columnar.ValueSet;
@@ -21,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardRows {
     private static final AtomicLong NEXT_ID = new AtomicLong();
+
+    /** With more keys that are not cached, one pass over the blocks for all keys is cheaper than one for each. */
+    private static final int MAX_SEPARATE_KEY_COUNT = 4;
 
     final TableSchema table;
     final List<SiteSnapshot> sites;
@@ -54,7 +57,18 @@ final class ShardRows {
     }
 
     /** A block of a segment, or of the changes that the segments lack. */
-    private record StoredBlock(Block block, List<Column> columns) {}
+    private record StoredBlock(CachedBlock block, List<Column> columns, boolean isChanges) {}
+
+    /** Identifies the rows of one key in some blocks of segments, at any version. */
+    private record KeyRowsId(Column column, String value, IntRanges dates, BlockIds blocks) {}
+
+    /** A list whose hash is computed once. */
+    private record BlockIds(int hash, List<Object> ids) {
+        @Override
+        public int hashCode() {
+            return hash;
+        }
+    }
 
     private record RowCounts(IntRanges dates, Map<Integer, Long> countsByDate) {}
 
@@ -106,10 +120,8 @@ final class ShardRows {
                 .orElseThrow(() -> new UnsupportedAggregationException("No block has columnNames=" + columnNames));
         StoredBlock chosen = candidates.stream()
                 .filter(stored -> stored.block().getRowCount() > maxRowCount / 4)
-                .max(Comparator.comparingInt(
-                                (StoredBlock stored) -> stored.columns().contains(Segment.WEIGHT)
-                                        ? 0
-                                        : stored.columns().size())
+                .max(Comparator.comparingInt((StoredBlock stored) ->
+                                stored.isChanges() ? 0 : stored.columns().size())
                         .thenComparingInt(stored -> stored.block().getDateRuns().getDate(0)))
                 .orElseThrow();
         return new GroupEstimator(chosen.block(), chosen.columns());
@@ -154,19 +166,38 @@ final class ShardRows {
     /** Returns signed rows whose sum is the rows, on some dates, that have one of some changed keys. */
     GatheredBlock selectKeys(List<ChangedKeys> keys, IntRanges selectedDates) {
         return getSelection(List.of(keys, selectedDates), () -> {
-            Map<Column, ValueSet> values =
-                    keys.stream().collect(Collectors.toMap(ChangedKeys::column, ChangedKeys::toValueSet));
-            return selectRows(
-                    selectedDates,
-                    stored -> values.entrySet().stream()
-                            .filter(entry -> stored.columns().contains(entry.getKey()))
-                            .map(entry -> stored.block().findRows(entry.getKey().name(), entry.getValue()))
-                            .reduce((first, second) -> IntStream.concat(Arrays.stream(first), Arrays.stream(second))
-                                    .sorted()
-                                    .distinct()
-                                    .toArray())
-                            .orElse(new int[0]));
+            BlockIds blockIds = getBlockIds(selectedDates);
+            ChangedKeys first = keys.getFirst();
+            List<KeyRowsId> ids = first.values().stream()
+                    .map(value -> new KeyRowsId(first.column(), value, selectedDates, blockIds))
+                    .toList();
+            // A row may have changed keys in two columns.
+            if (keys.size() > 1
+                    || ids.stream()
+                                    .filter(key -> !caches.keyRows.asMap().containsKey(key))
+                                    .count()
+                            > MAX_SEPARATE_KEY_COUNT) {
+                return findKeys(keys, selectedDates, _ -> true);
+            }
+            List<GatheredBlock> found = new ArrayList<>(List.of(findKeys(keys, selectedDates, StoredBlock::isChanges)));
+            for (KeyRowsId key : ids) {
+                found.add(ComputeCaches.getOrCompute(
+                        caches.keyRows,
+                        key,
+                        GatheredBlock.class,
+                        () -> findKeys(
+                                List.of(new ChangedKeys(key.column(), Set.of(key.value()))),
+                                selectedDates,
+                                stored -> !stored.isChanges())));
+            }
+            return new GatheredBlock(
+                    found.stream().map(rows -> GatheredBlock.Part.of(rows, 1)).toList());
         });
+    }
+
+    /** Returns the rows of some sites among a result of another object. */
+    GatheredBlock selectOwnSites(GatheredBlock rows) {
+        return getSelection(rows, () -> rows.selectSites(siteIds));
     }
 
     /**
@@ -185,6 +216,30 @@ final class ShardRows {
                         : stored.block().findRows(cluster.name(), siteValues);
             });
         });
+    }
+
+    private GatheredBlock findKeys(List<ChangedKeys> keys, IntRanges selectedDates, Predicate<StoredBlock> filter) {
+        Map<Column, ValueSet> values =
+                keys.stream().collect(Collectors.toMap(ChangedKeys::column, ChangedKeys::toValueSet));
+        return selectRows(
+                selectedDates,
+                stored -> values.entrySet().stream()
+                        .filter(entry -> filter.test(stored) && stored.columns().contains(entry.getKey()))
+                        .map(entry -> stored.block().findRows(entry.getKey().name(), entry.getValue()))
+                        .reduce((first, second) -> IntStream.concat(Arrays.stream(first), Arrays.stream(second))
+                                .sorted()
+                                .distinct()
+                                .toArray())
+                        .orElse(new int[0]));
+    }
+
+    private BlockIds getBlockIds(IntRanges selectedDates) {
+        List<Object> ids = getBlocks().stream()
+                .filter(stored -> !stored.isChanges()
+                        && stored.block().getDateRuns().getSpan().intersects(selectedDates))
+                .<Object>map(stored -> List.of(stored.block().getSiteId(), stored.block().id))
+                .toList();
+        return new BlockIds(ids.hashCode(), ids);
     }
 
     private GatheredBlock selectRows(IntRanges selectedDates, Function<StoredBlock, int[]> finder) {
@@ -251,7 +306,7 @@ final class ShardRows {
 
     private List<StoredBlock> listBlocks(int siteId, Segment segment, boolean isTemporary) {
         return CachedBlock.listBlocks(caches, siteId, segment, IntRanges.ALL, isTemporary).stream()
-                .map(block -> new StoredBlock(block, segment.getColumns()))
+                .map(block -> new StoredBlock(block, segment.getColumns(), isTemporary))
                 .toList();
     }
 }

@@ -84,8 +84,7 @@ final class TablePlanner implements ScanPlan.Planner, AutoCloseable {
                 recorder);
         plan.reads().forEach(ReadPlan.AggregateRead::recordSavings);
         if (observed == null && cost >= limits.minObservedRows()) {
-            ObservedRead read =
-                    new ObservedRead(inputs, shape, ReadPlan.readsSite(fragment), dateGroups, regions, cost);
+            ObservedRead read = new ObservedRead(inputs, fragment, shape, dateGroups, regions, cost);
             observed = read;
             selector.addRead(read);
         }

@@ -148,6 +148,7 @@ public final class TestingEvaluatorBenchmark {
                         .filter(request -> !matchesSql(request))
                         .count();
         System.out.printf("checked=%d wrong=%d%n", checkCount, wrongCount);
+        evaluator.close();
     }
 
     private FragmentEvaluator createEvaluator() {
@@ -181,6 +182,7 @@ public final class TestingEvaluatorBenchmark {
 
     private void runPhase(String name, List<Read> reads, int clientCount) {
 
+        long startMillis = System.currentTimeMillis();
         long startCpuNanos = SYSTEM.getProcessCpuTime();
         long startNanos = System.nanoTime();
         maintenanceNanos = 0;
@@ -194,7 +196,7 @@ public final class TestingEvaluatorBenchmark {
                 });
         answers.sort(Comparator.comparingDouble(Answer::waitSeconds));
         System.out.printf(
-                "%-16s fragments=%d wall=%.2fs cpu=%.1fs maintenance=%.1fs aggregates=%dMB p50=%.3fs p99=%.3fs max=%.2fs cells=%dM load=%.0f",
+                "%-16s fragments=%d wall=%.2fs cpu=%.1fs maintenance=%.1fs aggregates=%dMB p50=%.3fs p99=%.3fs max=%.2fs cells=%dM load=%.0f millis=%d..%d",
                 name,
                 answers.size(),
                 (System.nanoTime() - startNanos) / 1e9,
@@ -205,7 +207,9 @@ public final class TestingEvaluatorBenchmark {
                 answers.get(answers.size() * 99 / 100).waitSeconds(),
                 answers.getLast().waitSeconds(),
                 answers.stream().mapToLong(Answer::aggregateRowCount).sum() / 1_000_000,
-                SYSTEM.getSystemLoadAverage());
+                SYSTEM.getSystemLoadAverage(),
+                startMillis,
+                System.currentTimeMillis());
         Search.in(meters).counters().stream()
                 .sorted(Comparator.comparing(counter -> counter.getId().toString()))
                 .forEach(counter -> {
