@@ -1,5 +1,6 @@
 package dev.carpool.coordinator.schedule;
 
+import dev.carpool.core.query.TimestampBounds;
 import dev.carpool.core.SqlText;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Slice;
@@ -65,6 +66,15 @@ final class ExplainText {
                         choice.unreducedBytes());
     }
 
+    static String formatDayQuery(TimestampBounds bounds) {
+        return "Day query: selects the dates of fragment %d by %s"
+                .formatted(
+                        bounds.fragmentIndex(),
+                        bounds.conjuncts().stream()
+                                .map(SliceText::formatExpression)
+                                .collect(Collectors.joining(" AND ")));
+    }
+
     private static List<String> formatLines(
             PlacedWindow window, Attempt attempt, RunQuery.@Nullable Completed completed) {
         WindowPlan.QueryPlan query = window.getQueryPlan(attempt.queryId);
@@ -88,8 +98,9 @@ final class ExplainText {
         Iterator<List<Integer>> inputs = query.inputs().iterator();
         for (int index = 0; index < attempt.slices.size(); index++) {
             if (Attempt.readsData(attempt.slices.get(index))) {
+                // The profile of an input includes its edges.
                 RunQuery.InputProfile profile =
-                        completed == null ? null : completed.profile().inputs().get(index);
+                        completed == null || index >= attempt.key.compiled().getInputCount() ? null : completed.profile().inputs().get(index);
                 lines.addAll(formatFragment(window, attempt, index, inputs.next(), profile));
             } else {
                 lines.add(String.format(
@@ -114,11 +125,12 @@ final class ExplainText {
             return List.of();
         }
         List<RunQuery.InputProfile> profiles = completed.profile().inputs();
-        return IntStream.range(attempt.slices.size(), profiles.size())
+        int inputCount = attempt.key.compiled().getInputCount();
+        return IntStream.range(inputCount, profiles.size())
                 .mapToObj(index -> String.format(
                         Locale.ROOT,
                         "  -> Partitioned step over fragments %s, on their hubs (rows=%d)",
-                        residual.steps().get(index - attempt.slices.size()).inputs().stream()
+                        residual.steps().get(index - inputCount).inputs().stream()
                                 .map(PartitionedResidual.Input::fragmentIndex)
                                 .toList(),
                         profiles.get(index).aggregateRowCount()))

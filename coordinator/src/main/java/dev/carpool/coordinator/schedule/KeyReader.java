@@ -3,7 +3,6 @@ package dev.carpool.coordinator.schedule;
 import dev.carpool.coordinator.loop.HubCalls;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.query.KeySet;
-import dev.carpool.core.query.Reduction;
 import dev.carpool.planner.ReductionAdvisor;
 import dev.carpool.protocol.HubMethods;
 import dev.carpool.protocol.ResultPage;
@@ -40,28 +39,40 @@ record KeyReader(HubCalls calls, Planners planners) {
             }
             onReady.run();
         };
-        if (result.rowCount() == 0 || result.pageCount() > 1) {
-            onKeys.accept(Optional.of(result.rowCount() == 0 ? KeySet.parse(List.of(), false) : KeySet.UNKNOWN));
-            return;
+        if (result.pageCount() > 1) {
+            onKeys.accept(Optional.of(KeySet.UNKNOWN));
+        } else {
+            readRows(
+                    result,
+                    firstPage,
+                    rows -> onKeys.accept(rows.map(
+                            values -> KeySet.parse(values, choice.reduction().hasRanges()))));
         }
-        ResultPage.Key key = new ResultPage.Key(result.resultId(), 0);
-        if (firstPage != null) {
-            onKeys.accept(parseKeys(firstPage, key, result, choice.reduction()));
-            return;
-        }
-        calls.send(
-                result.hubs().getFirst(),
-                HubMethods.READ_PAGE,
-                key,
-                READ_TIMEOUT,
-                page -> onKeys.accept(parseKeys(page, key, result, choice.reduction())),
-                _ -> onKeys.accept(Optional.empty()));
     }
 
-    private static Optional<KeySet> parseKeys(
-            ResultPage page, ResultPage.Key key, ResultHandle result, Reduction reduction) {
+    /** Passes the rows of a result with at most one page to {@code onRows}, or empty if they are unreadable. */
+    void readRows(
+            ResultHandle result, @Nullable ResultPage firstPage, Consumer<Optional<List<List<@Nullable String>>>> onRows) {
+        ResultPage.Key key = new ResultPage.Key(result.resultId(), 0);
+        if (result.rowCount() == 0) {
+            onRows.accept(Optional.of(List.of()));
+        } else if (firstPage != null) {
+            onRows.accept(decodeRows(firstPage, key, result));
+        } else {
+            calls.send(
+                    result.hubs().getFirst(),
+                    HubMethods.READ_PAGE,
+                    key,
+                    READ_TIMEOUT,
+                    page -> onRows.accept(decodeRows(page, key, result)),
+                    _ -> onRows.accept(Optional.empty()));
+        }
+    }
+
+    private static Optional<List<List<@Nullable String>>> decodeRows(
+            ResultPage page, ResultPage.Key key, ResultHandle result) {
         try {
-            return Optional.of(KeySet.parse(page.decodeRows(key, result.digest()), reduction.hasRanges()));
+            return Optional.of(page.decodeRows(key, result.digest()));
         } catch (CarpoolException corrupted) {
             return Optional.empty();
         }

@@ -1,5 +1,8 @@
 package dev.carpool.coordinator.schedule;
 
+import org.jspecify.annotations.Nullable;
+import dev.carpool.core.query.TimestampDays;
+import dev.carpool.core.query.TimestampBounds;
 import dev.carpool.coordinator.schedule.QueryScheduler.ExplainMode;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.query.CompiledQuery;
@@ -24,10 +27,12 @@ final class QueryStages {
     private final List<String> notes = new ArrayList<>();
     private Stage initial;
     private long keyVersion;
+    private boolean hasKeys;
+    private boolean usesDays = true;
 
     QueryStages(CompiledQuery query, ExplainMode mode) {
         initial = new Stage(mode == ExplainMode.NONE ? new Stage.Answer() : new Stage.Explain(mode), query, false);
-        stages.add(initial);
+        restartFrom(initial);
     }
 
     Stage getCurrent() {
@@ -56,12 +61,53 @@ final class QueryStages {
     /** EXPLAIN without ANALYZE only notes the choice. */
     void addKeyQuery(ReductionAdvisor.Choice choice, long version) {
         keyVersion = version;
+        hasKeys = true;
         if (getCurrent().getExplainMode() == ExplainMode.PLAN) {
             notes.add(ExplainText.formatKeyQuery(choice));
             replaceQuery(removeReductions(getCurrent().query()));
         } else {
             stages.addFirst(
                     new Stage(new Stage.FindKeys(choice), choice.reduction().keyQuery(), false));
+            addDayQuery();
+        }
+    }
+
+    /** Ends the current day query. Without {@code days}, its bounds remain ordinary predicates. */
+    void applyDays(Attempt attempt, @Nullable TimestampDays days) {
+        CompiledQuery dayQuery = stages.removeFirst().query();
+        CompiledQuery query = getCurrent().query();
+        if (days == null) {
+            replaceQuery(query.withoutTimestampBounds(bounds -> bounds.dayQuery().equals(dayQuery)));
+        } else {
+            replaceQuery(TimestampBounds.applyDays(query, dayQuery, days));
+            keyVersion = attempt.key.version();
+            keyAttempts.add(attempt);
+        }
+        addDayQuery();
+    }
+
+    /** Starts again, with or without day queries. */
+    void setUsesDays(boolean isUsed) {
+        if (usesDays != isUsed) {
+            usesDays = isUsed;
+            restartFrom(initial);
+        }
+    }
+
+    /** Returns whether the next stage other than a day query gives the answer. */
+    boolean isAnswerNext() {
+        return stages.stream()
+                        .map(Stage::purpose)
+                        .dropWhile(Stage.FindDays.class::isInstance)
+                        .findFirst()
+                        .orElseThrow()
+                instanceof Stage.Answer;
+    }
+
+    /** Leaves out the day queries, which an earlier leader has run at this version, until {@link #discardKeys}. */
+    void skipDayQueries(long version) {
+        if (stages.removeIf(stage -> stage.purpose() instanceof Stage.FindDays)) {
+            keyVersion = version;
         }
     }
 
@@ -100,8 +146,7 @@ final class QueryStages {
     boolean canKeysCause(Failure failure) {
         boolean isDataError = failure.code() == ErrorCode.CARDINALITY_VIOLATION
                 || failure.code().getSqlState().startsWith(DATA_EXCEPTION_CLASS);
-        return stages.stream().anyMatch(stage -> stage.purpose() instanceof Stage.FindKeys)
-                || (keyVersion != 0 && isDataError);
+        return stages.stream().anyMatch(stage -> stage.purpose() instanceof Stage.FindKeys) || (hasKeys && isDataError);
     }
 
     /** Starts again if there was a key query, so that the next attempt may read another version. */
@@ -123,6 +168,25 @@ final class QueryStages {
         keyAttempts.clear();
         notes.clear();
         keyVersion = 0;
+        hasKeys = false;
+        addDayQuery();
+    }
+
+    /** Puts the next day query before the current stage. EXPLAIN without ANALYZE only notes it. */
+    private void addDayQuery() {
+        List<TimestampBounds> bounds = getCurrent().query().timestampBounds();
+        if (!usesDays || bounds.isEmpty()) {
+            return;
+        }
+        if (getCurrent().getExplainMode() != ExplainMode.NONE) {
+            bounds.stream()
+                    .map(ExplainText::formatDayQuery)
+                    .filter(note -> !notes.contains(note))
+                    .forEachOrdered(notes::add);
+        }
+        if (getCurrent().getExplainMode() != ExplainMode.PLAN) {
+            stages.addFirst(new Stage(new Stage.FindDays(), bounds.getFirst().dayQuery(), true));
+        }
     }
 
     private void replaceQuery(CompiledQuery query) {

@@ -1,5 +1,8 @@
 package dev.carpool.coordinator.schedule;
 
+import dev.carpool.core.query.TimestampDays;
+import java.util.function.Consumer;
+import java.util.Optional;
 import dev.carpool.coordinator.cluster.ClusterState;
 import dev.carpool.coordinator.cluster.ClusterStatus;
 import dev.carpool.coordinator.loop.EventLoop;
@@ -40,6 +43,7 @@ final class QueryTracker {
     private final VersionSequence versions;
     private final QueryBatcher batcher;
     private final KeyReader keyReader;
+    private final TimestampDaysCache timestampDays;
     private final ExecutionRecovery executionRecovery;
     private final CopyBarriers copyBarriers;
     private final MeterRegistry metrics;
@@ -72,6 +76,7 @@ final class QueryTracker {
         loop = context.loop();
         versions = context.versions();
         attempts = new AttemptTable(loop, context.sharing(), versions);
+        timestampDays = new TimestampDaysCache(loop);
         rawRowQuota = new RawRowQuota(loop);
         poisonQueryDetector = new PoisonQueryDetector(loop, cluster);
     }
@@ -84,6 +89,7 @@ final class QueryTracker {
             finishQuery(query);
         }));
         rawRowQuota.addQuery(query);
+        resumeDayQueries(query);
         startStage(query);
     }
 
@@ -150,7 +156,7 @@ final class QueryTracker {
             // An EXPLAIN starts again, because its stage ends with a plan, which an inherited run lacks.
             executionRecovery
                     .takeRun(query.request.queryId(), membership)
-                    .filter(_ -> query.stages.getCurrent().purpose() instanceof Stage.Answer)
+                    .filter(_ -> query.stages.isAnswerNext())
                     .ifPresentOrElse(run -> awaitEarlierRun(query, run), () -> planned.add(query));
         }
         long newestVersion = planned.stream()
@@ -286,6 +292,7 @@ final class QueryTracker {
     }
 
     private void awaitEarlierRun(PendingQuery query, ExecutionRecovery.HubRun found) {
+        query.stages.skipDayQueries(found.run().version());
         Attempt attempt = attempts.add(createKey(query, found.run().version()), query.request.queryId(), membership);
         attempt.members.add(query);
         query.transitionTo(new QueryState.Running(attempt));
@@ -311,6 +318,7 @@ final class QueryTracker {
         List<Attempt> added = new ArrayList<>();
         List<Long> reusedQueryIds = new ArrayList<>();
         for (PendingQuery query : queries) {
+            applyCachedDays(query, version);
             Attempt attempt = attempts.joinOrAdd(
                     createKey(query, version), kind, query.request.queryId(), membership, added::add);
             query.transitionTo(new QueryState.Running(attempt));
@@ -327,6 +335,54 @@ final class QueryTracker {
             }
         }
         return new Window(version, loop.getNanos(), List.copyOf(added), List.copyOf(reusedQueryIds), kind, isBurst);
+    }
+
+    /** Ends the day queries of a query whose results at the version are known. */
+    private void applyCachedDays(PendingQuery query, long version) {
+        while (query.stages.getCurrent().purpose() instanceof Stage.FindDays) {
+            TimestampDaysCache.Entry entry = findDays(query, version).orElse(null);
+            if (entry == null) {
+                return;
+            }
+            query.stages.applyDays(entry.attempt(), entry.days());
+        }
+    }
+
+    private Optional<TimestampDaysCache.Entry> findDays(PendingQuery query, long version) {
+        return timestampDays
+                .findEntry(
+                        query.stages.getCurrent().query(),
+                        version,
+                        !query.retries.getLaggingSites().isEmpty())
+                .filter(entry -> entry.attempt().isValidUnder(membership));
+    }
+
+    /** Ends a day query. Its members after the first find the result in the cache. */
+    private void readDays(PendingQuery query, Attempt attempt, ResultHandle result, @Nullable ResultPage firstPage) {
+        query.transitionTo(new QueryState.ReadingKeys());
+        Consumer<Optional<TimestampDaysCache.Entry>> onEntry = entry -> {
+            entry.ifPresentOrElse(
+                    found -> query.stages.applyDays(found.attempt(), found.days()),
+                    () -> query.stages.applyDays(attempt, null));
+            startStage(query);
+        };
+        Optional<TimestampDaysCache.Entry> cached = findDays(query, attempt.key.version());
+        if (cached.isPresent()) {
+            onEntry.accept(cached);
+        } else if (result.pageCount() > 1) {
+            onEntry.accept(Optional.of(timestampDays.addEntry(attempt, null)));
+        } else {
+            keyReader.readRows(
+                    result,
+                    firstPage,
+                    rows -> onEntry.accept(rows.map(values -> timestampDays.addEntry(
+                            attempt, TimestampDays.parse(values).orElse(null)))));
+        }
+    }
+
+    /** Without retention, a day query would read the whole history for each query. */
+    private void resumeDayQueries(PendingQuery query) {
+        query.stages.setUsesDays(retryContext.sharing() == SharingMode.FULL);
     }
 
     private static Attempt.Key createKey(PendingQuery query, long version) {
@@ -371,6 +427,7 @@ final class QueryTracker {
                 query.transitionTo(new QueryState.ReadingKeys());
                 keyReader.applyKeys(query.stages, choice, attempt, result, firstPage, () -> startStage(query));
             }
+            case Stage.FindDays _ -> readDays(query, attempt, result, firstPage);
             case Stage.CountRows _ -> {
                 query.stages.finishCurrent();
                 startStage(query);
@@ -403,13 +460,21 @@ final class QueryTracker {
     }
 
     private void handleFailure(PendingQuery query, long version, Failure failure) {
-        switch (query.retries.decide(version, failure, retryContext)) {
+        RetryPolicy.Decision decision = query.retries.decide(version, failure, retryContext);
+        if (query.stages.getCurrent().purpose() instanceof Stage.FindDays && !(decision instanceof RetryPolicy.Retry)) {
+            // The hubs may hold the query's own aggregates of an offline site.
+            query.stages.setUsesDays(false);
+            startStage(query);
+            return;
+        }
+        switch (decision) {
             case RetryPolicy.Retry(Duration delay) -> {
                 query.stages.discardKeys();
                 query.transitionTo(new QueryState.BackingOff());
                 loop.schedule(delay, () -> startStage(query));
             }
             case RetryPolicy.WaitForSites wait -> {
+                resumeDayQueries(query);
                 query.stages.discardKeys();
                 query.transitionTo(new QueryState.WaitingForSites(wait.sites()));
                 if (largeResultSlots.contains(query)) {

@@ -16,6 +16,9 @@ record Stage(Purpose purpose, CompiledQuery query, boolean isSizeChecked) {
     /** Its result restricts the query of the next stage. */
     record FindKeys(ReductionAdvisor.Choice choice) implements Purpose {}
 
+    /** Its result resolves the timestamp bounds of the next stage's query into dates. */
+    record FindDays() implements Purpose {}
+
     /** Its query fails if the answer would have too many rows. */
     record CountRows() implements Purpose {}
 

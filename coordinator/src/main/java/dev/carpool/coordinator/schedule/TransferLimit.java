@@ -76,13 +76,10 @@ record TransferLimit(long maxSiteMib, long maxFragmentMib, long maxResultMib) {
     }
 
     private PlanDecision createCountFirst(CompiledQuery query) {
-        Fragment rows = query.fragments().getFirst();
-        Fragment count = new Fragment(
-                new AggregateDefinition(
-                        rows.definition().source(), rows.definition().predicate(), List.of(), List.of()),
-                rows.siteFilter(),
-                rows.dates(),
-                rows.dateFilter());
+        List<Fragment> counts = query.fragments().stream()
+                .map(rows -> rows.withDefinition(new AggregateDefinition(
+                        rows.definition().source(), rows.definition().predicate(), List.of(), List.of())))
+                .toList();
         String sql = """
                 SELECT CASE WHEN sum(%1$s) > %2$d THEN error('%3$s: The result would have ' || sum(%1$s) \
                 || ' rows, and exceed result.max_mib=%4$d; add a filter, an aggregate or a LIMIT') ELSE '' END FROM %5$s""".formatted(
@@ -94,6 +91,6 @@ record TransferLimit(long maxSiteMib, long maxFragmentMib, long maxResultMib) {
                         maxResultMib,
                         SqlText.quoteIdentifier(CompiledQuery.getFragmentName(0)));
         return new PlanDecision.CountFirst(
-                new CompiledQuery(List.of(count), sql, Map.of(), query.columns().subList(0, 1)));
+                new CompiledQuery(counts, sql, Map.of(), query.columns().subList(0, 1), false, List.of(), null, List.of(), query.edgeInputs()));
     }
 }
