@@ -107,9 +107,12 @@ public final class SqlCompiler {
     private CompiledQuery decompose(BoundQuery bound, QueryContext context, BindingSession session) {
         ColumnAllocator allocator = new ColumnAllocator();
         NormalizedQuery query = normalize(bound, context, allocator);
-        return ScanRestriction.find(query.relation(), catalog)
+        return ScanRestriction.find(query.relation(), catalog, bound.clockUse() == ClockUse.INSTANT)
                 .flatMap(restriction -> {
-                    NormalizedQuery shape = query.withRelation(restriction.remainder());
+                    OutputTimestamps timestamps = restriction.predicate().isEmpty()
+                            ? new OutputTimestamps(restriction.remainder(), List.of())
+                            : OutputTimestamps.extractFrom(restriction.remainder());
+                    NormalizedQuery shape = query.withRelation(timestamps.relation());
                     CompiledQuery compiled = shapes.getIfPresent(shape);
                     Metrics.counter("carpool.compiler.shapes", "source", compiled == null ? "compiled" : "cache")
                             .increment();
@@ -119,7 +122,7 @@ public final class SqlCompiler {
                             shapes.put(shape, compiled);
                         }
                     }
-                    return restriction.restrictQuery(compiled);
+                    return restriction.restrictQuery(compiled).flatMap(timestamps::insertInto);
                 })
                 .orElseGet(() -> query.decompose(catalog, allocator));
     }

@@ -1,5 +1,7 @@
 package dev.carpool.sql;
 
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.micrometer.core.instrument.Metrics;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.carpool.core.CarpoolException;
@@ -73,7 +75,10 @@ class CompilerCacheTest {
                                 .flatMap(panel -> Collections.nCopies(
                                         10, panel.formatted("s.site_id = 1 AND s.sale_date >= '2026-01-01'"))
                                         .stream()),
-                        IntStream.range(0, 100).mapToObj(seed -> new TestingQueryGenerator(seed).generateQuery()))
+                        Stream.concat(
+                                PANELS.stream().flatMap(panel -> Collections.nCopies(
+                                        5, panel.replaceFirst(" FROM", ", now() FROM").formatted("s.sold_at >= '2026-01-01'")).stream()),
+                                IntStream.range(0, 100).mapToObj(seed -> new TestingQueryGenerator(seed).generateQuery())))
                 .toList();
         for (String template : templates) {
             for (int variant = 0; variant < 4; variant++) {
@@ -107,6 +112,23 @@ class CompilerCacheTest {
                     .toList();
             assertThat(queries.get(1).residualSql()).isSameAs(queries.getFirst().residualSql());
         }
+    }
+
+    @Test
+    void movingBoundsShareOneDecomposition() {
+        SimpleMeterRegistry metrics = new SimpleMeterRegistry();
+        Metrics.addRegistry(metrics);
+        String sql = """
+                SELECT product_id, sum(net_amount), now() FROM sales WHERE sold_at >= now() - INTERVAL '3 hours'
+                GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 5""";
+        for (int minute = 0; minute < 3; minute++) {
+            QueryContext context = new QueryContext(minute * MICROS_PER_HOUR / 60, "UTC", List.of());
+            CompiledQuery query = compiler.compile(sql, context);
+            assertThat(query.fragments()).isEqualTo(compiler.compileWhole(sql, context).fragments());
+            assertThat(query.residualSql()).contains("1970-01-01 00:0%d:00".formatted(minute));
+        }
+        Metrics.removeRegistry(metrics);
+        assertThat(metrics.counter("carpool.compiler.shapes", "source", "cache").count()).isEqualTo(2);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.carpool.sql;
 
+import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
@@ -35,6 +36,7 @@ class TimeDifferentialTest {
     private static final LocalDate FIRST_DATE = LocalDate.of(2026, 2, 25);
 
     private static final int DATE_COUNT = 45;
+    private static final Instant NOW = Instant.parse("2026-04-10T10:30:00Z");
     private static final List<String> ZONES =
             List.of("UTC", "UTC", "America/New_York", "Australia/Lord_Howe", "Pacific/Kiritimati", "Etc/GMT+12");
     private static final String COLUMNS =
@@ -71,6 +73,8 @@ class TimeDifferentialTest {
                 Set.of(),
                 Map.of(),
                 SITE_COUNT);
+        databases.executeOnPostgres("CREATE FUNCTION public.now() RETURNS timestamptz RETURN timestamptz '" + NOW + "'");
+        databases.executeOnPostgres("SET search_path = public, pg_catalog");
         for (Table table : TABLES) {
             databases.insert(table.name, createRows(table));
         }
@@ -119,7 +123,7 @@ class TimeDifferentialTest {
 
     private static CompiledQuery checkQuery(String sql, String zone) throws SQLException {
         databases.executeOnPostgres("SET TimeZone = '" + zone + "'");
-        return databases.assertSameRows(sql, new QueryContext(TestingDatabases.CONTEXT.nowMicros(), zone, List.of()));
+        return databases.assertSameRows(sql, new QueryContext(NOW.toEpochMilli() * 1000, zone, List.of()));
     }
 
     private static List<List<Object>> createRows(Table table) {
@@ -168,9 +172,9 @@ class TimeDifferentialTest {
         String createQuery() {
             String rowsSql = " FROM %s WHERE %s".formatted(table.name, createCondition());
             return switch (random.nextInt(8)) {
-                case 0 -> "SELECT item, sold_at" + rowsSql;
+                case 0 -> "SELECT item, sold_at, now()" + rowsSql;
                 case 1 ->
-                    "SELECT item, %s, sum(amount)%s GROUP BY 1 ORDER BY 3 DESC NULLS LAST, 1 LIMIT 3"
+                    "SELECT item, %s, sum(amount)%s GROUP BY 1 ORDER BY sum(amount) DESC NULLS LAST, 1 LIMIT 3"
                             .formatted(createCall(), rowsSql);
                 case 2 ->
                     "SELECT %s%s AND item IN (SELECT item FROM %s WHERE %s AND amount > 95)"
@@ -203,6 +207,7 @@ class TimeDifferentialTest {
             return chooseText(
                     "count(*)",
                     "sum(amount)",
+                    "count(item), now()",
                     "max(sold_at)",
                     "count(DISTINCT item)",
                     "count(DISTINCT (site_id, receipt))",
@@ -266,6 +271,9 @@ class TimeDifferentialTest {
         }
 
         private String createTimestamp() {
+            if (random.nextInt(3) == 0) {
+                return "now() - interval '%d %s'".formatted(random.nextInt(DATE_COUNT), chooseText("days", "hours"));
+            }
             return "%s '%s'"
                     .formatted(chooseText("timestamp", "timestamptz", "date"), createTime(random, chooseDate()));
         }

@@ -179,6 +179,10 @@ public record SqlType(
         return hasDistinctEqualValues() ? "least(" + valueSql + ")" : valueSql;
     }
 
+    public boolean isTimestamp() {
+        return kind == Kind.TIMESTAMP || kind == Kind.TIMESTAMPTZ;
+    }
+
     public boolean isInteger() {
         return kind == Kind.SMALLINT || kind == Kind.INTEGER || kind == Kind.BIGINT;
     }

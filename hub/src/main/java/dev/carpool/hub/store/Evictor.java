@@ -1,5 +1,8 @@
 package dev.carpool.hub.store;
 
+import java.util.Map;
+import java.util.HashMap;
+import dev.carpool.core.expression.Expression;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.carpool.core.IntRanges;
@@ -27,6 +30,11 @@ final class Evictor {
 
     /** The definitions of retained aggregates are on this hub's heap, and on the leader's. */
     static final long MAX_DEFINITION_BYTES = 32 << 20;
+
+    /** Of the definitions that differ only in their bounds on timestamps, this many stay, and those that were just read. */
+    private static final int MAX_EDGE_COUNT = 4;
+
+    private static final Duration EDGE_TIMEOUT = Duration.ofMinutes(1);
 
     private final StoreClock clock;
     private final SiteRegistry sites;
@@ -77,8 +85,11 @@ final class Evictor {
         }
     }
 
-    /** Removes the aggregates of the least recently read definitions, at all sites, until the others fit the heap. */
-    void evictDefinitions() {
+    /**
+     * Removes the aggregates of the least recently read definitions, at all sites, until the others fit the heap. Except
+     * at protectedSites, it also removes the superseded edges of moving bounds, which no query reads again.
+     */
+    void evictDefinitions(IntRanges protectedSites) {
         IdentityHashMap<AggregateDefinition, Long> readNanosByDefinition = new IdentityHashMap<>();
         sites.getSites().stream()
                 .flatMap(site -> site.store().getState().aggregates().getUsages().stream())
@@ -87,21 +98,39 @@ final class Evictor {
         List<AggregateDefinition> definitions = new ArrayList<>(readNanosByDefinition.keySet());
         definitions.sort(Comparator.comparingLong(definition -> -readNanosByDefinition.getOrDefault(definition, 0L)));
         Set<AggregateDefinition> evicted = Collections.newSetFromMap(new IdentityHashMap<>());
+        Set<AggregateDefinition> superseded = Collections.newSetFromMap(new IdentityHashMap<>());
+        Map<AggregateDefinition, Integer> edgeCounts = new HashMap<>();
         long byteCount = 0;
         for (AggregateDefinition definition : definitions) {
+            List<Expression> otherConjuncts = definition.predicate().stream()
+                    .filter(conjunct -> !hasTimestampLiteral(conjunct))
+                    .toList();
+            if (otherConjuncts.size() < definition.predicate().size()
+                    && edgeCounts.merge(definition.withPredicate(otherConjuncts), 1, Integer::sum) > MAX_EDGE_COUNT
+                    && clock.hasElapsed(
+                            startNanos + readNanosByDefinition.getOrDefault(definition, 0L), EDGE_TIMEOUT)) {
+                superseded.add(definition);
+            }
             if (byteCount + definitionBytes.get(definition) > MAX_DEFINITION_BYTES) {
                 evicted.add(definition);
             } else {
                 byteCount += definitionBytes.get(definition);
             }
         }
-        if (!evicted.isEmpty()) {
+        if (!evicted.isEmpty() || !superseded.isEmpty()) {
             sites.getSites()
                     .forEach(site -> site.store()
                             .getState()
                             .aggregates()
-                            .removeRevisions(revision -> evicted.contains(revision.getDefinition())));
+                            .removeRevisions(revision -> evicted.contains(revision.getDefinition())
+                                    || (superseded.contains(revision.getDefinition())
+                                            && !protectedSites.contains(site.store().siteId))));
         }
+    }
+
+    private static boolean hasTimestampLiteral(Expression conjunct) {
+        return conjunct.streamNodes()
+                .anyMatch(node -> node instanceof Expression.Literal && node.type().isTimestamp());
     }
 
     private Stream<Candidate> streamCandidates(SiteStore site) {

@@ -264,8 +264,9 @@ public final class HubStore implements AggregateStore, AutoCloseable {
     }
 
     void evictSegments() {
-        evictor.evictDefinitions();
-        evictor.evictSegments(roles.ownSites().subtract(services.gateway().getConnectedSites()));
+        IntRanges offlineSites = roles.ownSites().subtract(services.gateway().getConnectedSites());
+        evictor.evictDefinitions(offlineSites);
+        evictor.evictSegments(offlineSites);
     }
 
     /**

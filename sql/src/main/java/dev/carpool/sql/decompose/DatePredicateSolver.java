@@ -57,10 +57,6 @@ record DatePredicateSolver(ColumnSchema dateColumn) {
                 .flatMap(falseDates -> findDates(predicate, true).map(nonNullDates.subtract(falseDates)::union));
     }
 
-    static boolean isTimestamp(SqlType type) {
-        return type.kind() == SqlType.Kind.TIMESTAMP || type.kind() == SqlType.Kind.TIMESTAMPTZ;
-    }
-
     /** Returns the dates on which predicate has a result for every row. A comparison with NULL has neither result. */
     Optional<IntRanges> findDates(Expression predicate, boolean result) {
         if (predicate.equals(ExpressionFactory.TRUE) || predicate.equals(ExpressionFactory.FALSE)) {
@@ -154,7 +150,7 @@ record DatePredicateSolver(ColumnSchema dateColumn) {
     /** Returns a function from a date to the upper or the lower bound of value on it, as a timestamp or a number. */
     private @Nullable IntFunction<Object> findFunction(Expression value, boolean isUpper) {
         if (isDateColumn(value)) {
-            LocalTime time = isUpper && isTimestamp(dateColumn.type()) ? LocalTime.MAX : LocalTime.MIDNIGHT;
+            LocalTime time = isUpper && dateColumn.type().isTimestamp() ? LocalTime.MAX : LocalTime.MIDNIGHT;
             return dateColumn.type().isInteger()
                     ? date -> (long) date
                     : day -> LocalDate.ofEpochDay(day).atTime(time.truncatedTo(ChronoUnit.MICROS));
@@ -177,7 +173,7 @@ record DatePredicateSolver(ColumnSchema dateColumn) {
             return null;
         }
         if (call.name().equals("cast") && isNativeCast(call) && !call.type().equals(SqlType.DATE)) {
-            boolean keepsValue = isTimestamp(call.type())
+            boolean keepsValue = call.type().isTimestamp()
                     || call.type().isExactNumber()
                     || call.type().equals(SqlType.DOUBLE);
             return keepsValue ? input : null;
@@ -187,10 +183,10 @@ record DatePredicateSolver(ColumnSchema dateColumn) {
     }
 
     private @Nullable Function<LocalDateTime, Object> findStep(Call call, boolean isUpper) {
-        boolean hasTime = isTimestamp(dateColumn.type());
+        boolean hasTime = dateColumn.type().isTimestamp();
         SqlType inputType = call.arguments().getLast().type();
-        if (isTimestamp(call.type())
-                && isTimestamp(inputType)
+        if (call.type().isTimestamp()
+                && inputType.isTimestamp()
                 && call.type().kind() != inputType.kind()
                 && (call.name().equals("cast") || call.name().equals("timezone"))) {
             return hasTime ? time -> isUpper ? time.plus(MAX_ZONE_SHIFT) : time.minus(MAX_ZONE_SHIFT) : null;

@@ -1,5 +1,7 @@
 package dev.carpool.sql.decompose;
 
+import dev.carpool.core.aggregate.Source;
+import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.Fragment;
 import dev.carpool.core.catalog.Catalog;
@@ -27,11 +29,17 @@ import java.util.stream.Stream;
  * A normalized query without the conditions that select the dates and sites of its only scan of a site table. The query
  * equals {@code remainder} on a database in which that table has only the selected rows. Restricting every fragment gives
  * that database, so any decomposition of remainder serves all selections.
+ *
+ * @param predicate conjuncts that bound the table's timestamp columns
  */
 public record ScanRestriction(
-        Relation remainder, String table, List<Expression> siteFilter, IntRanges dates, List<Expression> dateFilter) {
-    /** Matches a relation that reads site tables only through one filtered scan. */
-    public static Optional<ScanRestriction> find(Relation relation, Catalog catalog) {
+        Relation remainder, String table, List<Expression> siteFilter, IntRanges dates, List<Expression> dateFilter, List<Expression> predicate) {
+    /**
+     * Matches a relation that reads site tables only through one filtered scan.
+     *
+     * @param hasMovingBounds whether the query reads {@code now()}, so that its bounds on timestamps are left out too
+     */
+    public static Optional<ScanRestriction> find(Relation relation, Catalog catalog, boolean hasMovingBounds) {
         List<Relation> scans = new ArrayList<>();
         collectSiteScans(relation, catalog, scans);
         if (scans.size() != 1
@@ -65,12 +73,27 @@ public record ScanRestriction(
         conjuncts.removeIf(conjunct -> candidates.containsKey(conjunct)
                 && !conjunct.isCall("is_not_null")
                 && !filter.predicate().contains(candidates.get(conjunct)));
+        List<Expression> bounds = Predicates.extract(
+                conjuncts, conjunct -> hasMovingBounds && isTimestampBound(conjunct, scan, catalog));
         return Optional.of(new ScanRestriction(
                 replaceNode(relation, scans.getFirst(), Relations.createFilter(scan, conjuncts)),
                 scan.name(),
                 filter.siteFilter(),
                 filter.dates(),
-                filter.dateFilter()));
+                filter.dateFilter(),
+                bounds.stream()
+                        .map(bound -> SourceBinding.toStoredColumns(bound, scan, catalog))
+                        .toList()));
+    }
+
+    private static boolean isTimestampBound(Expression conjunct, Scan scan, Catalog catalog) {
+        return !conjunct.isCall("is_not_null")
+                && scan.getOutput().stream()
+                        .anyMatch(column -> column.type().isTimestamp()
+                                && Predicates.dependsOnlyOn(conjunct, column, catalog)
+                                && new DatePredicateSolver(new ColumnSchema(column.name(), column.type(), true))
+                                        .findDates(conjunct)
+                                        .isPresent());
     }
 
     /** Adds each scan of a site table, with the filter directly above it. */
@@ -107,20 +130,34 @@ public record ScanRestriction(
      * Returns the whole query from the compiled {@link #remainder}, unless the dates do not apply to one of its fragments,
      * or leave all of them empty.
      */
-    public Optional<CompiledQuery> restrictQuery(CompiledQuery query) {
+    public Optional<CompiledQuery> restrictQuery(CompiledQuery remainderQuery) {
+        // A key query with a moving bound would scan all dates again for each run, while hubs retain the whole dates.
+        CompiledQuery query = predicate.isEmpty()
+                ? remainderQuery
+                : remainderQuery.withFragments(remainderQuery.fragments(), List.of());
         return query.streamAllFragments().allMatch(this::canRestrict)
                         && (dates.equals(IntRanges.ALL)
                                 || query.fragments().stream()
                                         .anyMatch(fragment -> fragment.dates().intersects(dates)))
                 ? Optional.of(query.mapAllFragments(fragment -> new Fragment(
-                        fragment.definition(),
+                        addPredicate(fragment.definition()),
                         Predicates.concat(fragment.siteFilter(), siteFilter),
                         fragment.dates().intersect(dates),
                         Predicates.concat(fragment.dateFilter(), dateFilter))))
                 : Optional.empty();
     }
 
+    private AggregateDefinition addPredicate(AggregateDefinition definition) {
+        return predicate.isEmpty()
+                ? definition
+                : definition.withPredicate(
+                        Predicates.splitConjuncts(Predicates.concat(definition.predicate(), predicate)));
+    }
+
     private boolean canRestrict(Fragment fragment) {
+        if (!predicate.isEmpty()) {
+            return fragment.definition().source().equals(new Source.Table(table));
+        }
         return (dates.equals(IntRanges.ALL) && dateFilter.isEmpty())
                 || fragment.definition().source().findDatedTable().equals(Optional.of(table));
     }
