@@ -155,6 +155,22 @@ class DifferentialIT {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"never, -1", "always, 100000"})
+    void answersQueriesOverTimestamps(String materialization, String minReductionBytes) throws Exception {
+        TestingGrammar grammar = new TestingGrammar("time.txt", random);
+        try (TestingDatabases databases =
+                new TestingDatabases(TestingGrammar.readResource("time-schema.sql"), Set.of("items"), Map.of(), 3)) {
+            databases.executeOnPostgres(TestingGrammar.readResource("time-rows.sql"));
+            Map<String, String> settings = Map.of(
+                    "retention.materialization", materialization, "planner.min_reduction_bytes", minReductionBytes);
+            try (TestingMirroredCluster cluster = startCluster(databases, SharingMode.FULL, settings)) {
+                runRounds(cluster, grammar, List.of(), () -> grammar.generateSql("query"), ROUND_COUNT);
+                assertThat(cluster.readUsedPaths()).contains(ExecutionPath.DAY_QUERY);
+            }
+        }
+    }
+
     @Test
     void answersTpchQueriesAsOneBatchAndAlone() throws Exception {
         List<String> queries = new ArrayList<>();

@@ -15,6 +15,7 @@ enum ExecutionPath {
     HUB_JAVA_SCAN("compute_scanned_rows_total{source=\"segment\"}"),
     HUB_SUMMARY("compute_scanned_rows_total{source=\"summary\"}"),
     KEY_QUERY("scheduler_key_queries_total{outcome=\"restricted\"}"),
+    DAY_QUERY("scheduler_day_query_waits_total"),
     PARTITIONED_RESIDUAL("hub_partitioned_residuals_total");
 
     private final String counterName;

@@ -1,5 +1,10 @@
 package dev.carpool.coordinator.schedule;
 
+import java.util.stream.IntStream;
+import java.util.Iterator;
+import java.util.ArrayList;
+import dev.carpool.core.aggregate.AggregateRows;
+import dev.carpool.core.query.WindowPlan;
 import dev.carpool.coordinator.schedule.QueryScheduler.ExplainMode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.Slice;
@@ -150,6 +155,23 @@ final class Attempt {
                 slices.stream().filter(Attempt::readsData).toList(),
                 key.compiled().reductions().stream()
                         .anyMatch(reduction -> reduction.basis() instanceof Reduction.TopN));
+    }
+
+    /** Returns the inputs of the residual, from the plan of {@link #toDemand}. */
+    List<RunQuery.Input> createInputs(WindowPlan.QueryPlan plan) {
+        List<List<Integer>> indexesByInput = Stream.<List<Integer>>generate(ArrayList::new)
+                .limit(key.compiled().getInputCount())
+                .toList();
+        Iterator<List<Integer>> parts = plan.inputs().iterator();
+        for (int index = 0; index < slices.size(); index++) {
+            if (readsData(slices.get(index))) {
+                indexesByInput.get(key.compiled().getInputIndex(index)).addAll(parts.next());
+            }
+        }
+        return IntStream.range(0, indexesByInput.size())
+                .mapToObj(index -> new RunQuery.Input(
+                        AggregateRows.getColumns(slices.get(index).definition()), indexesByInput.get(index)))
+                .toList();
     }
 
     static boolean readsData(Slice slice) {

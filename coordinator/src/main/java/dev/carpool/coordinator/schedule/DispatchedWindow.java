@@ -253,12 +253,7 @@ final class DispatchedWindow implements Attempt.Execution {
     private Run createRun(Attempt attempt) {
         Run run = new Run(attempt, placed.getQueryPlan(attempt.queryId));
         updateHubs(run);
-        Iterator<List<Integer>> inputs = run.plan.inputs().iterator();
-        for (Slice slice : attempt.slices) {
-            run.inputs.add(new RunQuery.Input(
-                    AggregateRows.getColumns(slice.definition()),
-                    Attempt.readsData(slice) ? inputs.next() : List.of()));
-        }
+        run.inputs.addAll(attempt.createInputs(run.plan));
         return run;
     }
 

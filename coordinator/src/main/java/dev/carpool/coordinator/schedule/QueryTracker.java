@@ -360,6 +360,7 @@ final class QueryTracker {
     /** Ends a day query. Its members after the first find the result in the cache. */
     private void readDays(PendingQuery query, Attempt attempt, ResultHandle result, @Nullable ResultPage firstPage) {
         query.transitionTo(new QueryState.ReadingKeys());
+        metrics.counter("carpool.scheduler.day_query_waits").increment();
         Consumer<Optional<TimestampDaysCache.Entry>> onEntry = entry -> {
             entry.ifPresentOrElse(
                     found -> query.stages.applyDays(found.attempt(), found.days()),

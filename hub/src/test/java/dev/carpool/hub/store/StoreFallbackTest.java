@@ -125,6 +125,32 @@ class StoreFallbackTest {
     }
 
     @Test
+    void edgesOfAMovingBoundDoNotAccumulate() {
+        hub = new TestingHub(sources, TestingHub.AGGREGATES, directory);
+        List<Slice> slices = IntStream.range(0, 9)
+                .mapToObj(hour -> new Expression.Call(
+                        ">=",
+                        "({0} >= {1})",
+                        List.of(
+                                TestingDefinitions.DAY,
+                                new Expression.Literal("" + hour, SqlType.TIMESTAMP)),
+                        SqlType.BOOLEAN,
+                        false))
+                .map(bound -> new Slice(TOTAL.withPredicate(List.of(bound)), IntRanges.of(1), IntRanges.ALL))
+                .toList();
+        for (Slice slice : slices) {
+            hub.nanos.addAndGet(TimeUnit.MINUTES.toNanos(1));
+            try (ShardReader.SharedAggregateLease lease = hub.acquire(slice, List.of(slice), 1)) {
+                lease.read(new WindowPlan.FragmentPlan(slice, 0)).join();
+            }
+        }
+
+        hub.store.evictSegments();
+
+        assertThat(hub.store.getRetained().stream().map(slices::indexOf)).containsExactlyInAnyOrder(5, 6, 7, 8);
+    }
+
+    @Test
     void leastRecentlyReadDefinitionsLeaveTheHeap() {
         hub = new TestingHub(sources, TestingHub.AGGREGATES, directory);
         List<Slice> slices = IntStream.range(0, 4)
