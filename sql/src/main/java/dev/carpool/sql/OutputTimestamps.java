@@ -71,8 +71,7 @@ record OutputTimestamps(Relation relation, List<Expression.Literal> values) {
 
     private static Expression replaceValue(Expression value, List<Expression.Literal> values) {
         SqlType type = value.type();
-        if (!(value instanceof Expression.Literal literal)
-                || !type.isTimestamp()) {
+        if (!(value instanceof Expression.Literal literal) || !type.isTimestamp()) {
             return value;
         }
         values.add(literal);

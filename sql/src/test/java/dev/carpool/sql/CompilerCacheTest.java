@@ -1,7 +1,5 @@
 package dev.carpool.sql;
 
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.micrometer.core.instrument.Metrics;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.carpool.core.CarpoolException;
@@ -14,6 +12,8 @@ import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.Namespace;
 import dev.carpool.core.query.QueryContext;
 import dev.carpool.storage.schema.SchemaParser;
+import io.micrometer.core.instrument.Metrics;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.Collections;
@@ -76,9 +76,14 @@ class CompilerCacheTest {
                                         10, panel.formatted("s.site_id = 1 AND s.sale_date >= '2026-01-01'"))
                                         .stream()),
                         Stream.concat(
-                                PANELS.stream().flatMap(panel -> Collections.nCopies(
-                                        5, panel.replaceFirst(" FROM", ", now() FROM").formatted("s.sold_at >= '2026-01-01'")).stream()),
-                                IntStream.range(0, 100).mapToObj(seed -> new TestingQueryGenerator(seed).generateQuery())))
+                                PANELS.stream()
+                                        .flatMap(panel -> Collections.nCopies(
+                                                5,
+                                                panel.replaceFirst(" FROM", ", now() FROM")
+                                                        .formatted("s.sold_at >= '2026-01-01'"))
+                                                .stream()),
+                                IntStream.range(0, 100)
+                                        .mapToObj(seed -> new TestingQueryGenerator(seed).generateQuery())))
                 .toList();
         for (String template : templates) {
             for (int variant = 0; variant < 4; variant++) {
@@ -124,11 +129,13 @@ class CompilerCacheTest {
         for (int minute = 0; minute < 3; minute++) {
             QueryContext context = new QueryContext(minute * MICROS_PER_HOUR / 60, "UTC", List.of());
             CompiledQuery query = compiler.compile(sql, context);
-            assertThat(query.fragments()).isEqualTo(compiler.compileWhole(sql, context).fragments());
+            assertThat(query.fragments())
+                    .isEqualTo(compiler.compileWhole(sql, context).fragments());
             assertThat(query.residualSql()).contains("1970-01-01 00:0%d:00".formatted(minute));
         }
         Metrics.removeRegistry(metrics);
-        assertThat(metrics.counter("carpool.compiler.shapes", "source", "cache").count()).isEqualTo(2);
+        assertThat(metrics.counter("carpool.compiler.shapes", "source", "cache").count())
+                .isEqualTo(2);
     }
 
     @Test

@@ -1,6 +1,5 @@
 package dev.carpool.sql;
 
-import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
@@ -8,6 +7,7 @@ import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.QueryContext;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.format.DateTimeFormatter;
@@ -73,7 +73,8 @@ class TimeDifferentialTest {
                 Set.of(),
                 Map.of(),
                 SITE_COUNT);
-        databases.executeOnPostgres("CREATE FUNCTION public.now() RETURNS timestamptz RETURN timestamptz '" + NOW + "'");
+        databases.executeOnPostgres(
+                "CREATE FUNCTION public.now() RETURNS timestamptz RETURN timestamptz '" + NOW + "'");
         databases.executeOnPostgres("SET search_path = public, pg_catalog");
         for (Table table : TABLES) {
             databases.insert(table.name, createRows(table));

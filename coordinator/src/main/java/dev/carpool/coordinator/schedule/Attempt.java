@@ -1,24 +1,24 @@
 package dev.carpool.coordinator.schedule;
 
-import java.util.stream.IntStream;
-import java.util.Iterator;
-import java.util.ArrayList;
-import dev.carpool.core.aggregate.AggregateRows;
-import dev.carpool.core.query.WindowPlan;
 import dev.carpool.coordinator.schedule.QueryScheduler.ExplainMode;
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.config.Membership;
 import dev.carpool.core.config.SiteLink;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.Reduction;
+import dev.carpool.core.query.WindowPlan;
 import dev.carpool.planner.QueryDemand;
 import dev.carpool.protocol.Confirmation;
 import dev.carpool.protocol.RunQuery;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

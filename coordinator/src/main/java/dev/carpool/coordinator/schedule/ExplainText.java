@@ -1,6 +1,5 @@
 package dev.carpool.coordinator.schedule;
 
-import dev.carpool.core.query.TimestampBounds;
 import dev.carpool.core.SqlText;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Slice;
@@ -11,6 +10,7 @@ import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.PartitionedResidual;
 import dev.carpool.core.query.Reduction;
 import dev.carpool.core.query.ResultColumn;
+import dev.carpool.core.query.TimestampBounds;
 import dev.carpool.core.query.WindowPlan;
 import dev.carpool.planner.ReductionAdvisor;
 import dev.carpool.protocol.RunQuery;
@@ -100,7 +100,9 @@ final class ExplainText {
             if (Attempt.readsData(attempt.slices.get(index))) {
                 // The profile of an input includes its edges.
                 RunQuery.InputProfile profile =
-                        completed == null || index >= attempt.key.compiled().getInputCount() ? null : completed.profile().inputs().get(index);
+                        completed == null || index >= attempt.key.compiled().getInputCount()
+                                ? null
+                                : completed.profile().inputs().get(index);
                 lines.addAll(formatFragment(window, attempt, index, inputs.next(), profile));
             } else {
                 lines.add(String.format(

@@ -52,7 +52,9 @@ record KeyReader(HubCalls calls, Planners planners) {
 
     /** Passes the rows of a result with at most one page to {@code onRows}, or empty if they are unreadable. */
     void readRows(
-            ResultHandle result, @Nullable ResultPage firstPage, Consumer<Optional<List<List<@Nullable String>>>> onRows) {
+            ResultHandle result,
+            @Nullable ResultPage firstPage,
+            Consumer<Optional<List<List<@Nullable String>>>> onRows) {
         ResultPage.Key key = new ResultPage.Key(result.resultId(), 0);
         if (result.rowCount() == 0) {
             onRows.accept(Optional.of(List.of()));

@@ -1,18 +1,18 @@
 package dev.carpool.coordinator.schedule;
 
-import org.jspecify.annotations.Nullable;
-import dev.carpool.core.query.TimestampDays;
-import dev.carpool.core.query.TimestampBounds;
 import dev.carpool.coordinator.schedule.QueryScheduler.ExplainMode;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.KeySet;
+import dev.carpool.core.query.TimestampBounds;
+import dev.carpool.core.query.TimestampDays;
 import dev.carpool.planner.ReductionAdvisor;
 import dev.carpool.protocol.Failure;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The stages that a query has yet to run, the current one first. Each runs as an ordinary attempt, so it is shared and
@@ -77,7 +77,8 @@ final class QueryStages {
         CompiledQuery dayQuery = stages.removeFirst().query();
         CompiledQuery query = getCurrent().query();
         if (days == null) {
-            replaceQuery(query.withoutTimestampBounds(bounds -> bounds.dayQuery().equals(dayQuery)));
+            replaceQuery(
+                    query.withoutTimestampBounds(bounds -> bounds.dayQuery().equals(dayQuery)));
         } else {
             replaceQuery(TimestampBounds.applyDays(query, dayQuery, days));
             keyVersion = attempt.key.version();

@@ -1,8 +1,5 @@
 package dev.carpool.coordinator.schedule;
 
-import dev.carpool.core.query.TimestampDays;
-import java.util.function.Consumer;
-import java.util.Optional;
 import dev.carpool.coordinator.cluster.ClusterState;
 import dev.carpool.coordinator.cluster.ClusterStatus;
 import dev.carpool.coordinator.loop.EventLoop;
@@ -14,6 +11,7 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.SharingMode;
 import dev.carpool.core.config.Membership;
 import dev.carpool.core.query.CompiledQuery;
+import dev.carpool.core.query.TimestampDays;
 import dev.carpool.planner.ReductionAdvisor;
 import dev.carpool.protocol.Failure;
 import dev.carpool.protocol.ResultPage;
@@ -26,8 +24,10 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

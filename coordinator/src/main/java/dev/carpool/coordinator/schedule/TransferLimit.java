@@ -90,7 +90,15 @@ record TransferLimit(long maxSiteMib, long maxFragmentMib, long maxResultMib) {
                         ErrorCode.PROGRAM_LIMIT_EXCEEDED.getSqlState(),
                         maxResultMib,
                         SqlText.quoteIdentifier(CompiledQuery.getFragmentName(0)));
-        return new PlanDecision.CountFirst(
-                new CompiledQuery(counts, sql, Map.of(), query.columns().subList(0, 1), false, List.of(), null, List.of(), query.edgeInputs()));
+        return new PlanDecision.CountFirst(new CompiledQuery(
+                counts,
+                sql,
+                Map.of(),
+                query.columns().subList(0, 1),
+                false,
+                List.of(),
+                null,
+                List.of(),
+                query.edgeInputs()));
     }
 }

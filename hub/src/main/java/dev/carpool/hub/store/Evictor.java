@@ -1,21 +1,21 @@
 package dev.carpool.hub.store;
 
-import java.util.Map;
-import java.util.HashMap;
-import dev.carpool.core.expression.Expression;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.HeapSize;
+import dev.carpool.core.expression.Expression;
 import dev.carpool.storage.segment.SegmentStore;
 import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -130,7 +130,8 @@ final class Evictor {
 
     private static boolean hasTimestampLiteral(Expression conjunct) {
         return conjunct.streamNodes()
-                .anyMatch(node -> node instanceof Expression.Literal && node.type().isTimestamp());
+                .anyMatch(node ->
+                        node instanceof Expression.Literal && node.type().isTimestamp());
     }
 
     private Stream<Candidate> streamCandidates(SiteStore site) {

@@ -131,9 +131,7 @@ class StoreFallbackTest {
                 .mapToObj(hour -> new Expression.Call(
                         ">=",
                         "({0} >= {1})",
-                        List.of(
-                                TestingDefinitions.DAY,
-                                new Expression.Literal("" + hour, SqlType.TIMESTAMP)),
+                        List.of(TestingDefinitions.DAY, new Expression.Literal("" + hour, SqlType.TIMESTAMP)),
                         SqlType.BOOLEAN,
                         false))
                 .map(bound -> new Slice(TOTAL.withPredicate(List.of(bound)), IntRanges.of(1), IntRanges.ALL))

@@ -1,9 +1,9 @@
 package dev.carpool.sql.decompose;
 
-import dev.carpool.core.aggregate.Source;
-import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Fragment;
+import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.TableSchema;
@@ -33,7 +33,12 @@ import java.util.stream.Stream;
  * @param predicate conjuncts that bound the table's timestamp columns
  */
 public record ScanRestriction(
-        Relation remainder, String table, List<Expression> siteFilter, IntRanges dates, List<Expression> dateFilter, List<Expression> predicate) {
+        Relation remainder,
+        String table,
+        List<Expression> siteFilter,
+        IntRanges dates,
+        List<Expression> dateFilter,
+        List<Expression> predicate) {
     /**
      * Matches a relation that reads site tables only through one filtered scan.
      *
@@ -73,8 +78,8 @@ public record ScanRestriction(
         conjuncts.removeIf(conjunct -> candidates.containsKey(conjunct)
                 && !conjunct.isCall("is_not_null")
                 && !filter.predicate().contains(candidates.get(conjunct)));
-        List<Expression> bounds = Predicates.extract(
-                conjuncts, conjunct -> hasMovingBounds && isTimestampBound(conjunct, scan, catalog));
+        List<Expression> bounds =
+                Predicates.extract(conjuncts, conjunct -> hasMovingBounds && isTimestampBound(conjunct, scan, catalog));
         return Optional.of(new ScanRestriction(
                 replaceNode(relation, scans.getFirst(), Relations.createFilter(scan, conjuncts)),
                 scan.name(),

@@ -68,8 +68,8 @@ public final class TimestampBoundFinder {
         }
         TableSchema table = catalog.getTable(tableName);
         return table.columns().stream()
-                .filter(column -> column.type().isTimestamp()
-                        && table.findDateColumn().isPresent())
+                .filter(column ->
+                        column.type().isTimestamp() && table.findDateColumn().isPresent())
                 .flatMap(column -> solveConjuncts(index, fragment, table, column).stream())
                 .min(Comparator.comparingLong(candidate -> candidate.possibleDays.getSize()));
     }
