@@ -3,6 +3,8 @@ package dev.carpool.bench.shard;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.carpool.bench.Parallel;
 import dev.carpool.bench.replay.ApiClient;
+import dev.carpool.core.config.Role;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -25,9 +27,14 @@ public record Counters(@JsonValue SortedMap<String, Double> values) {
                 Parallel.runAll(
                         THREAD_COUNT,
                         nodes.stream()
-                                .<Callable<String>>map(node ->
-                                        () -> client.readText(node.httpUrl().resolve("/metrics"), TIMEOUT))
+                                .<Callable<String>>map(node -> () -> readMetrics(client, node))
                                 .toList())));
+    }
+
+    /** Sites and hubs run the same evaluator, whose counters get other names for a site. */
+    private static String readMetrics(ApiClient client, NodeProcess node) throws IOException, InterruptedException {
+        String text = client.readText(node.httpUrl().resolve("/metrics"), TIMEOUT);
+        return node.role() == Role.SITE ? text.replace("carpool_compute_", "carpool_site_compute_") : text;
     }
 
     static Counters parseMetrics(String text) {

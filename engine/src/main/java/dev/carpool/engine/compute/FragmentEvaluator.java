@@ -34,9 +34,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -235,6 +237,35 @@ public final class FragmentEvaluator implements AutoCloseable {
                 Rollup.fromRows(definition, Segment.WEIGHT),
                 siteId,
                 new SiteRows(List.of(changes), null, dates));
+    }
+
+    /**
+     * Returns the signed aggregate rows, with repeated keys, that lead an additive definition over a table from another
+     * version to a snapshot. It returns nothing if only a scan of both can find them. It runs on the calling thread.
+     *
+     * @param site its table has the dates, and every change since the earlier version
+     * @param references returns the looked-up tables at each of the two versions
+     */
+    public Optional<List<ColumnBatch>> findDifference(
+            AggregateDefinition definition,
+            IntRanges dates,
+            long fromVersion,
+            SiteSnapshot site,
+            LongFunction<LookupTables> references) {
+        ComputeContext context = new ComputeContext(catalog, aggregator, caches, references.apply(site.version()));
+        Inputs inputs = new Inputs(
+                new ScanSource.StoredRows(context, (Source.Table) definition.source()),
+                database,
+                site.version(),
+                Map.of(site.siteId(), site),
+                ReplicaSource.NONE);
+        try {
+            return Optional.of(new DifferenceScan(inputs, site, definition, dates)
+                    .computeRows(fromVersion, references.apply(fromVersion)));
+        } catch (UnsupportedAggregationException e) {
+            LOG.debug("A difference needs a scan of both versions: {}", e.getMessage());
+            return Optional.empty();
+        }
     }
 
     /**

@@ -11,6 +11,24 @@ import org.jspecify.annotations.Nullable;
  * another node. The evaluator also calls it after the request that named it has ended.
  */
 public interface ReplicaSource {
+    /** Holds nothing. */
+    ReplicaSource NONE = new ReplicaSource() {
+        @Override
+        public List<IntRanges> getShards() {
+            return List.of();
+        }
+
+        @Override
+        public @Nullable SiteSnapshot findSite(int siteId, long version) {
+            return null;
+        }
+
+        @Override
+        public @Nullable LookupTables findReferences(long version) {
+            return null;
+        }
+    };
+
     /** Returns disjoint sets of sites. An aggregate holds the sites of one set. */
     List<IntRanges> getShards();
 

@@ -25,7 +25,8 @@ final class ChangeProbe {
     private final AggregateDefinition target;
     private final @Nullable Column date;
 
-    ChangeProbe(AggregateDefinition target, @Nullable Column date) {
+    /** A change of one of otherKeys also yields signed rows. */
+    ChangeProbe(AggregateDefinition target, @Nullable Column date, List<Expression> otherKeys) {
         this.target = target;
         this.date = date;
         Stream<Expression> operands = target.measures().stream()
@@ -34,7 +35,7 @@ final class ChangeProbe {
         definition = new AggregateDefinition(
                 target.source(),
                 target.predicate(),
-                Stream.of(target.keys().stream(), Stream.<Expression>ofNullable(date), operands)
+                Stream.of(target.keys().stream(), Stream.<Expression>ofNullable(date), operands, otherKeys.stream())
                         .flatMap(keys -> keys)
                         .toList(),
                 target.measures().stream().filter(Measure::isAdditive).toList());
@@ -77,7 +78,7 @@ final class ChangeProbe {
         return new ColumnBatch(signedRows.rowCount(), columns);
     }
 
-    private ColumnVector getKey(ColumnBatch signedRows, Expression key) {
+    ColumnVector getKey(ColumnBatch signedRows, Expression key) {
         return signedRows.columns().get(definition.keys().indexOf(key));
     }
 

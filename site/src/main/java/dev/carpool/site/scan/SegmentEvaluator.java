@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.MergeIntervals;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.engine.compute.FragmentEvaluator;
@@ -14,6 +15,7 @@ import dev.carpool.engine.compute.FragmentEvaluator.RowInput;
 import dev.carpool.engine.compute.SiteRows;
 import dev.carpool.engine.compute.WorkerPool;
 import dev.carpool.engine.memory.MemoryPool;
+import dev.carpool.engine.table.SiteSnapshot;
 import dev.carpool.site.segment.Partition;
 import dev.carpool.site.segment.SegmentedTable;
 import dev.carpool.storage.columnar.DateRuns;
@@ -85,19 +87,44 @@ final class SegmentEvaluator {
      */
     Optional<ColumnBatch> findSignedRows(
             SegmentScan scan, AggregateDefinition definition, long fromVersion, boolean haveLookupsChanged) {
-        if (haveLookupsChanged) {
-            return Optional.empty();
-        }
-        SegmentedTable table = scan.input().getTable();
+        SegmentedTable table = scan.input().table();
         ScanInputs inputs = scan.input().relations().withDefinition(definition);
-        Segment changes = table.getReplica().getDifference(table.getSchema(), fromVersion, scan.version());
-        PartialResult result = createResult(inputs);
-        if (streamDateRuns(changes).anyMatch(runs -> runs.countRows(scan.dates()) > 0)) {
-            evaluator
-                    .aggregateChanges(definition, inputs.siteId(), changes, scan.dates(), scan.getLookups())
-                    .forEach(result::addRows);
-        }
-        return Optional.of(result.mergeRows());
+        SiteSnapshot snapshot = new SiteSnapshot(
+                inputs.siteId(),
+                inputs.reader().getIncarnation(),
+                scan.version(),
+                MergeIntervals.EMPTY,
+                Map.of(table.getSchema().name(), table.getReplica()));
+        return evaluator
+                .findDifference(
+                        definition,
+                        scan.dates(),
+                        fromVersion,
+                        snapshot,
+                        scan.input().lookups())
+                // DuckDB can aggregate the changed rows where the columnar engine cannot.
+                .or(() -> Optional.of(table)
+                        .filter(_ -> !haveLookupsChanged)
+                        .map(_ -> evaluator.aggregateChanges(
+                                definition,
+                                inputs.siteId(),
+                                table.getReplica().getDifference(table.getSchema(), fromVersion, scan.version()),
+                                scan.dates(),
+                                scan.getLookups())))
+                .map(batches -> {
+                    PartialResult result = createResult(inputs);
+                    batches.forEach(result::addRows);
+                    return result.mergeRows();
+                });
+    }
+
+    /** Evaluates a scan on some of the rows of its dated table. */
+    ColumnBatch evaluateRows(SegmentScan scan, SiteRows rows) {
+        PartialResult result = createResult(scan.input().relations());
+        result.addChunks(
+                evaluator.evaluate(planRows(scan, rows).request(), scan.input().isCancelled()),
+                UnaryOperator.identity());
+        return result.mergeRows();
     }
 
     /** Runs one scan, and throws its error. */
@@ -142,7 +169,7 @@ final class SegmentEvaluator {
         List<IntRanges> slices = new ArrayList<>();
         int end = Integer.MAX_VALUE;
         long rowCount = 0;
-        for (Partition partition : scan.input().getTable().getPartitions().reversed()) {
+        for (Partition partition : scan.input().table().getPartitions().reversed()) {
             Segment aggregateRows = findAggregateRows(scan, partition);
             long partitionRowCount = aggregateRows == null ? partition.getRowCount() : aggregateRows.getRowCount();
             if (rowCount > 0 && rowCount + partitionRowCount > sliceRowCount) {
@@ -163,7 +190,7 @@ final class SegmentEvaluator {
         if (match == null) {
             return List.of(planRows(scan, dates));
         }
-        SegmentedTable table = scan.input().getTable();
+        SegmentedTable table = scan.input().table();
         Segment changes = table.getReplica()
                 .findChanges(table.getSchema(), scan.version())
                 .orElse(null);
@@ -205,11 +232,19 @@ final class SegmentEvaluator {
     }
 
     private Step planRows(SegmentScan scan, IntRanges dates) {
+        return planRows(scan, scan.input().table().readRows(dates, scan.version()));
+    }
+
+    /** The other tables are read whole. */
+    private Step planRows(SegmentScan scan, SiteRows datedRows) {
         Map<String, SiteRows> rows = new HashMap<>();
         scan.input()
                 .tables()
-                .forEach((name, table) ->
-                        rows.put(name, table.readRows(scan.input().selectDates(table, dates), scan.version())));
+                .forEach((name, table) -> rows.put(
+                        name,
+                        table.equals(scan.input().table())
+                                ? datedRows
+                                : table.readRows(IntRanges.ALL, scan.version())));
         rows.values().forEach(SegmentEvaluator::countRows);
         AggregateDefinition definition = scan.input().relations().definition();
         return new Step(

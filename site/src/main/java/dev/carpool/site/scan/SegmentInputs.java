@@ -66,7 +66,7 @@ record SegmentInputs(SiteSegments segments, DependencyVerifier verifier, LookupV
                 .flatMap(Expressions::streamLookups)
                 .anyMatch(lookup ->
                         Optional.of(lookup.table()).equals(definition.source().findDatedTable()));
-        if (looksUpItself) {
+        if (table == null || looksUpItself) {
             return Optional.empty();
         }
         return Optional.of(new SegmentScan.Input(
@@ -75,10 +75,7 @@ record SegmentInputs(SiteSegments segments, DependencyVerifier verifier, LookupV
                 table,
                 version -> lookupVersions.createTables(inputs, key, version),
                 mergesAcrossDates(inputs, key),
-                table == null
-                        ? null
-                        : BaseAggregateMatch.find(table, definition, inputs.catalog())
-                                .orElse(null),
+                BaseAggregateMatch.find(table, definition, inputs.catalog()).orElse(null),
                 task::isAbandoned));
     }
 

@@ -4,7 +4,6 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.site.segment.SegmentedTable;
 import dev.carpool.storage.columnar.LookupTables;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -15,30 +14,21 @@ record SegmentScan(Input input, IntRanges dates, long version) {
      * What a definition reads, at the versions of one transfer.
      *
      * @param tables every site table that the definition reads
-     * @param table the one among them whose rows the dates select; null if there is none
+     * @param table the one among them whose rows the dates select
      * @param lookups returns the looked-up tables at a version
      * @param mergesAcrossDates whether merging the aggregate rows of disjoint dates gives those of all the dates
      */
     record Input(
             ScanInputs relations,
             Map<String, SegmentedTable> tables,
-            @Nullable SegmentedTable table,
+            SegmentedTable table,
             LongFunction<LookupTables> lookups,
             boolean mergesAcrossDates,
             @Nullable BaseAggregateMatch match,
             BooleanSupplier isCancelled) {
-        SegmentedTable getTable() {
-            return Objects.requireNonNull(table);
-        }
-
         /** Returns the dates that a scan of some dates reads of one of the tables. */
         IntRanges selectDates(SegmentedTable other, IntRanges dates) {
             return other.equals(table) && other.getSchema().findDateColumn().isPresent() ? dates : IntRanges.ALL;
-        }
-
-        /** Counts the rows that the segments of the dated table have on some dates. */
-        long countRows(IntRanges dates) {
-            return getTable().countRows(dates);
         }
 
         /** Returns whether all rows that a scan of some dates reads are in segments. */
@@ -48,7 +38,7 @@ record SegmentScan(Input input, IntRanges dates, long version) {
     }
 
     SegmentScan {
-        dates = input.table() == null ? IntRanges.ALL : input.selectDates(input.table(), dates);
+        dates = input.selectDates(input.table(), dates);
     }
 
     LookupTables getLookups() {

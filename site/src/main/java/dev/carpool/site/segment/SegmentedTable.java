@@ -121,19 +121,22 @@ public final class SegmentedTable {
     /** Returns the rows of some dates that have a partition. */
     public SiteRows readRows(IntRanges selectedDates, long version) {
         return new SiteRows(
-                partitions.stream()
-                        .filter(partition -> partition.getDates().intersects(selectedDates))
-                        .map(partition -> partition.rows().getRows())
-                        .toList(),
+                listSegments(selectedDates),
                 replica.findChanges(schema, version).orElse(null),
                 selectedDates);
     }
 
-    /** Counts the rows of the partitions on some dates, without the changes. */
-    public long countRows(IntRanges selectedDates) {
+    /** Returns the rows of the partitions that have one of some dates. */
+    public List<Segment> listSegments(IntRanges selectedDates) {
         return partitions.stream()
                 .filter(partition -> partition.getDates().intersects(selectedDates))
                 .map(partition -> partition.rows().getRows())
+                .toList();
+    }
+
+    /** Counts the rows of the partitions on some dates, without the changes. */
+    public long countRows(IntRanges selectedDates) {
+        return listSegments(selectedDates).stream()
                 .flatMapToLong(rows -> IntStream.range(0, rows.getBlockCount())
                         .mapToLong(block -> rows.getDateRuns(block).countRows(selectedDates)))
                 .sum();

@@ -15,6 +15,8 @@ import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.site.scan.ScanRoute.Batch;
 import dev.carpool.site.scan.TestingScanSite.Task;
+import io.micrometer.core.instrument.Metrics;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -241,6 +243,37 @@ class SiteScannerTest {
 
         site.verifyAggregateRows(diff);
         assertThat(diff.chunks).hasSize(movedId);
+    }
+
+    /** The table has 18,000 rows, of which about 45 have the product, in receipts of three lines. */
+    @Test
+    void diffAfterAProductMovesReadsOnlyItsRowsAndTheirReceipts() {
+        long before = site.makeRareProduct();
+        site.runMaintenance();
+        List<AggregateDefinition> definitions = new ArrayList<>(List.of(TestingScanSite.defineBaskets(false)));
+        Stream.of(
+                        Measure.of(Measure.Kind.SUM, TestingScanSite.AMOUNT),
+                        Measure.of(Measure.Kind.MAX, TestingScanSite.RECEIPT),
+                        Measure.of(Measure.Kind.COUNT_DISTINCT, TestingScanSite.RECEIPT))
+                .map(measure -> new AggregateDefinition(
+                        TestingScanSite.SALES, List.of(), List.of(TestingScanSite.CATEGORY), List.of(measure)))
+                .forEach(definitions::add);
+        site.runTasks(definitions.stream()
+                .map(definition -> site.createTask(definition, IntRanges.ALL, 0, before))
+                .toList());
+        long after = site.moveProduct(30, 0);
+        SimpleMeterRegistry registry = new SimpleMeterRegistry();
+        Metrics.addRegistry(registry);
+        List<Task> diffs = definitions.stream()
+                .map(definition -> site.createTask(definition, IntRanges.ALL, before, after))
+                .toList();
+
+        site.runTasks(diffs);
+
+        Metrics.removeRegistry(registry);
+        diffs.forEach(site::verifyAggregateRows);
+        assertThat(diffs).allMatch(diff -> diff.isShared && !diff.chunks.isEmpty());
+        assertThat(registry.get("carpool.site.scan.rows").counter().count()).isBetween(1.0, 1000.0);
     }
 
     @Test

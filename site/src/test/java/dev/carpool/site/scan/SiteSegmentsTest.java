@@ -150,23 +150,24 @@ class SiteSegmentsTest {
     @ValueSource(ints = {1, 2})
     void randomHistoryEqualsSql(int seed) {
         Random random = new Random(seed);
-        List<Long> versions = new ArrayList<>(List.of(1L));
-        List<Task> slices = Stream.generate(() -> site.createTask(site.chooseDefinition(), site.chooseDates(), 0, 1))
-                .skip(12L * seed)
-                .limit(12)
+        List<Long> versions = new ArrayList<>(List.of(1L, site.makeRareProduct()));
+        List<Task> slices = Stream.concat(
+                        Stream.of(true, false).map(TestingScanSite::defineBaskets),
+                        Stream.generate(site::chooseDefinition).skip(16L * seed).limit(16))
+                .map(definition -> site.createTask(definition, site.chooseDates(), 0, 1))
                 .toList();
         site.runTasks(slices);
         for (int step = 0; step < 14; step++) {
             long fromVersion =
                     random.nextInt(4) == 0 ? versions.get(random.nextInt(versions.size())) : versions.getLast();
             versions.add(
-                    step == 6
-                            ? site.moveProduct(1, 5)
-                            : site.commitChanges(random.nextInt(5) == 0 ? 3500 : 1 + random.nextInt(200)));
+                    random.nextInt(3) == 0
+                            ? site.moveProduct(random.nextBoolean() ? 30 : random.nextInt(3), random.nextInt(5))
+                            : site.commitChanges(random.nextInt(6) == 0 ? 3500 : 1 + random.nextInt(100)));
             if (random.nextInt(3) == 0) {
                 site.runMaintenance();
             }
-            if (step < 6 && random.nextInt(4) == 0) {
+            if (random.nextInt(6) == 0) {
                 site.restart();
             }
             List<Task> diffs = slices.stream()

@@ -41,11 +41,15 @@ import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -112,6 +116,8 @@ final class TestingScanSite implements AutoCloseable {
             new Measure(Measure.Kind.COUNT, List.of(), List.of(Expressions.isNotNull(CUSTOMER))));
     private static final List<Measure> OTHER_MEASURES = List.of(
             Measure.of(Measure.Kind.MAX, AMOUNT),
+            Measure.of(Measure.Kind.MAX, CHANNEL),
+            new Measure(Measure.Kind.COUNT_DISTINCT, List.of(RECEIPT), List.of(compare(CATEGORY, "=", "1"))),
             new Measure(Measure.Kind.MIN, List.of(AMOUNT), List.of(IS_THIRD_DAY)),
             Measure.of(Measure.Kind.COUNT_DISTINCT, RECEIPT),
             Measure.of(Measure.Kind.COUNT_DISTINCT, CUSTOMER));
@@ -124,7 +130,7 @@ final class TestingScanSite implements AutoCloseable {
     private SiteSegments segments;
     private SiteScanner scanner;
     private HistoryTable products;
-    private long moveVersion;
+    private final NavigableMap<Long, Integer> movedProductIds = new TreeMap<>();
 
     /** A transfer and its outcome. */
     final class Task implements ScanTask {
@@ -152,7 +158,7 @@ final class TestingScanSite implements AutoCloseable {
 
         @Override
         public ReferenceView getReferences() {
-            long lastChangeVersion = moveVersion != 0 && moveVersion <= key.getLaterVersion() ? moveVersion : 1;
+            long lastChangeVersion = Objects.requireNonNullElse(movedProductIds.floorKey(key.getLaterVersion()), 1L);
             return new ReferenceView(
                     CATALOG,
                     ReferenceProjection.findAll(key.definition(), CATALOG).stream()
@@ -293,13 +299,61 @@ final class TestingScanSite implements AutoCloseable {
         return commit(List.of(createSale(receiptId, LocalDate.ofEpochDay(DAY_COUNT))));
     }
 
-    /** Moves product 0 or 1 to the next category, at a version that also changes sales. */
+    /** Moves one of the first 36 products to the next category, at a version that also changes sales. */
     long moveProduct(int productId, int changeCount) {
-        moveVersion = commitChanges(changeCount);
-        addProductChanges(
-                "(FROM (VALUES (%1$d, -1, %2$d, %2$d), (%1$d, 1, %2$d, %2$d + 1)) t(\"$version\", \"$weight\", product_id, category))"
-                        .formatted(moveVersion, productId));
-        return moveVersion;
+        long version = commitChanges(changeCount);
+        movedProductIds.put(version, productId);
+        addMove(version, productId);
+        return version;
+    }
+
+    /** Returns the number of receipts by their number of lines in category 1, and the total of those lines. */
+    static AggregateDefinition defineBaskets(boolean isDaily) {
+        Column lineCount = new Column("line_count", SqlType.BIGINT);
+        Column total = new Column("total", SqlType.numeric(38, 2));
+        AggregateDefinition byReceipt = new AggregateDefinition(
+                SALES,
+                List.of(compare(CATEGORY, "=", "1")),
+                List.of(RECEIPT),
+                List.of(Measure.of(Measure.Kind.SUM, AMOUNT), Measure.of(Measure.Kind.MIN, DATE)));
+        Source receipts = new Source.Derived(
+                """
+                SELECT min(sale_date), count(*), CAST(coalesce(sum(amount), 0) AS DECIMAL(38,2))
+                FROM "sales" JOIN "products" USING (product_id) WHERE category = 1 GROUP BY receipt_id""",
+                List.of(DATE, lineCount, total),
+                Map.of(
+                        "sales",
+                        List.of("amount", "product_id", "receipt_id", "sale_date"),
+                        "products",
+                        List.of("category", "product_id")),
+                new Source.DatedInput("sales", List.of("receipt_id")),
+                Long.MAX_VALUE,
+                new Source.Structure(
+                        new Source.Grouping(
+                                byReceipt,
+                                List.of(),
+                                List.of(
+                                        AggregateRows.getMeasureColumn(byReceipt, 1),
+                                        AggregateRows.ROW_COUNT,
+                                        AggregateRows.getMeasureColumn(byReceipt, 0))),
+                        List.of()));
+        return new AggregateDefinition(
+                receipts,
+                List.of(),
+                isDaily ? List.of(DATE, lineCount) : List.of(lineCount),
+                List.of(Measure.of(Measure.Kind.SUM, total)));
+    }
+
+    /** Deletes nine tenths of the lines of product 30, which leaves about 45. */
+    long makeRareProduct() {
+        List<Change> changes = new ArrayList<>();
+        try (StoreReader reader = store.openReader(1)) {
+            String sql = "FROM %s WHERE product_id = 30 AND receipt_id %% 10 <> 0"
+                    .formatted(reader.getSnapshotSql("sales", reader.getAppliedVersion()));
+            database.query(sql, row -> Database.getTexts(row, 1))
+                    .forEach(values -> changes.add(new Change("sales", Change.Operation.DELETE, values)));
+        }
+        return commit(changes);
     }
 
     AggregateDefinition chooseDefinition() {
@@ -386,6 +440,7 @@ final class TestingScanSite implements AutoCloseable {
                 database.call(connection -> new HistorySchema(database).createTable(connection, getProductColumns()));
         addProductChanges(
                 "(SELECT 1 AS \"$version\", 1 AS \"$weight\", range AS product_id, range % 3 AS category FROM range(36))");
+        movedProductIds.forEach(this::addMove);
         segments = new SiteSegments(
                 database, store, new SiteSegments.Options(CATALOG, directory.resolve("segments"), LIMITS), () -> {});
         scanner = new SiteScanner(
@@ -394,6 +449,14 @@ final class TestingScanSite implements AutoCloseable {
                 store,
                 segments,
                 new SiteScanner.Options(1, Compression.FAST, 2, poolBytes, NativeMemoryGuard.create(512)));
+    }
+
+    private void addMove(long version, int productId) {
+        int category = productId % 3
+                + Collections.frequency(movedProductIds.headMap(version).values(), productId);
+        addProductChanges(
+                "(FROM (VALUES (%1$d, -1, %2$d, %3$d), (%1$d, 1, %2$d, %3$d + 1)) t(\"$version\", \"$weight\", product_id, category))"
+                        .formatted(version, productId, category));
     }
 
     private void addProductChanges(String signedSql) {
