@@ -73,6 +73,9 @@ final class TestingHubs implements HubCaller {
     /** The residual that fails likewise if a key query has restricted its fragment. */
     static final String FAILING_IF_RESTRICTED_SQL = "SELECT 1 / (count(*) - 1)";
 
+    /** The residual of a day query. It finds days 1 and 2, on dates that depend on the version. */
+    static final String DAYS_SQL = "SELECT days";
+
     private static final TableStatistics.ColumnStatistics FOUR_VALUES = new TableStatistics.ColumnStatistics(4, 2, 0);
     /** They claim that column b determines a and c, which the sites' rows contradict. */
     private static final Map<Integer, Map<String, TableStatistics>> STATISTICS = IntStream.rangeClosed(0, SITE_COUNT)
@@ -97,6 +100,9 @@ final class TestingHubs implements HubCaller {
 
     /** The constant in the predicate of a result's fragment, if it has one. */
     final Map<String, String> literalsByResultId = new HashMap<>();
+
+    /** The dates of all fragments of a result. */
+    final Map<String, IntRanges> datesByResultId = new HashMap<>();
 
     final Map<Integer, Duration> siteClockOffsets = new HashMap<>();
     /** The sites whose offset in {@link #siteClockOffsets} the hubs know. */
@@ -468,9 +474,14 @@ final class TestingHubs implements HubCaller {
                         getInventoryTag(), STATISTICS, new GetInventory.Retained(false, List.of()), heldColumns));
             }
             case ResultPage.Key key -> {
+                Answer answer = answers.get(key.resultId());
+                int date = getDateOfFirstDay(answer.version());
                 // The only key that a key query finds is the version that it read.
-                String version = Long.toString(answers.get(key.resultId()).version());
-                reply.accept(ResultPage.create(key, 0, ResultPage.encodeRows(List.of(List.of(version, version, "1")))));
+                String version = Long.toString(answer.version());
+                List<String> row = answer.residualSql().equals(DAYS_SQL)
+                        ? List.of("" + (1 - date), "" + date, "" + (date + 1))
+                        : List.of(version, version, "1");
+                reply.accept(ResultPage.create(key, 0, ResultPage.encodeRows(List.of(row))));
             }
             case ResolveFilters resolve -> reply.accept(resolveFilters(resolve));
             case RunTasks tasks -> runTasks(name, tasks, reply);
@@ -716,6 +727,7 @@ final class TestingHubs implements HubCaller {
                         });
                 // A site is listed again only if some of its dates are read twice.
                 IntRanges dates = fragment.slice().dates();
+                datesByResultId.merge(run.resultId(), dates, IntRanges::union);
                 part.sites().stream().forEach(siteId -> {
                     IntRanges readDates = datesBySite.get(siteId);
                     if (readDates == null || !readDates.intersect(dates).isEmpty()) {
@@ -759,6 +771,10 @@ final class TestingHubs implements HubCaller {
                         : new RunQuery.InputProfile(1, 2, 3, 1))
                 .toList();
         return new RunQuery.Completed(holders, 1, 1, 0, confirmation, new RunQuery.Profile(profiles, 0, 0), null);
+    }
+
+    static int getDateOfFirstDay(long version) {
+        return Math.floorMod(version, 1_000_003);
     }
 
     private Optional<Failure> closeVersion(List<Integer> sites, long version) {
