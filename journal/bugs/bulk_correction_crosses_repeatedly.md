@@ -12,7 +12,11 @@ Reads of an earlier version did the same.
 version up to which it has discarded a table's changes, and never asks for them again. A segment from before that version moves to
 the head version if its dates have not changed, and is dropped otherwise.
 
-**Cost:** Changes above the limit still cross once before they are discarded, and their dates are then copied again, at about a
-seventh of the bytes.
+On a cluster the store then sent 15.2 MB, and the median wait stayed under 0.1 s. Of that, 13.1 MB were the log, whose rows were sorted by
+weight and then by column name. In the table's column order with the weight last, an updated row takes 4.9 bytes instead of 18, and a deleted
+one 4.4 instead of 7.7.
+
+**Cost:** Changes above the limit still cross once before they are discarded, and their dates are then copied again, at under
+half of the bytes.
 
 **Test:** `BulkChangeTest`. Without the fix, its changed rows crossed 11 and 18 times.

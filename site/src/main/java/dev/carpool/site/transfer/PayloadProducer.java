@@ -4,7 +4,9 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.ColumnStates;
+import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.config.ClusterStateSettings;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.SiteLink;
@@ -46,6 +48,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -317,17 +320,19 @@ final class PayloadProducer {
                 List<String> columns = advance.changeColumns().get(table);
                 List<byte[]> chunks = new ArrayList<>();
                 if (columns != null) {
-                    HistoryTable.exportNetChanges(
-                            database,
-                            reader.getChangesSql(table, advance.fromVersion(), advance.toVersion()),
-                            columns.stream()
-                                    .map(catalog.getTable(table)::getColumn)
-                                    .toList(),
-                            Compression.FAST,
-                            chunk -> {
-                                checkChangeBytes(byteCount.addAndGet(chunk.length));
-                                chunks.add(chunk);
-                            });
+                    TableSchema schema = catalog.getTable(table);
+                    String sql = reader.getChangesSql(table, advance.fromVersion(), advance.toVersion());
+                    List<ColumnSchema> columnSchemas =
+                            columns.stream().map(schema::getColumn).toList();
+                    Consumer<byte[]> addChunk = chunk -> {
+                        checkChangeBytes(byteCount.addAndGet(chunk.length));
+                        chunks.add(chunk);
+                    };
+                    if (isReferenceSite) {
+                        HistoryTable.exportNetChanges(database, sql, columnSchemas, Compression.FAST, addChunk);
+                    } else {
+                        HistoryTable.exportLog(database, sql, schema, columnSchemas, addChunk);
+                    }
                 }
                 reports.add(new TableReport(table, dates, chunks));
             });

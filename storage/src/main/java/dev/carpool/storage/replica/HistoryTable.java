@@ -6,6 +6,7 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.storage.ChunkIo;
 import dev.carpool.storage.ChunkScan;
@@ -60,7 +61,31 @@ public final class HistoryTable {
             List<ColumnSchema> columns,
             Compression compression,
             Consumer<byte[]> consumer) {
-        String sql = getNetChangesSql(signedSql, columns);
+        exportRows(database, getNetChangesSql(signedSql, columns), columns, compression, consumer);
+    }
+
+    /**
+     * The same for a site table's log. A version's rows are sorted by the columns in the table's order, and the weight
+     * last, so that an updated row follows its old values, from which the codec predicts it.
+     */
+    public static void exportLog(
+            Database database,
+            String signedSql,
+            TableSchema table,
+            List<ColumnSchema> columns,
+            Consumer<byte[]> consumer) {
+        String sql = getUnsortedChangesSql(signedSql, columns) + " ORDER BY 1"
+                + getSortKeysSql(
+                        table.columns().stream().filter(columns::contains).toList()) + ", 2";
+        exportRows(database, sql, columns, Compression.FAST, consumer);
+    }
+
+    private static void exportRows(
+            Database database,
+            String sql,
+            List<ColumnSchema> columns,
+            Compression compression,
+            Consumer<byte[]> consumer) {
         List<SqlType> types =
                 getSignedColumns(columns).stream().map(Column::type).toList();
         database.run(connection -> ChunkIo.export(connection, sql, types, compression, consumer));
@@ -73,18 +98,25 @@ public final class HistoryTable {
      * @param signedSql a relation with {@link #VERSION}, {@link #WEIGHT} and the columns
      */
     public static String getNetChangesSql(String signedSql, List<ColumnSchema> columns) {
+        return getUnsortedChangesSql(signedSql, columns) + " ORDER BY 1, 2" + getSortKeysSql(columns);
+    }
+
+    private static String getSortKeysSql(List<ColumnSchema> columns) {
+        return columns.stream()
+                .map(column -> ", " + column.type().toSortKeySql(quoteIdentifier(column.name())))
+                .collect(Collectors.joining());
+    }
+
+    private static String getUnsortedChangesSql(String signedSql, List<ColumnSchema> columns) {
         String columnsSql = columns.stream()
                 .map(column -> ", " + quoteIdentifier(column.name()))
                 .collect(Collectors.joining());
         return """
                 SELECT "$version", CAST(sum("$weight") AS BIGINT) AS "$weight"%1$s FROM %2$s AS s
-                GROUP BY "$version"%3$s HAVING sum(s."$weight") <> 0 ORDER BY 1, 2%4$s""".formatted(
+                GROUP BY "$version"%3$s HAVING sum(s."$weight") <> 0""".formatted(
                 columnsSql,
                 signedSql,
-                columns.stream().map(column -> ", " + getIdentitySql(column)).collect(Collectors.joining()),
-                columns.stream()
-                        .map(column -> ", " + column.type().toSortKeySql(quoteIdentifier(column.name())))
-                        .collect(Collectors.joining()));
+                columns.stream().map(column -> ", " + getIdentitySql(column)).collect(Collectors.joining()));
     }
 
     /** Returns grouping expressions that also separate equal values with different text: 0 and -0, 1 day and 24 hours. */

@@ -6,9 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.storage.Database;
+import dev.carpool.transport.codec.ChunkCodec;
+import dev.carpool.transport.codec.ColumnVector;
 import dev.carpool.transport.codec.Compression;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -37,6 +41,27 @@ class HistoryTableTest {
         assertThat(IntStream.rangeClosed(0, 4)
                         .map(version -> readValues(version).size()))
                 .containsExactly(0, 3, 2, 0, 1);
+    }
+
+    @Test
+    void logPutsAnUpdatedRowAfterItsOldValues() {
+        ColumnSchema id = new ColumnSchema("id", SqlType.INTEGER, false);
+        ColumnSchema amount = new ColumnSchema("amount", SqlType.INTEGER, false);
+        List<byte[]> chunks = new ArrayList<>();
+
+        HistoryTable.exportLog(
+                database,
+                """
+                (FROM (VALUES (1, -1, 1, 30), (1, -1, 2, 10), (1, 1, 1, 31), (1, 1, 2, 11))
+                v("$version", "$weight", id, amount))""",
+                new TableSchema("t", List.of(id, amount), List.of("id"), null),
+                List.of(amount, id),
+                chunks::add);
+
+        assertThat(((ColumnVector.Longs)
+                                ChunkCodec.decode(chunks.getFirst()).columns().get(2))
+                        .getValues())
+                .containsExactly(30, 31, 10, 11);
     }
 
     @Test
