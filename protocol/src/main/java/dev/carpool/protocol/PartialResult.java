@@ -42,8 +42,10 @@ public record PartialResult(
         AGGREGATE_ROWS,
         /** Each value of the only key, with the distinct rows of the other read columns. */
         DISTINCT_VALUES,
-        /** A set of the hashes of each key column. There is only one such partition. */
-        KEY_HASHES
+        /** The hashes and the values of each key column. There is only one such partition. */
+        KEY_HASHES,
+        /** The aggregate rows that a scan for the filter's values returns, without a test of its hashes. There is only one such partition. */
+        RESTRICTED_ROWS
     }
 
     /**

@@ -9,6 +9,7 @@ import dev.carpool.core.query.QueryContext;
 import dev.carpool.core.query.ResultColumn;
 import dev.carpool.sql.decompose.Decomposer;
 import dev.carpool.sql.decompose.ResidualPartitioner;
+import dev.carpool.sql.function.BindingSession;
 import dev.carpool.sql.function.TextFormat;
 import dev.carpool.sql.plan.Relation;
 import dev.carpool.sql.plan.Relation.SortKey;
@@ -56,7 +57,7 @@ record NormalizedQuery(
                 columns,
                 keepsEveryRow(residual) && !columns.isEmpty(),
                 decomposer.findReductions(relation),
-                new ResidualPartitioner(catalog, allocator, decomposer.getFragments())
+                new ResidualPartitioner(decomposer)
                         .partitionResidual(
                                 residual, part -> new RelationWriter(catalog).toQuerySql(part, values, keys)));
     }

@@ -5,6 +5,8 @@ import dev.carpool.coordinator.loop.EventLoop;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.query.FragmentUse;
+import dev.carpool.core.query.PartitionedResidual;
 import dev.carpool.core.query.WindowPlan;
 import dev.carpool.core.query.WindowPlan.QueryPlan;
 import dev.carpool.core.query.WindowPlan.SharedAggregate;
@@ -12,6 +14,7 @@ import dev.carpool.protocol.FragmentGroup;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +40,7 @@ final class PlacedWindow {
     private final Map<String, IntRanges> siteAssignment;
     private final Map<Long, QueryPlan> queryPlans = new HashMap<>();
     private final Map<Long, List<Long>> memberIds = new HashMap<>();
+    private final Map<Integer, FragmentUse> usesByFragment = new HashMap<>();
     private final AtomicLongArray actualBytes;
     private final BitSet claimedSharedAggregates = new BitSet();
 
@@ -73,6 +77,7 @@ final class PlacedWindow {
         actualBytes = new AtomicLongArray(plan.sharedAggregates().size());
         plan.queries().forEach(query -> queryPlans.put(query.queryId(), query));
         for (Attempt attempt : window.attempts()) {
+            addFragmentUses(attempt);
             memberIds.put(
                     attempt.queryId,
                     attempt.members.stream()
@@ -127,7 +132,11 @@ final class PlacedWindow {
         List<FragmentGroup.Task> tasks = new ArrayList<>();
         for (WindowPlan.FragmentPlan fragment : plan.fragments()) {
             FragmentGroup group = groups.get(fragment.sharedAggregateIndex());
-            tasks.add(new FragmentGroup.Task(tasks.size(), fragment, new ArrayList<>(), new ArrayList<>()));
+            tasks.add(new FragmentGroup.Task(
+                    tasks.size(),
+                    fragment.withUse(usesByFragment.getOrDefault(tasks.size(), FragmentUse.ALL_ROWS)),
+                    new ArrayList<>(),
+                    new ArrayList<>()));
             group.tasks().add(tasks.getLast());
             if (!fragment.slice()
                     .sites()
@@ -169,6 +178,18 @@ final class PlacedWindow {
     /** Returns the bytes that crossed site links for a shared aggregate. They are known once the shared aggregate is released. */
     long getActualBytes(int sharedAggregateIndex) {
         return actualBytes.get(sharedAggregateIndex);
+    }
+
+    private void addFragmentUses(Attempt attempt) {
+        PartitionedResidual residual = attempt.key.compiled().partitioning();
+        Iterator<List<Integer>> inputs = getQueryPlan(attempt.queryId).inputs().iterator();
+        for (int index = 0; index < attempt.slices.size(); index++) {
+            Slice slice = attempt.slices.get(index);
+            if (Attempt.readsData(slice)) {
+                FragmentUse use = residual == null ? FragmentUse.ALL_ROWS : residual.findUse(index, slice.definition());
+                inputs.next().forEach(fragmentIndex -> usesByFragment.merge(fragmentIndex, use, FragmentUse::merge));
+            }
+        }
     }
 
     Summary summarize() {

@@ -78,6 +78,24 @@ public record Rollup(
                 terms.stream().flatMap(term -> Stream.concat(term.arguments().stream(), term.filter().stream())));
     }
 
+    /** Returns the same computation over another input. The mapper must turn the weight and the partials into columns. */
+    public Rollup mapExpressions(UnaryOperator<Expression> mapper) {
+        UnaryOperator<List<Expression>> mapAll =
+                expressions -> expressions.stream().map(mapper).toList();
+        return new Rollup(
+                target,
+                mapAll.apply(predicate),
+                mapAll.apply(keys),
+                weight == null ? null : (Column) mapper.apply(weight),
+                terms.stream()
+                        .map(term -> new Term(
+                                term.kind(),
+                                term.partial() == null ? null : (Column) mapper.apply(term.partial()),
+                                mapAll.apply(term.arguments()),
+                                mapAll.apply(term.filter())))
+                        .toList());
+    }
+
     /** Returns whether a hub can evaluate an expression on aggregate rows with these keys. */
     public static boolean isComputable(Expression expression, Collection<Expression> keys, Catalog catalog) {
         return SharedAggregateMatcher.isComputable(expression, keys, catalog);

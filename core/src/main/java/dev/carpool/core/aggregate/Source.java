@@ -1,5 +1,6 @@
 package dev.carpool.core.aggregate;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.carpool.core.SqlText;
 import dev.carpool.core.catalog.Catalog;
@@ -8,6 +9,7 @@ import dev.carpool.core.expression.Expression.Column;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
@@ -66,9 +68,32 @@ public sealed interface Source {
      */
     record RequiredRow(List<Expression> conjuncts, @Nullable Column condition) {}
 
-    /** What the compiler knows about a site-local query, so that a hub can avoid its SQL or narrow its input. */
-    record Structure(@Nullable Grouping grouping, List<RequiredRow> requiredRows) {
+    /**
+     * What the compiler knows about a site-local query, so that the engine can avoid its SQL or narrow its input.
+     *
+     * @param query the whole query. Equality ignores it, since the SQL determines it and stored definitions may lack it.
+     */
+    record Structure(
+            @Nullable Grouping grouping,
+            List<RequiredRow> requiredRows,
+            @JsonInclude(JsonInclude.Include.NON_NULL) RowPlan.@Nullable Query query) {
         public static final Structure UNKNOWN = new Structure(null, List.of());
+
+        public Structure(@Nullable Grouping grouping, List<RequiredRow> requiredRows) {
+            this(grouping, requiredRows, null);
+        }
+
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof Structure structure
+                    && Objects.equals(grouping, structure.grouping)
+                    && requiredRows.equals(structure.requiredRows);
+        }
+
+        @Override
+        public int hashCode() {
+            return 31 * Objects.hashCode(grouping) + requiredRows.hashCode();
+        }
     }
 
     /** A site table. Its columns keep their names, except that the site column is {@link AggregateRows#SITE}. */
@@ -83,7 +108,7 @@ public sealed interface Source {
      * @param inputs the columns that {@code sql} reads, by table name
      * @param datedInput null if the dates of a slice do not apply
      * @param maxRowCount the most rows that sql returns at one site, for estimates; Long.MAX_VALUE if it has no limit
-     * @param structure of which sites receive only the grouping
+     *
      */
     record Derived(
             String sql,

@@ -3,8 +3,10 @@ package dev.carpool.core.query;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.RowPlan;
 import dev.carpool.core.expression.Expression.Column;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
@@ -19,24 +21,26 @@ public record PartitionedResidual(List<Step> steps, String finalSql, List<Intege
         return steps.stream().noneMatch(step -> step.operator() instanceof Operator.Sql);
     }
 
-    /** Returns the key of a fragment of which the query needs only the distinct values for its other keys, or else -1. */
-    public int findCountedKey(int fragmentIndex, AggregateDefinition definition) {
+    /** Returns what the query needs of one of its fragments, given that steps which {@link #gainsOnOneHub} always run. */
+    public FragmentUse findUse(int fragmentIndex, AggregateDefinition definition) {
         List<Step> readers = steps.stream()
                 .filter(step -> step.inputs().stream().anyMatch(input -> input.fragmentIndex() == fragmentIndex))
                 .toList();
-        if (!gainsOnOneHub()
-                || finalFragmentIndexes.contains(fragmentIndex)
-                || readers.size() != 1
-                || !readers.getFirst().isDistinctCount()) {
-            return -1;
+        if (!gainsOnOneHub() || finalFragmentIndexes.contains(fragmentIndex) || readers.size() != 1) {
+            return FragmentUse.ALL_ROWS;
         }
-        Input input = readers.getFirst().inputs().getFirst();
-        return input.readIndexes()
+        Step step = readers.getFirst();
+        Input first = step.inputs().getFirst();
+        boolean isCounted = step.isDistinctCount()
+                && first.readIndexes()
                         .equals(IntStream.range(0, definition.keys().size())
                                 .boxed()
-                                .toList())
-                ? input.keyIndexes().getFirst()
-                : -1;
+                                .toList());
+        return new FragmentUse(
+                isCounted ? first.keyIndexes().getFirst() : -1,
+                step.findDeferredInput()
+                        .filter(input -> input.fragmentIndex() == fragmentIndex)
+                        .isPresent());
     }
 
     /** A SELECT of the given columns, which reads input {@code i} as fragment {@code i}, and reference tables. */
@@ -44,6 +48,13 @@ public record PartitionedResidual(List<Step> steps, String finalSql, List<Intege
         @JsonIgnore
         public boolean isDistinctCount() {
             return operator instanceof Operator.DistinctCount;
+        }
+
+        /** Returns the input that a join pulls only with the keys of its other input. */
+        public Optional<Input> findDeferredInput() {
+            return operator instanceof Operator.Join join && join.deferredInput() >= 0
+                    ? Optional.of(inputs.get(join.deferredInput()))
+                    : Optional.empty();
         }
     }
 
@@ -58,6 +69,14 @@ public record PartitionedResidual(List<Step> steps, String finalSql, List<Intege
 
         /** Keeps those rows of the only input that percentiles of its one key need. The merge hub runs it, without partitions. */
         record RankSelection(List<Double> fractions) implements Operator {}
+
+        /**
+         * Joins and aggregates the inputs in the columnar engine, or else runs the SQL.
+         *
+         * @param deferredInput the index of an input that is likely to be mostly outside the key ranges of the other, so that
+         *     it should not be computed before those are known; otherwise -1
+         */
+        record Join(RowPlan.Query query, int deferredInput) implements Operator {}
     }
 
     /**

@@ -34,14 +34,23 @@ public record WindowPlan(
      * @param queryCount the number of queries that read it
      * @param unsharedBytesPerSite the estimated bytes that one of them would transfer from a site without sharing
      */
-    public record FragmentPlan(Slice slice, int sharedAggregateIndex, int queryCount, long unsharedBytesPerSite) {
+    public record FragmentPlan(
+            Slice slice, int sharedAggregateIndex, int queryCount, long unsharedBytesPerSite, FragmentUse use) {
+        public FragmentPlan(Slice slice, int sharedAggregateIndex, int queryCount, long unsharedBytesPerSite) {
+            this(slice, sharedAggregateIndex, queryCount, unsharedBytesPerSite, FragmentUse.ALL_ROWS);
+        }
+
         public FragmentPlan(Slice slice, int sharedAggregateIndex) {
             this(slice, sharedAggregateIndex, 1, 0);
         }
 
         /** Returns this fragment on other sites or dates. */
         public FragmentPlan withSlice(Slice newSlice) {
-            return new FragmentPlan(newSlice, sharedAggregateIndex, queryCount, unsharedBytesPerSite);
+            return new FragmentPlan(newSlice, sharedAggregateIndex, queryCount, unsharedBytesPerSite, use);
+        }
+
+        public FragmentPlan withUse(FragmentUse newUse) {
+            return new FragmentPlan(slice, sharedAggregateIndex, queryCount, unsharedBytesPerSite, newUse);
         }
     }
 

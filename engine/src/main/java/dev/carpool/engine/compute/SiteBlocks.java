@@ -34,8 +34,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The blocks of one site that have the dates of a read. */
 final class SiteBlocks {
-    /** A patched date is copied as a whole, so a larger one is left to DuckDB, which streams it. */
-    private static final int MAX_PATCHED_ROWS = 2_000_000;
 
     final int siteId;
     final IntRanges dates;
@@ -89,7 +87,7 @@ final class SiteBlocks {
     }
 
     /**
-     * Returns the rows after the changes. Each date with changes is a block of its own.
+     * Returns the rows after the changes. The rows that a block has on a date with changes become a block of their own.
      *
      * @param aggregateRowMerge adds up aggregate rows with equal keys; null if the blocks have the rows of a table
      */
@@ -117,16 +115,13 @@ final class SiteBlocks {
                         siteId,
                         dateBases.stream().map(base -> base.id).toList(),
                         digests.values().get(run));
-                splits.add(
-                        aggregateRowMerge == null
-                                ? Split.of(
-                                        patchRows(id, dateBases, changeSegment, run, aggregator), date, IntRanges.EMPTY)
-                                : new Split(
-                                        id,
-                                        () -> patchAggregateRows(id, dateBases, date, aggregateRowMerge),
-                                        date,
-                                        date,
-                                        date));
+                if (aggregateRowMerge == null) {
+                    patchRows(id, dateBases, changeSegment, run, aggregator)
+                            .forEach(block -> splits.add(Split.of(block, date, IntRanges.EMPTY)));
+                } else {
+                    splits.add(new Split(
+                            id, () -> patchAggregateRows(id, dateBases, date, aggregateRowMerge), date, date, date));
+                }
                 patchedDates = patchedDates.union(date);
             }
         }
@@ -146,23 +141,13 @@ final class SiteBlocks {
         if (DateRanges.isAmbiguous(date)) {
             throw new UnsupportedAggregationException("Several date keys have date=" + date);
         }
-        List<CachedBlock> found = new ArrayList<>();
-        long rowCount = 0;
-        for (CachedBlock base : bases) {
-            int run = base.getDateRuns().findRun(date);
-            if (run >= 0) {
-                found.add(base);
-                rowCount += base.getDateRuns().getStart(run + 1)
-                        - base.getDateRuns().getStart(run);
-            }
-        }
-        if (rowCount > MAX_PATCHED_ROWS) {
-            throw new UnsupportedAggregationException("A changed date has too many rows: rowCount=" + rowCount);
-        }
-        return found;
+        return bases.stream()
+                .filter(base -> base.getDateRuns().findRun(date) >= 0)
+                .toList();
     }
 
-    private CachedBlock patchRows(
+    /** Returns blocks with the rows of one date, among them the bases that have not changed on it. */
+    private List<CachedBlock> patchRows(
             PatchId id,
             List<CachedBlock> dateBases,
             Segment changeSegment,
@@ -170,7 +155,7 @@ final class SiteBlocks {
             ColumnAggregator aggregator) {
         CachedBlock dateChanges = CachedBlock.gatherRows(
                 id.changesDigest(), changes, RowRanges.selectRun(changeSegment.getDateRuns(0), changeRun));
-        RowRanges patched = ComputeCaches.getOrCompute(caches.summaries, id, RowRanges.class, () -> {
+        DatePatch.Result patched = ComputeCaches.getOrCompute(caches.summaries, id, DatePatch.Result.class, () -> {
             Segment base = dateBases.isEmpty()
                     ? changeSegment
                     : Objects.requireNonNull(segmentsByBlockId.get(dateBases.getFirst().id));
@@ -194,8 +179,14 @@ final class SiteBlocks {
                     columns.stream().map(layout::getIdentityForm).toList(),
                     isClustered ? base.getClusterName() : null);
         });
-        return CachedBlock.gatherRows(
-                id, Stream.concat(dateBases.stream(), Stream.of(dateChanges)).toList(), patched);
+        List<CachedBlock> sources =
+                Stream.concat(dateBases.stream(), Stream.of(dateChanges)).toList();
+        return IntStream.range(0, patched.blocks().size())
+                .mapToObj(index -> patched.blocks()
+                        .get(index)
+                        .map(rows -> CachedBlock.gatherRows(List.of(id, index), sources, rows))
+                        .orElseGet(() -> dateBases.get(index)))
+                .toList();
     }
 
     private ColumnBlock patchAggregateRows(

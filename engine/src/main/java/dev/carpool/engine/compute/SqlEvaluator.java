@@ -18,6 +18,7 @@ import dev.carpool.storage.ChunkIo;
 import dev.carpool.storage.ChunkScan;
 import dev.carpool.storage.ChunkScan.LazyBatch;
 import dev.carpool.storage.Database;
+import dev.carpool.storage.columnar.UnsupportedAggregationException;
 import dev.carpool.storage.segment.PatchedRows;
 import dev.carpool.storage.segment.Segment;
 import dev.carpool.transport.codec.ColumnBatch;
@@ -26,21 +27,62 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Computes aggregate rows in DuckDB, which supports every fragment and spills. It streams the segments one block at a time. Each
  * method runs one statement on the calling thread, and omits the aggregate rows whose counts and sums are all 0.
- *
- * @param cancellationCheck runs before each block, and stops the statement by throwing
  */
-record SqlEvaluator(Database database, ComputeContext context, Runnable cancellationCheck) {
-    /** Aggregates one site's rows. */
+final class SqlEvaluator {
+    private static final Logger LOG = LoggerFactory.getLogger(SqlEvaluator.class);
+
+    private final Database database;
+    private final ComputeContext context;
+    private final Runnable cancellationCheck;
+    private final Map<AggregateDefinition, Optional<SiteQueryScan>> queryScans = new ConcurrentHashMap<>();
+
+    /** {@code cancellationCheck} runs before each block, and stops the statement by throwing. */
+    SqlEvaluator(Database database, ComputeContext context, Runnable cancellationCheck) {
+        this.database = database;
+        this.context = context;
+        this.cancellationCheck = cancellationCheck;
+    }
+
+    ComputeContext context() {
+        return context;
+    }
+
+    /** Aggregates one site's rows. It needs no statement if the engine can run the plan of their derived source. */
     void aggregateRows(
+            AggregateDefinition fragment,
+            RowInput input,
+            @Nullable Preaggregation preaggregation,
+            Consumer<ColumnBatch> output) {
+        List<ColumnBatch> aggregateRows = null;
+        try {
+            aggregateRows = queryScans
+                    .computeIfAbsent(fragment, _ -> Optional.ofNullable(SiteQueryScan.find(context, fragment)))
+                    .map(scan -> scan.aggregateSite(input, cancellationCheck))
+                    .orElse(null);
+        } catch (UnsupportedAggregationException e) {
+            LOG.debug("A site-local query runs in DuckDB: {}", e.getMessage());
+        }
+        if (aggregateRows != null) {
+            aggregateRows.forEach(output);
+        } else {
+            aggregateRowsInSql(fragment, input, preaggregation, output);
+        }
+    }
+
+    private void aggregateRowsInSql(
             AggregateDefinition fragment,
             RowInput input,
             @Nullable Preaggregation preaggregation,

@@ -8,6 +8,7 @@ import dev.carpool.core.aggregate.ColumnDemand;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.ColumnSchema;
+import dev.carpool.core.query.FragmentUse;
 import dev.carpool.core.query.WindowPlan.FragmentPlan;
 import dev.carpool.core.query.WindowPlan.SharedAggregate;
 import dev.carpool.engine.compute.FragmentEvaluator;
@@ -199,10 +200,11 @@ final class SharedAggregateReader implements ShardReader.SharedAggregateLease {
                 inputs.stream().flatMap(input -> input.rows().stream()).toList();
         List<AggregateRowInput> aggregateRows =
                 inputs.stream().flatMap(input -> input.aggregateRows().stream()).toList();
-        List<byte[]> chunks = evaluator.evaluate(
-                new FragmentEvaluator.Request(
-                        slice.definition(), rows, readSharedAggregate, aggregateRows, references, sites.getReplicas()),
-                context::isClosed);
+        FragmentEvaluator.Request request = new FragmentEvaluator.Request(
+                slice.definition(), rows, readSharedAggregate, aggregateRows, references, sites.getReplicas());
+        List<byte[]> chunks = fragment.use().countedKey() < 0
+                ? evaluator.evaluate(request, context::isClosed)
+                : evaluator.evaluateDistinctValues(request, fragment.use().countedKey(), context::isClosed);
         String source = inputs.stream().anyMatch(SiteInput::neededSite)
                 ? "site"
                 : aggregateRows.isEmpty() ? "columns" : "aggregate";
@@ -262,7 +264,9 @@ final class SharedAggregateReader implements ShardReader.SharedAggregateLease {
 
     /** No site's part of a fragment is larger than the whole, which bounds the error of the planner's estimate. */
     private void recordSavings(FragmentPlan fragment, long resultBytes, boolean readsColumns) {
-        long siteBytes = Math.min(fragment.unsharedBytesPerSite(), resultBytes + Materializer.REQUEST_BYTES);
+        long siteBytes = fragment.use().equals(FragmentUse.ALL_ROWS)
+                ? Math.min(fragment.unsharedBytesPerSite(), resultBytes + Materializer.REQUEST_BYTES)
+                : fragment.unsharedBytesPerSite();
         IntRanges siteIds = fragment.slice().sites();
         sites.getPolicies()
                 .recordReads(

@@ -1,14 +1,16 @@
 package dev.carpool.hub.execute;
 
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.KeyValues;
 import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.ChunkPartitioner;
 import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.ColumnVector;
-import dev.carpool.transport.codec.Compression;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Drops aggregate rows that cannot match another input of a join, before they are partitioned and sent. It has a Bloom
@@ -30,8 +32,9 @@ final class KeyFilter {
         List<ColumnFilter> filters = keyIndexes.stream()
                 .map(index -> new ColumnFilter(index, new BitSet()))
                 .toList();
-        for (byte[] chunk : encodedHashes) {
-            List<ColumnVector> words = ChunkCodec.decode(chunk).columns();
+        for (int chunk = 0; chunk < encodedHashes.size(); chunk += 1 + keyIndexes.size()) {
+            List<ColumnVector> words =
+                    ChunkCodec.decode(encodedHashes.get(chunk)).columns();
             for (int index = 0; index < filters.size(); index++) {
                 filters.get(index).hashes().or(BitSet.valueOf(((ColumnVector.Longs) words.get(index)).getValues()));
             }
@@ -41,24 +44,58 @@ final class KeyFilter {
                 .toList();
     }
 
-    /** Returns a chunk with the bits of a Bloom filter for each key column of some aggregate rows. */
-    static byte[] encodeHashes(List<byte[]> chunks, List<Integer> keyIndexes) {
+    /** Returns a chunk with the bits of a Bloom filter for each key column of some aggregate rows, and then a chunk with the values of each. */
+    static List<byte[]> encodeHashes(List<byte[]> chunks, List<Integer> keyIndexes) {
         long[][] words = new long[keyIndexes.size()][WORD_COUNT];
+        List<KeyValues> values =
+                Stream.generate(KeyValues::new).limit(keyIndexes.size()).toList();
         for (byte[] chunk : chunks) {
             ColumnBatch aggregateRows = ChunkCodec.decode(chunk);
             for (int index = 0; index < words.length; index++) {
                 for (long hash : ChunkPartitioner.computeHashes(aggregateRows, List.of(keyIndexes.get(index)))) {
                     words[index][toBitIndex(hash) / Long.SIZE] |= 1L << toBitIndex(hash);
                 }
+                if (aggregateRows.columns().get(keyIndexes.get(index)) instanceof ColumnVector.Longs keys) {
+                    addValues(keys, values.get(index));
+                }
             }
         }
-        return ChunkCodec.encode(
-                new ColumnBatch(
-                        WORD_COUNT,
-                        Arrays.stream(words)
-                                .<ColumnVector>map(ColumnVector.Longs::of)
-                                .toList()),
-                Compression.FAST);
+        Stream<ColumnBatch> valueBatches = values.stream()
+                .map(KeyValues::toArray)
+                .map(array -> new ColumnBatch(array.length, List.of(ColumnVector.Longs.of(array))));
+        return ChunkCodec.encodeFast(Stream.concat(
+                        Stream.of(new ColumnBatch(
+                                WORD_COUNT,
+                                Arrays.stream(words)
+                                        .<ColumnVector>map(ColumnVector.Longs::of)
+                                        .toList())),
+                        valueBatches)
+                .toList());
+    }
+
+    /** Returns a definition without most rows whose keys the other input lacks, given that input's results of {@link #encodeHashes}. */
+    static AggregateDefinition restrictKeys(
+            AggregateDefinition definition, List<byte[]> encodedHashes, List<Integer> keyIndexes) {
+        AggregateDefinition restricted = definition;
+        for (int index = 0; index < keyIndexes.size(); index++) {
+            KeyValues values = new KeyValues();
+            for (int chunk = 1 + index; chunk < encodedHashes.size(); chunk += 1 + keyIndexes.size()) {
+                values.addArray(((ColumnVector.Longs) ChunkCodec.decode(encodedHashes.get(chunk))
+                                .columns()
+                                .getFirst())
+                        .getValues());
+            }
+            restricted = values.restrictKey(restricted, keyIndexes.get(index));
+        }
+        return restricted;
+    }
+
+    private static void addValues(ColumnVector.Longs keys, KeyValues values) {
+        for (int row = 0; row < keys.size(); row++) {
+            if (!keys.isNull(row)) {
+                values.addValue(keys.get(row));
+            }
+        }
     }
 
     /** Returns a superset of the aggregate rows whose keys the other input has. */

@@ -11,6 +11,7 @@ import java.security.MessageDigest;
 import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 
 /**
  * The aggregate rows of a {@link PartialResult}. Aggregate rows of different partial results may have the same keys.
@@ -65,6 +66,12 @@ record PartialResultData(
 
     PartialResultData dropLargeChunks() {
         return byteCount > MAX_PUSHED_BYTES ? withChunks(List.of()) : this;
+    }
+
+    /** Returns this partial result with a digest that no cached result has, for one whose chunks are not its content. */
+    PartialResultData withUniqueDigest() {
+        return new PartialResultData(
+                partialResult, chunks, UUID.randomUUID().toString(), byteCount, freshness, profile);
     }
 
     PartialResultData withChunks(List<byte[]> newChunks) {

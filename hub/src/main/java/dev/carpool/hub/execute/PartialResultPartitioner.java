@@ -49,7 +49,8 @@ record PartialResultPartitioner(
                         whole,
                         partition,
                         Integer.MAX_VALUE,
-                        chunks -> List.of(List.of(KeyFilter.encodeHashes(chunks, partition.keyIndexes()))));
+                        chunks -> List.of(KeyFilter.encodeHashes(chunks, partition.keyIndexes())));
+            case RESTRICTED_ROWS -> CompletableFuture.completedFuture(List.of(List.of(whole.chunks())));
         };
         return results.thenApply(groups -> IntStream.range(0, partition.count())
                 .mapToObj(index -> collectPartition(whole, partition.withIndex(index), groups))
@@ -87,7 +88,7 @@ record PartialResultPartitioner(
                         .toList());
     }
 
-    private <T> CompletableFuture<T> submitTask(long inputRowCount, Supplier<T> work) {
+    <T> CompletableFuture<T> submitTask(long inputRowCount, Supplier<T> work) {
         return WorkerPool.callWithPriority(priority, () -> workers.submit(inputRowCount, work));
     }
 

@@ -3,6 +3,7 @@ package dev.carpool.hub.execute;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.query.WindowPlan.FragmentPlan;
 import dev.carpool.engine.compute.WorkerPool;
@@ -23,6 +24,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -77,14 +79,14 @@ final class PartialResultReader {
         PartialResult.Partition partition = partialResult.partition();
         if (partition == null) {
             return cache.getAggregateRows(
-                            partialResult, () -> evaluateFragment(partialResult).thenApply(List::of))
+                            partialResult, () -> readWhole(partialResult).thenApply(List::of))
                     .thenApply(List::getFirst);
         }
         // The aggregate rows are divided once, and all partitions are cached under the first.
         PartialResult first = partialResult.withPartition(partition.withIndex(0));
         return cache.getAggregateRows(
                         first,
-                        () -> readPartialResult(partialResult.withPartition(null))
+                        () -> readPartitionInput(partialResult.withPartition(null), partition)
                                 .thenCompose(whole -> partitioner.partitionAggregateRows(whole, partition)))
                 .thenApply(partitions -> partitions.get(partition.index()));
     }
@@ -160,8 +162,49 @@ final class PartialResultReader {
         return isClosed || releasedSharedAggregates.get(sharedAggregateIndex);
     }
 
-    private CompletableFuture<PartialResultData> evaluateFragment(PartialResult partialResult) {
-        FragmentPlan fragment = fragments.getFragment(partialResult.fragmentIndex());
+    /** A deferred fragment has no rows here. It is read all the same, since its reader needs its sites' data and freshness. */
+    private CompletableFuture<PartialResultData> readWhole(PartialResult whole) {
+        FragmentPlan fragment = fragments.getFragment(whole.fragmentIndex());
+        if (!fragment.use().isDeferred()) {
+            return evaluateFragment(whole, fragment);
+        }
+        AggregateDefinition definition = fragment.slice().definition();
+        AggregateDefinition empty = KeyFilter.restrictKeys(
+                definition,
+                List.of(),
+                IntStream.range(0, definition.keys().size()).boxed().toList());
+        return evaluateFragment(
+                        whole,
+                        fragment.withSlice(new Slice(
+                                empty,
+                                fragment.slice().sites(),
+                                fragment.slice().dates())))
+                .thenApply(PartialResultData::withUniqueDigest);
+    }
+
+    private CompletableFuture<PartialResultData> readPartitionInput(
+            PartialResult whole, PartialResult.Partition partition) {
+        FragmentPlan fragment = fragments.getFragment(whole.fragmentIndex());
+        if (!fragment.use().isDeferred()) {
+            return readPartialResult(whole);
+        }
+        Slice slice = fragment.slice();
+        return partitioner
+                .keyHashFetcher()
+                .apply(Objects.requireNonNull(partition.filter(), "A deferred fragment is pulled without a filter"))
+                .thenCompose(hashes -> partitioner.submitTask(
+                        0, () -> KeyFilter.restrictKeys(slice.definition(), hashes, partition.keyIndexes())))
+                // The whole read has counted the fragment's queries.
+                .thenCompose(restricted -> evaluateFragment(
+                        whole,
+                        new FragmentPlan(
+                                new Slice(restricted, slice.sites(), slice.dates()),
+                                fragment.sharedAggregateIndex(),
+                                0,
+                                0)));
+    }
+
+    private CompletableFuture<PartialResultData> evaluateFragment(PartialResult partialResult, FragmentPlan fragment) {
 
         ShardReader.SharedAggregateLease lease = getLease(fragment.sharedAggregateIndex(), partialResult.sites());
         return WorkerPool.callWithPriority(

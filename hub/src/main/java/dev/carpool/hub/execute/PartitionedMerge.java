@@ -11,6 +11,7 @@ import dev.carpool.protocol.RunQuery;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -62,11 +63,14 @@ final class PartitionedMerge {
                 .toList();
         // An aggregate without keys returns a row even if it has no input.
         List<String> hubs = sourceHubs.isEmpty() ? List.of(hubName) : sourceHubs;
-        long aggregateRowCount = countPartitionedAggregateRows(step, announced);
+        // A deferred input is likely to have about as many rows as the other.
+        long aggregateRowCount = countPartitionedAggregateRows(step, announced)
+                * (step.findDeferredInput().isPresent() ? 2 : 1);
         if (runsWhole(step, aggregateRowCount, hubs.size(), Objects.requireNonNull(request.partitioning()))) {
             List<List<PartialResult>> partialResults = step.inputs().stream()
                     .map(input -> announced.get(input.fragmentIndex()).stream()
-                            .map(PartialResultData::partialResult)
+                            .map(whole -> whole.partialResult()
+                                    .withPartition(findWholePartition(request, step, input, announced, hubs.size())))
                             .toList())
                     .toList();
             return callPartition(
@@ -147,11 +151,30 @@ final class PartitionedMerge {
             PartitionedResidual.Step step, long aggregateRowCount, int hubCount, RunQuery.Partitioning partitioning) {
         return switch (step.operator()) {
             case PartitionedResidual.Operator.Sql _ -> false;
+            case PartitionedResidual.Operator.Join _ -> aggregateRowCount < partitioning.minAggregateRowCount();
             case PartitionedResidual.Operator.RankSelection _ -> true;
             case PartitionedResidual.Operator.DistinctCount _ ->
                 aggregateRowCount * DISTINCT_ROW_WEIGHT < partitioning.minAggregateRowCount()
                         || (hubCount == 1 && aggregateRowCount < MAX_PARTITIONS_PER_HUB * PARTITION_AGGREGATE_ROWS / 2);
         };
+    }
+
+    /** Returns the only partition of a deferred input, or null for another. Hashes drop rows only to save sending them. */
+    private static PartialResult.@Nullable Partition findWholePartition(
+            RunQuery request,
+            PartitionedResidual.Step step,
+            PartitionedResidual.Input input,
+            List<List<PartialResultData>> announced,
+            int hubCount) {
+        return step.findDeferredInput().filter(input::equals).isEmpty()
+                ? null
+                : new PartialResult.Partition(
+                        hubCount == 1 ? PartialResult.Format.RESTRICTED_ROWS : PartialResult.Format.AGGREGATE_ROWS,
+                        input.keyIndexes(),
+                        input.readIndexes(),
+                        findFilter(request, step, input, announced),
+                        0,
+                        1);
     }
 
     static long countPartitionedAggregateRows(PartitionedResidual.Step step, List<List<PartialResultData>> announced) {
@@ -167,18 +190,21 @@ final class PartitionedMerge {
                 .sum();
     }
 
-    /** Returns the keys of the smallest required input, if that has less than half as many aggregate rows as {@code target}. */
+    /** Returns the keys of the smallest required input, if {@code target} is deferred or has over twice as many aggregate rows. */
     private static PartialResult.@Nullable KeySource findFilter(
             RunQuery request,
             PartitionedResidual.Step step,
             PartitionedResidual.Input target,
             List<List<PartialResultData>> announced) {
+        Optional<PartitionedResidual.Input> deferred = step.findDeferredInput();
         return step.inputs().stream()
                 .filter(input -> input.isRequired()
+                        && !deferred.equals(Optional.of(input))
                         && !input.keyIndexes().isEmpty()
                         && input.keyIndexes().size() == target.keyIndexes().size())
                 .min(Comparator.comparingLong(input -> countAggregateRows(input, announced)))
-                .filter(input -> 2 * countAggregateRows(input, announced) < countAggregateRows(target, announced))
+                .filter(input -> deferred.equals(Optional.of(target))
+                        || 2 * countAggregateRows(input, announced) < countAggregateRows(target, announced))
                 .map(input -> new PartialResult.KeySource(
                         request.inputs().get(input.fragmentIndex()).fragmentIndexes(), input.keyIndexes()))
                 .orElse(null);

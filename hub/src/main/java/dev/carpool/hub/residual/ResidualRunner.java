@@ -1,8 +1,11 @@
 package dev.carpool.hub.residual;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.SqlText;
+import dev.carpool.core.aggregate.RowPlan;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression.Column;
@@ -19,6 +22,12 @@ import dev.carpool.storage.ChunkScan;
 import dev.carpool.storage.ConnectionInterrupter;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.NativeMemoryGuard;
+import dev.carpool.storage.columnar.Block;
+import dev.carpool.storage.columnar.BlockLayout;
+import dev.carpool.storage.columnar.ColumnAggregator;
+import dev.carpool.storage.columnar.ConcatenatedBlock;
+import dev.carpool.storage.columnar.RowPlanExecutor;
+import dev.carpool.storage.columnar.UnsupportedAggregationException;
 import dev.carpool.storage.segment.ColumnBatches;
 import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.ColumnBatch;
@@ -27,14 +36,17 @@ import dev.carpool.transport.codec.Compression;
 import io.micrometer.core.instrument.Metrics;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.ToLongBiFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +58,10 @@ public final class ResidualRunner {
     /** The limit for the serial database while most cores are idle, for a statement that reads no reference table. */
     private static final long MAX_SERIAL_AGGREGATE_ROWS_WHEN_IDLE = 100_000;
 
+    private static final double CODE_MAP_SHARE = 0.25;
+
     private final Catalog catalog;
+    private final ColumnAggregator aggregator;
 
     private final ResidualInterpreter interpreter;
     private final BooleanSupplier isIdle;
@@ -63,6 +78,17 @@ public final class ResidualRunner {
             long maxResultSize,
             MemoryPool memory,
             NativeMemoryGuard memoryGuard) {
+        aggregator = new ColumnAggregator(
+                serial,
+                catalog,
+                new ColumnAggregator.CacheFactory() {
+                    @Override
+                    public <K, V> Cache<K, V> createCache(
+                            Caffeine<Object, Object> builder, ToLongBiFunction<K, V> weigher) {
+                        return memory.createCache(CODE_MAP_SHARE, builder, weigher);
+                    }
+                },
+                memory.getCapacityBytes() / 4 / Runtime.getRuntime().availableProcessors());
         interpreter = new ResidualInterpreter(catalog, serial, memory);
         this.memoryGuard = memoryGuard;
         this.isIdle = isIdle;
@@ -135,6 +161,11 @@ public final class ResidualRunner {
         PartitionedResidual.Input input = request.step().inputs().getFirst();
         List<SqlType> inputTypes =
                 request.inputs().getFirst().columns().stream().map(Column::type).toList();
+        Runnable runSql = () -> memoryGuard.call(() -> {
+            result.clear();
+            executeStatement(statement, version, chunks, references, query, consumer);
+            return result;
+        });
         switch (request.step().operator()) {
             case PartitionedResidual.Operator.DistinctCount _ ->
                 consumer.accept(DistinctCounter.of(input.keyIndexes(), input.readIndexes(), inputTypes)
@@ -148,14 +179,42 @@ public final class ResidualRunner {
                             fractions));
                 }
             }
-            case PartitionedResidual.Operator.Sql _ ->
-                memoryGuard.call(() -> {
-                    result.clear();
-                    executeStatement(statement, version, chunks, references, query, consumer);
-                    return result;
-                });
+            case PartitionedResidual.Operator.Join join ->
+                findJoinedRows(join.query(), request.inputs(), chunks, references)
+                        .ifPresentOrElse(consumer, runSql);
+            case PartitionedResidual.Operator.Sql _ -> runSql.run();
         }
         return result;
+    }
+
+    /** Returns nothing if only DuckDB can run the query. */
+    private Optional<ColumnBatch> findJoinedRows(
+            RowPlan.Query query,
+            List<RunQuery.Input> inputs,
+            List<List<byte[]>> chunks,
+            @Nullable ReferenceSnapshot references) {
+        RowPlanExecutor executor = new RowPlanExecutor(aggregator, references);
+        if (chunks.stream().mapToLong(ChunkCodec::getRowCount).sum() > executor.getMaxRowCount()) {
+            return Optional.empty();
+        }
+        try {
+            Map<String, Block> blocks = new HashMap<>();
+            for (int index = 0; index < inputs.size(); index++) {
+                BlockLayout layout = new BlockLayout(inputs.get(index).columns(), Set.of(), null);
+                blocks.put(
+                        CompiledQuery.getFragmentName(index),
+                        ConcatenatedBlock.concatenate(
+                                0,
+                                chunks.get(index).stream()
+                                        .<Block>map(chunk -> layout.createBlock(0, ChunkCodec.decode(chunk)))
+                                        .toList()));
+            }
+            return Optional.of(executor.projectRows(
+                    executor.executePlan(query.plan(), 0, name -> Objects.requireNonNull(blocks.get(name))),
+                    query.outputs()));
+        } catch (UnsupportedAggregationException e) {
+            return Optional.empty();
+        }
     }
 
     private record Statement(

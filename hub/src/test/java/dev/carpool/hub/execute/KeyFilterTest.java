@@ -2,12 +2,18 @@ package dev.carpool.hub.execute;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.Source;
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.core.expression.Expressions;
 import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.ChunkPartitioner;
 import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.ColumnVector;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -18,8 +24,8 @@ class KeyFilterTest {
     @Test
     void keepsTheKeysOfEveryHubAndFewOthers() {
         List<byte[]> hashes = Stream.of(createAggregateRows(1000, 1500), createAggregateRows(70_000, 70_500))
-                .map(aggregateRows ->
-                        KeyFilter.encodeHashes(ChunkCodec.encodeFast(List.of(aggregateRows)), List.of(0, 1)))
+                .flatMap(aggregateRows ->
+                        KeyFilter.encodeHashes(ChunkCodec.encodeFast(List.of(aggregateRows)), List.of(0, 1)).stream())
                 .toList();
         ColumnBatch target = createAggregateRows(0, 100_000);
 
@@ -30,6 +36,26 @@ class KeyFilterTest {
                 .contains(LongStream.concat(LongStream.range(1000, 1500), LongStream.range(70_000, 70_500))
                         .toArray())
                 .hasSizeLessThan(2000);
+    }
+
+    @Test
+    void restrictsAScanToTheValuesOfEveryHubOrTheirRange() {
+        assertThat(restrictKey(createAggregateRows(1, 3), createAggregateRows(7, 8)))
+                .containsPattern("IN \\D+1\\D+2\\D+7\\D+$");
+        assertThat(restrictKey(createAggregateRows(5, 6), createAggregateRows(10, 4000)))
+                .containsPattern("<= \\D+3999\\D+>= \\D+5\\D+$");
+        assertThat(restrictKey()).containsPattern("<= \\D+0\\D+>= \\D+1\\D+$");
+    }
+
+    private static String restrictKey(ColumnBatch... rowsOfHubs) {
+        AggregateDefinition definition = new AggregateDefinition(
+                new Source.Table("deliveries"), List.of(), List.of(new Column("shipment", SqlType.BIGINT)), List.of());
+        List<byte[]> hashes = Stream.of(rowsOfHubs)
+                .flatMap(rows -> KeyFilter.encodeHashes(ChunkCodec.encodeFast(List.of(rows)), List.of(1)).stream())
+                .toList();
+        return KeyFilter.restrictKeys(definition, hashes, List.of(0)).predicate().stream()
+                .map(Expressions::toSql)
+                .collect(Collectors.joining());
     }
 
     @Test

@@ -19,11 +19,12 @@ import dev.carpool.sql.plan.Relation.Scan;
 import dev.carpool.sql.rewrite.Predicates;
 import dev.carpool.sql.rewrite.Relations;
 import dev.carpool.sql.rewrite.SelectBlock;
+import dev.carpool.sql.rewrite.Substitution;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -47,19 +48,55 @@ final class GroupingFinder {
         TableSchema table = catalog.getTable(scan.name());
         UnaryOperator<Expression> toStored =
                 expression -> SourceBinding.toStoredColumns(inner.getInlining().apply(expression), scan, catalog);
+        Grouped grouped = findGrouped(
+                aggregate,
+                new Source.Table(table.name()),
+                inner.conjuncts().stream()
+                        .map(conjunct -> SourceBinding.toStoredColumns(conjunct, scan, catalog))
+                        .toList(),
+                toStored,
+                value -> toStored.apply(value) instanceof Column column
+                        && table.findColumn(column.name())
+                                .filter(schema -> !schema.isNullable())
+                                .isPresent());
+        if (grouped == null) {
+            return null;
+        }
+        Substitution toAggregateRows = Substitution.of(grouped.values());
+        return new Source.Grouping(
+                grouped.definition(),
+                toAggregateRows.applyAll(outer.conjuncts()),
+                toAggregateRows.applyAll(Relations.getValues(outer.assignments())));
+    }
+
+    /** A definition, and the value of each output of an aggregate over the definition's aggregate rows. */
+    record Grouped(AggregateDefinition definition, Map<Column, Expression> values) {}
+
+    /**
+     * Returns null unless the engine can compute all keys and calls of a plain aggregate.
+     *
+     * @param toSource rewrites an expression over the aggregate's input as one over the source
+     * @param isNeverNull tests an expression over the aggregate's input
+     */
+    static @Nullable Grouped findGrouped(
+            Aggregate aggregate,
+            Source source,
+            List<Expression> predicate,
+            UnaryOperator<Expression> toSource,
+            Predicate<Expression> isNeverNull) {
         List<Expression> keys =
-                Relations.getValues(aggregate.keys()).stream().map(toStored).toList();
+                Relations.getValues(aggregate.keys()).stream().map(toSource).toList();
         List<List<Measure>> measuresByCall = aggregate.calls().stream()
-                .map(call -> findMeasures(Relations.mapOperands(call, toStored), table))
+                .map(call -> findMeasures(
+                        Relations.mapOperands(call, toSource),
+                        call.arguments().stream().allMatch(isNeverNull)))
                 .toList();
         if (measuresByCall.contains(List.of()) || !keys.stream().allMatch(key -> isComparedByIdentity(key.type()))) {
             return null;
         }
         AggregateDefinition definition = new AggregateDefinition(
-                new Source.Table(table.name()),
-                inner.conjuncts().stream()
-                        .map(conjunct -> SourceBinding.toStoredColumns(conjunct, scan, catalog))
-                        .toList(),
+                source,
+                predicate,
                 keys,
                 measuresByCall.stream().flatMap(List::stream).toList());
         Map<Column, Expression> values = new HashMap<>();
@@ -72,18 +109,11 @@ final class GroupingFinder {
             Column output = aggregate.calls().get(index).output();
             values.put(output, toValue(measuresByCall.get(index), definition, output.type()));
         }
-        UnaryOperator<Expression> toAggregateRows = expression ->
-                Expressions.replaceColumns(expression, column -> Objects.requireNonNull(values.get(column)));
-        return new Source.Grouping(
-                definition,
-                outer.conjuncts().stream().map(toAggregateRows).toList(),
-                Relations.getValues(outer.assignments()).stream()
-                        .map(toAggregateRows)
-                        .toList());
+        return new Grouped(definition, values);
     }
 
     /** Returns a call's measure, and the count of its values if it is a sum that can be NULL. Returns none if there is none. */
-    private static List<Measure> findMeasures(AggregateCall call, TableSchema table) {
+    private static List<Measure> findMeasures(AggregateCall call, boolean isArgumentNeverNull) {
         List<Expression> filter = CallClassifier.getConjuncts(call);
         if (call.name().equals("count") && call.arguments().isEmpty()) {
             return List.of(new Measure(Measure.Kind.COUNT, List.of(), filter));
@@ -95,11 +125,7 @@ final class GroupingFinder {
         Expression argument = call.arguments().getFirst();
         Measure valueCount = new Measure(
                 Measure.Kind.COUNT, List.of(), Predicates.concat(filter, List.of(Expressions.isNotNull(argument))));
-        boolean isNeverNull = filter.isEmpty()
-                && argument instanceof Column column
-                && table.findColumn(column.name())
-                        .filter(schema -> !schema.isNullable())
-                        .isPresent();
+        boolean isNeverNull = filter.isEmpty() && isArgumentNeverNull;
         List<Measure> measures = new ArrayList<>();
         switch (call.name()) {
             case "count" ->

@@ -1,8 +1,12 @@
 package dev.carpool.sql.decompose;
 
+import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Fragment;
+import dev.carpool.core.aggregate.KeyValues;
+import dev.carpool.core.aggregate.RowPlan;
+import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
@@ -44,6 +48,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -62,19 +67,15 @@ public final class ResidualPartitioner {
     private final ColumnAllocator allocator;
     private final List<Fragment> fragments;
     private final List<String> fragmentNames;
-    private final List<PercentileInput> percentileInputs = new ArrayList<>();
+    private final List<PercentileInput> percentileInputs;
     private final List<PartitionedResidual.Step> steps = new ArrayList<>();
     private int visitCount;
 
     public ResidualPartitioner(Decomposer decomposer) {
-        this(decomposer.getCatalog(), decomposer.getAllocator(), decomposer.getFragments());
-        percentileInputs.addAll(decomposer.getPercentileInputs());
-    }
-
-    public ResidualPartitioner(Catalog catalog, ColumnAllocator allocator, List<Fragment> fragments) {
-        this.catalog = catalog;
-        this.allocator = allocator;
-        this.fragments = fragments;
+        catalog = decomposer.getCatalog();
+        allocator = decomposer.getAllocator();
+        fragments = decomposer.getFragments();
+        percentileInputs = decomposer.getPercentileInputs();
         fragmentNames = IntStream.range(0, fragments.size())
                 .mapToObj(CompiledQuery::getFragmentName)
                 .toList();
@@ -254,13 +255,61 @@ public final class ResidualPartitioner {
                     readIndexes,
                     requiresRows(partial, scan)));
         }
-        steps.add(new PartitionedResidual.Step(inputs, sql, columns, operator));
+        steps.add(new PartitionedResidual.Step(
+                inputs,
+                sql,
+                columns,
+                operator instanceof Operator.Sql
+                        ? findJoin(pruned, scans, inputs).orElse(operator)
+                        : operator));
         return Optional.of(new Scan(
                 name,
                 IntStream.range(0, output.size())
                         .mapToObj(index -> new ScanColumn(
                                 output.get(index), columns.get(index).name()))
                         .toList()));
+    }
+
+    /** Matches a step that only joins and aggregates its inputs. {@code step} reads {@code scans} under their new names. */
+    private Optional<Operator> findJoin(Relation step, List<Scan> scans, List<PartitionedResidual.Input> inputs) {
+        RowPlan.Query query = RowPlanFinder.findQuery(
+                step,
+                catalog,
+                IntStream.range(0, scans.size())
+                        .boxed()
+                        .collect(Collectors.toMap(
+                                CompiledQuery::getFragmentName, index -> getFragmentKeys(scans.get(index)))));
+        if (query == null
+                || inputs.size() != 2
+                || query.plan().streamNodes().noneMatch(RowPlan.Join.class::isInstance)) {
+            return Optional.empty();
+        }
+        return Optional.of(new Operator.Join(
+                query,
+                IntStream.of(0, 1)
+                        .filter(index -> isDeferrable(inputs.get(index), inputs.get(1 - index)))
+                        .findFirst()
+                        .orElse(-1)));
+    }
+
+    /** Keys such as shipment numbers grow with the date, so an input with few dates bounds an input with all of them. */
+    private boolean isDeferrable(PartitionedResidual.Input input, PartitionedResidual.Input other) {
+        Fragment fragment = fragments.get(input.fragmentIndex());
+        AggregateDefinition definition = fragment.definition();
+        return other.isRequired()
+                && input.fragmentIndex() != other.fragmentIndex()
+                && input.keyIndexes().size() == other.keyIndexes().size()
+                && hasAllDates(fragment)
+                && !hasAllDates(fragments.get(other.fragmentIndex()))
+                && definition.source() instanceof Source.Table
+                && definition.isAdditive()
+                && input.keyIndexes().stream()
+                        .anyMatch(
+                                index -> KeyValues.canRestrict(definition.keys().get(index)));
+    }
+
+    private static boolean hasAllDates(Fragment fragment) {
+        return fragment.dates().equals(IntRanges.ALL) && fragment.dateFilter().isEmpty();
     }
 
     /**

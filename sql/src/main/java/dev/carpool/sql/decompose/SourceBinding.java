@@ -1,6 +1,7 @@
 package dev.carpool.sql.decompose;
 
 import dev.carpool.core.aggregate.AggregateRows;
+import dev.carpool.core.aggregate.RowPlan;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.SqlType;
@@ -70,6 +71,7 @@ record SourceBinding(Source source, Map<Column, Expression> columns, List<Expres
                 ? sort.limit()
                 : Long.MAX_VALUE;
         Source.Grouping grouping = GroupingFinder.find(pruned, catalog);
+        RowPlan.Query query = RowPlanFinder.findSiteQuery(pruned, catalog);
         if (slicing == null) {
             return new SourceBinding(
                     new Source.Derived(
@@ -78,7 +80,7 @@ record SourceBinding(Source source, Map<Column, Expression> columns, List<Expres
                             writer.getStoredColumns(),
                             null,
                             maxRowCount,
-                            new Source.Structure(grouping, List.of())),
+                            new Source.Structure(grouping, List.of(), query)),
                     columns,
                     siteConjuncts);
         }
@@ -90,7 +92,8 @@ record SourceBinding(Source source, Map<Column, Expression> columns, List<Expres
                 grouping,
                 datedInput.transactionKey().isEmpty()
                         ? List.of()
-                        : new RequiredRowFinder(catalog).findRequiredRows(pruned, sourceColumns));
+                        : new RequiredRowFinder(catalog).findRequiredRows(pruned, sourceColumns),
+                query);
         return new SourceBinding(
                 new Source.Derived(sql, sourceColumns, writer.getStoredColumns(), datedInput, maxRowCount, structure),
                 columns,

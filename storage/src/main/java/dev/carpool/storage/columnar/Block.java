@@ -1,5 +1,6 @@
 package dev.carpool.storage.columnar;
 
+import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.SqlType;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,13 @@ public interface Block {
      */
     default Block selectKeys(String keyName, ValueSet keys, @Nullable String clusterName) {
         return RowRanges.select(this, findRows(keyName, keys), clusterName).toBlock(this);
+    }
+
+    /** Returns the rows on some dates. */
+    default Block retainDates(IntRanges dates) {
+        return getDateRuns().countRows(dates) == getRowCount()
+                ? this
+                : RowRanges.selectDates(getDateRuns(), dates).toBlock(this);
     }
 
     /** Returns the ranges of a column of numbers. */

@@ -23,6 +23,9 @@ abstract class BlockScan {
     @Nullable
     RunSelection runSelection;
 
+    /** The block's row for each row that the cursor sees; null if they are the same. */
+    int @Nullable [] selectedRows;
+
     private final double maxNarrowingPassRate;
 
     /** The state of a key part. */
@@ -82,8 +85,9 @@ abstract class BlockScan {
     }
 
     final void scanBlock(Block block, IntRanges dates) {
-        Block narrowed =
-                block.getDateRuns().countRows(dates) == 0 ? null : new RowSelector(plan).narrowBlock(block, dates);
+        RowSelector selector = new RowSelector(plan);
+        Block narrowed = block.getDateRuns().countRows(dates) == 0 ? null : selector.narrowBlock(block, dates);
+        selectedRows = selector.selectedRows;
         if (narrowed != null) {
             scanDates(narrowed, dates);
         }

@@ -31,7 +31,7 @@ public final class ColumnAggregator {
     private static final int MAX_KEY_VALUE_COUNT = 1 << 18;
 
     private final CodeMapCache maps;
-    private final long maxAggregationBytes;
+    final long maxAggregationBytes;
 
     /** Creates a cache with a limit on the total of its entries' heap bytes. */
     public interface CacheFactory {

@@ -1,9 +1,12 @@
 package dev.carpool.storage.columnar;
 
+import dev.carpool.transport.codec.ColumnVector;
 import dev.carpool.transport.codec.multiset.LongIndex;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +22,17 @@ public final class DatePatch {
     /** For each base, the rows to remove. */
     private final BitSet[] removedRows;
 
+    /** The rows that replace each base, or nothing where it has not changed. Their sources are the bases, and then the changes. */
+    public record Result(List<Optional<RowRanges>> blocks) implements Sized {
+        @Override
+        public long getByteCount() {
+            return 64
+                    + blocks.stream()
+                            .mapToLong(rows -> rows.map(RowRanges::getByteCount).orElse(8L))
+                            .sum();
+        }
+    }
+
     private DatePatch(List<? extends Block> bases, Block changes, String weightName) {
         this.bases = bases;
         this.changes = changes;
@@ -29,37 +43,47 @@ public final class DatePatch {
     }
 
     /**
-     * Returns the rows after the changes. Their sources are the bases, and then the changes.
+     * Returns the rows after the changes: those that replace each base, or of one new block without bases.
      *
      * @param bases have the only date of the changes
      * @param forms the columns that identify a removed row. Any column that is read later must be among them.
-     * @param clusterName a column of numbers by which the bases are sorted within a date, and the result is to be; or null
+     * @param clusterName a column of numbers by which the bases are sorted within a date, and the results are to be; or null
      * @throws UnsupportedAggregationException if a removed row is not there
      */
-    public static RowRanges apply(
+    public static Result apply(
             List<? extends Block> bases,
             Block changes,
             String weightName,
             List<ColumnForm> forms,
             @Nullable String clusterName) {
         DatePatch patch = new DatePatch(bases, changes, weightName);
-        patch.findRemovedRows(forms);
-        return patch.mergeInsertions(clusterName == null ? null : new ColumnForm(clusterName, null, null));
+        ColumnForm cluster = clusterName == null ? null : new ColumnForm(clusterName, null, null);
+        patch.findRemovedRows(forms, cluster);
+        return patch.mergeInsertions(cluster);
     }
 
     /**
      * Refines classes of rows by one column after another. A class has removed rows, and the rows of the bases that equal
      * them so far. Once there are only as many candidates as removed rows, the other columns need not be loaded.
      */
-    private void findRemovedRows(List<ColumnForm> forms) {
+    private void findRemovedRows(List<ColumnForm> forms, @Nullable ColumnForm cluster) {
         int[] removals = listChanges(-1);
         if (removals.length == 0) {
             return;
         }
         int[] removalClasses = new int[removals.length];
+        long[] keys = cluster == null
+                ? new long[] {PackedColumn.NULL}
+                : readRows(changes, cluster, removals, removals.length);
+        ValueSet keySet = ValueBounds.compute(keys).hasNulls() ? null : ValueSet.of(ColumnVector.Longs.of(keys));
         List<Candidates> candidates = bases.stream()
                 .map(base -> new Candidates(
-                        base, IntStream.range(getStart(base), getEnd(base)).toArray()))
+                        base,
+                        (cluster == null || keySet == null)
+                                ? IntStream.range(getStart(base), getEnd(base)).toArray()
+                                : Arrays.stream(base.findRows(cluster.name(), keySet))
+                                        .filter(row -> row >= getStart(base) && row < getEnd(base))
+                                        .toArray()))
                 .toList();
         for (ColumnForm form : forms) {
             if (candidates.stream().mapToInt(rows -> rows.count).sum() <= removals.length) {
@@ -88,33 +112,42 @@ public final class DatePatch {
         }
     }
 
-    private RowRanges mergeInsertions(@Nullable ColumnForm cluster) {
+    /** An inserted row goes to the first base whose last key is not less than its own, or else to the last one. */
+    private Result mergeInsertions(@Nullable ColumnForm cluster) {
         int[] insertions = listChanges(1);
         long[] keys = cluster == null
                 ? new long[insertions.length]
                 : readRows(changes, cluster, insertions, insertions.length);
         int[] order = RowOrder.sortRows(IntStream.range(0, insertions.length).toArray(), keys);
-        RowRanges.Builder builder = new RowRanges.Builder();
+        List<Optional<RowRanges>> blocks = new ArrayList<>();
         int next = 0;
-        for (int base = 0; base < bases.size(); base++) {
-            int start = getStart(bases.get(base));
-            int end = getEnd(bases.get(base));
-            PackedColumn baseKeys = (cluster == null || next == order.length)
-                    ? null
-                    : bases.get(base).getColumn(cluster);
-            while (baseKeys != null && next < order.length && keys[order[next]] < baseKeys.get(end - 1)) {
-                int position = findFirstGreater(baseKeys, start, end, keys[order[next]]);
-                addKeptRows(builder, base, start, position);
-                start = position;
-                builder.add(bases.size(), date, insertions[order[next]], insertions[order[next]] + 1);
-                next++;
+        for (int base = 0; base < Math.max(1, bases.size()); base++) {
+            RowRanges.Builder builder = new RowRanges.Builder();
+            int firstInsertion = next;
+            if (!bases.isEmpty()) {
+                int start = getStart(bases.get(base));
+                int end = getEnd(bases.get(base));
+                PackedColumn baseKeys = (cluster == null || next == order.length)
+                        ? null
+                        : bases.get(base).getColumn(cluster);
+                for (; baseKeys != null && next < order.length && keys[order[next]] <= baseKeys.get(end - 1); next++) {
+                    int position = findFirstGreater(baseKeys, start, end, keys[order[next]]);
+                    addKeptRows(builder, base, start, position);
+                    start = position;
+                    builder.add(bases.size(), date, insertions[order[next]], insertions[order[next]] + 1);
+                }
+                addKeptRows(builder, base, start, end);
             }
-            addKeptRows(builder, base, start, end);
+            for (; base >= bases.size() - 1 && next < order.length; next++) {
+                builder.add(bases.size(), date, insertions[order[next]], insertions[order[next]] + 1);
+            }
+            boolean isUnchanged = !bases.isEmpty() && next == firstInsertion && removedRows[base].isEmpty();
+            blocks.add(
+                    isUnchanged
+                            ? Optional.empty()
+                            : Optional.of(builder.build(changes.getDateRuns().isDated())));
         }
-        for (; next < order.length; next++) {
-            builder.add(bases.size(), date, insertions[order[next]], insertions[order[next]] + 1);
-        }
-        return builder.build(changes.getDateRuns().isDated());
+        return new Result(blocks);
     }
 
     private void addKeptRows(RowRanges.Builder builder, int base, int start, int end) {
@@ -162,9 +195,7 @@ public final class DatePatch {
     }
 
     private static long[] readRows(Block block, ColumnForm form, int[] rows, int count) {
-        long[] values = new long[count];
-        block.getColumn(form).readRows(rows, count, values);
-        return values;
+        return block.readRows(form, Arrays.copyOf(rows, count));
     }
 
     /** The rows of one base that may still be removed, and their classes. */

@@ -10,6 +10,7 @@ import dev.carpool.storage.columnar.RowFunction.Constant;
 import dev.carpool.storage.columnar.RowFunction.Operator;
 import dev.carpool.storage.columnar.RowFunction.Unary;
 import dev.carpool.storage.columnar.RowFunction.UnaryOperator;
+import dev.carpool.transport.codec.ColumnVector;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.LocalDate;
@@ -53,6 +54,8 @@ record FunctionCompiler(
         if (function == null) {
             function = switch (expression) {
                 case Literal literal -> findConstant(literal);
+                case Call call
+                when call.name().equals("in") && call.arguments().size() > MAX_ARGUMENT_COUNT -> findMembership(call);
                 case Call call when !call.canFail() && call.arguments().size() <= MAX_ARGUMENT_COUNT -> findCall(call);
                 default -> null;
             };
@@ -85,7 +88,7 @@ record FunctionCompiler(
     private @Nullable RowFunction findCall(Call call) {
         List<Expression> arguments = call.arguments();
         SqlType type = call.type();
-        return switch (call.name() + "/" + Math.min(arguments.size(), 3)) {
+        return switch (getOperatorName(call) + "/" + Math.min(arguments.size(), 3)) {
             case "cast/1" -> type.isExactNumber() ? findAs(arguments.getFirst(), type) : null;
             case "negate/1" ->
                 combineAs(type, arguments, values -> new Binary(Operator.SUBTRACT, ZERO, values.getFirst()));
@@ -94,6 +97,17 @@ record FunctionCompiler(
             case "-/2" ->
                 type.isExactNumber()
                         ? combineAs(type, arguments, values -> Binary.reduce(Operator.SUBTRACT, values))
+                        : null;
+            case "add_partials/2" ->
+                type.isExactNumber()
+                        ? combineAs(
+                                type,
+                                arguments,
+                                values -> Binary.reduce(
+                                        Operator.ADD,
+                                        values.stream()
+                                                .<RowFunction>map(value -> new Unary(UnaryOperator.NULL_TO_ZERO, value))
+                                                .toList()))
                         : null;
             case "*/2" -> type.isExactNumber() ? findProduct(arguments, type.scale()) : null;
             case "=/2" -> findComparison(Operator.EQUAL, arguments);
@@ -130,6 +144,18 @@ record FunctionCompiler(
         };
     }
 
+    /** The arithmetic on a residual's partial aggregates has one name, which no rewrite interprets. */
+    private static String getOperatorName(Call call) {
+        if (!call.name().equals("$residual")) {
+            return call.name();
+        }
+        return switch (call.template()) {
+            case "({0} * {1})" -> "*";
+            case "(coalesce({0}, 0) + coalesce({1}, 0))" -> "add_partials";
+            default -> call.template().equals("CAST({0} AS " + call.type().getDuckDbType() + ")") ? "cast" : "";
+        };
+    }
+
     /** Multiplies exact numbers. */
     @Nullable
     RowFunction findProduct(List<Expression> factors, int targetScale) {
@@ -140,6 +166,17 @@ record FunctionCompiler(
                         values -> Binary.reduce(Operator.MULTIPLY, values)),
                 factors.stream().mapToInt(factor -> factor.type().scale()).sum(),
                 targetScale);
+    }
+
+    private @Nullable RowFunction findMembership(Call list) {
+        Expression value = list.arguments().getFirst();
+        long[] numbers = list.canFail()
+                ? null
+                : findNumbers(list.arguments().subList(1, list.arguments().size()), value.type());
+        RowFunction operand = (numbers == null || ValueBounds.compute(numbers).hasNulls()) ? null : findNumber(value);
+        return (numbers == null || operand == null)
+                ? null
+                : new RowFunction.Membership(operand, ValueSet.of(ColumnVector.Longs.of(numbers)));
     }
 
     private @Nullable RowFunction findComparison(Operator operator, List<Expression> arguments) {
@@ -212,7 +249,24 @@ record FunctionCompiler(
         return new Unary(UnaryOperator.IS_NOT_NULL, value);
     }
 
-    static @Nullable RowFunction findConstant(Literal literal) {
+    /** Returns the integers that represent literals in a type, or null if one has none. */
+    static long @Nullable [] findNumbers(List<Expression> literals, SqlType type) {
+        long[] numbers = new long[literals.size()];
+        for (int index = 0; index < numbers.length; index++) {
+            if (!(literals.get(index) instanceof Literal literal)
+                    || !ValueDictionary.isOrderedInteger(type)
+                    || !(type.isExactNumber()
+                            ? literal.type().isExactNumber()
+                            : literal.type().kind() == type.kind())
+                    || !(findConstant(new Literal(literal.text(), type)) instanceof Constant(long number))) {
+                return null;
+            }
+            numbers[index] = number;
+        }
+        return numbers;
+    }
+
+    private static @Nullable RowFunction findConstant(Literal literal) {
         String text = literal.text();
         SqlType type = literal.type();
         if (text == null) {

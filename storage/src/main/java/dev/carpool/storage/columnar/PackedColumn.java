@@ -5,7 +5,9 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,6 +97,29 @@ public final class PackedColumn implements Sized {
             int count = Math.min(RANGE_SIZE, size - start);
             reader.readRange(start, count, values);
             column.storeValues(values, start, count);
+        }
+        return column;
+    }
+
+    /** Returns the rows of columns with one dictionary, and with the given numbers of rows. */
+    static PackedColumn concatenate(List<PackedColumn> parts, int[] rowCounts, @Nullable ValueDictionary dictionary) {
+        ValueBounds bounds = ValueBounds.compute(parts.stream()
+                .flatMapToLong(part -> LongStream.of(part.minimum, part.maximum).filter(bound -> bound != NULL))
+                .toArray());
+        PackedColumn column = new PackedColumn(
+                Arrays.stream(rowCounts).sum(),
+                bounds.minimum(),
+                bounds.maximum(),
+                parts.stream().anyMatch(part -> part.hasNulls),
+                dictionary,
+                null);
+        long[] values = new long[RANGE_SIZE];
+        for (int index = 0, offset = 0; index < rowCounts.length; offset += rowCounts[index++]) {
+            for (int start = 0; start < rowCounts[index]; start += RANGE_SIZE) {
+                int count = Math.min(RANGE_SIZE, rowCounts[index] - start);
+                parts.get(index).readRange(start, count, values);
+                column.storeValues(values, offset + start, count);
+            }
         }
         return column;
     }

@@ -1,10 +1,8 @@
 package dev.carpool.storage.columnar;
 
-import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.core.expression.Expression.Column;
-import dev.carpool.core.expression.Expression.Literal;
 import dev.carpool.transport.codec.ColumnVector;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,6 +33,12 @@ record Restriction(String name, ValueSet values) {
         return bounds == null || values.toIntegers(null, bounds).getRangeCount() > 0;
     }
 
+    /** Returns the accepted share of the numbers within bounds. */
+    double estimateShare(ValueBounds bounds) {
+        return values.toIntegers(null, bounds).countNumbers()
+                / ((double) bounds.maximum() - (double) bounds.minimum() + 1);
+    }
+
     private static @Nullable ValueSet findValues(Expression conjunct, Column column) {
         if (!(conjunct instanceof Call call) || call.arguments().size() < 2) {
             return null;
@@ -44,7 +48,7 @@ record Restriction(String name, ValueSet values) {
                 && call.arguments().getLast().equals(column);
         List<Expression> arguments = isReversed ? call.arguments().reversed() : call.arguments();
         long[] numbers = arguments.getFirst().equals(column)
-                ? findNumbers(arguments.subList(1, arguments.size()), column.type())
+                ? FunctionCompiler.findNumbers(arguments.subList(1, arguments.size()), column.type())
                 : null;
         if (numbers == null) {
             return null;
@@ -58,23 +62,5 @@ record Restriction(String name, ValueSet values) {
                         : ValueSet.range(numbers[0], Long.MAX_VALUE);
             default -> null;
         };
-    }
-
-    /** Returns the integers that represent literals in a type, or null if one has none. */
-    private static long @Nullable [] findNumbers(List<Expression> literals, SqlType type) {
-        long[] numbers = new long[literals.size()];
-        for (int index = 0; index < numbers.length; index++) {
-            if (!(literals.get(index) instanceof Literal literal)
-                    || !ValueDictionary.isOrderedInteger(type)
-                    || !(type.isExactNumber()
-                            ? literal.type().isExactNumber()
-                            : literal.type().kind() == type.kind())
-                    || !(FunctionCompiler.findConstant(new Literal(literal.text(), type))
-                            instanceof RowFunction.Constant(long number))) {
-                return null;
-            }
-            numbers[index] = number;
-        }
-        return numbers;
     }
 }

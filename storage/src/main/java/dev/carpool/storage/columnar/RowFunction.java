@@ -25,6 +25,7 @@ sealed interface RowFunction {
             case Input input -> inputs.set(input.inputIndex());
             case Mapped mapped -> inputs.set(mapped.inputIndex());
             case Unary unary -> unary.operand().collectInputs(inputs);
+            case Membership membership -> membership.operand().collectInputs(inputs);
             case Binary binary ->
                 List.of(binary.left(), binary.right()).forEach(operand -> operand.collectInputs(inputs));
             case Choice choice ->
@@ -124,6 +125,26 @@ sealed interface RowFunction {
         public double getMagnitude(ScanCursor cursor) {
             double magnitude = operand.getMagnitude(cursor);
             return (operator == UnaryOperator.NULL_TO_ZERO || !Double.isFinite(magnitude)) ? magnitude : 2;
+        }
+    }
+
+    /** Tests whether an integer is in a set without NULL. The result is NULL if the operand is. */
+    record Membership(RowFunction operand, ValueSet values) implements RowFunction {
+        @Override
+        public boolean evaluate(ScanCursor cursor, long[] output) {
+            long[] operands = ScanCursor.borrowVector();
+            boolean hasNulls = operand.evaluate(cursor, operands);
+            for (int index = 0; index < cursor.count; index++) {
+                output[index] = (Flags.isNotNull(operands[index]) - 1) & PackedColumn.NULL;
+            }
+            values.findMatches(operands, cursor.count, index -> output[index] = 1);
+            ScanCursor.returnVector(operands);
+            return hasNulls;
+        }
+
+        @Override
+        public double getMagnitude(ScanCursor cursor) {
+            return Double.isFinite(operand.getMagnitude(cursor)) ? 1 : Double.POSITIVE_INFINITY;
         }
     }
 

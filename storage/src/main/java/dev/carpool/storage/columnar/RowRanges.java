@@ -1,5 +1,6 @@
 package dev.carpool.storage.columnar;
 
+import dev.carpool.core.IntRanges;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -88,6 +89,18 @@ public final class RowRanges implements Sized {
     public static RowRanges selectRun(DateRuns runs, int run) {
         Builder builder = new Builder();
         builder.add(0, runs.getDate(run), runs.getStart(run), runs.getStart(run + 1));
+        return builder.build(runs.isDated());
+    }
+
+    static RowRanges selectDates(DateRuns runs, IntRanges dates) {
+        Builder builder = new Builder();
+        for (int run = 0; run < runs.getRunCount(); run++) {
+            builder.add(
+                    0,
+                    runs.getDate(run),
+                    runs.getStart(run),
+                    runs.getStart(runs.isSelected(run, dates) ? run + 1 : run));
+        }
         return builder.build(runs.isDated());
     }
 

@@ -17,10 +17,15 @@ final class RowSelector {
     /** A filter is abandoned once it has accepted this many more rows than its share. */
     private static final int MAX_EXCESS_ROWS = 128;
 
-    private static final int MAX_KEY_COUNT = 64;
+    /** Rows that have been found by their keys are worth selecting up to this share, since the filter then reads no others. */
+    private static final int ROWS_PER_FOUND_ROW = 12;
+
     private static final int MIN_ROWS = 4096;
 
     private final AggregationPlan plan;
+
+    /** The source's row for each row of the narrowed block; null if that has all rows. */
+    int @Nullable [] selectedRows;
 
     RowSelector(AggregationPlan plan) {
         this.plan = plan;
@@ -40,15 +45,9 @@ final class RowSelector {
         }
         for (Restriction restriction : restrictions) {
             ValueBounds bounds = block.findBounds(restriction.name());
-            long[] keys = bounds == null ? null : restriction.values().findNumbers(MAX_KEY_COUNT);
-            // Among few possible values, each is likely to have many rows.
-            if (bounds != null
-                    && keys != null
-                    && Long.compareUnsigned(
-                                    bounds.maximum() - bounds.minimum(), (long) ROWS_PER_SELECTED_ROW * keys.length)
-                            >= 0) {
+            if (bounds != null && restriction.estimateShare(bounds) * ROWS_PER_FOUND_ROW <= 1) {
                 int[] rows = block.findRows(restriction.name(), restriction.values());
-                if (rows.length <= block.getRowCount() / ROWS_PER_SELECTED_ROW) {
+                if (rows.length <= block.getRowCount() / ROWS_PER_FOUND_ROW) {
                     return selectRows(block, rows);
                 }
             }
@@ -113,7 +112,8 @@ final class RowSelector {
         return Arrays.copyOf(rows, count);
     }
 
-    private static @Nullable Block selectRows(Block block, int[] rows) {
+    private @Nullable Block selectRows(Block block, int[] rows) {
+        selectedRows = rows;
         return rows.length == 0 ? null : RowRanges.select(block, rows, null).toBlock(block);
     }
 

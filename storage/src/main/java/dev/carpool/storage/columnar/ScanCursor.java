@@ -65,6 +65,13 @@ final class ScanCursor {
         isRange = false;
     }
 
+    /** Writes the selected rows to output, from an offset on. */
+    void copyRows(int[] output, int offset) {
+        for (int index = 0; index < count; index++) {
+            output[offset + index] = isRange ? start + index : rows[index];
+        }
+    }
+
     /** Writes an input's integer for each selected row to the start of output. */
     void read(int inputIndex, long[] output) {
         if (isRange) {

@@ -79,17 +79,21 @@ public final class ValueSet {
 
     /** Returns the ascending integers of the set, or null if they are more than maxCount. */
     public long @Nullable [] findNumbers(int maxCount) {
-        double count = 0;
-        for (int range = 0; range < minima.length; range++) {
-            long difference = maxima[range] - minima[range];
-            count += difference < 0 ? Double.POSITIVE_INFINITY : (double) difference + 1;
-        }
-        return count > maxCount
+        return countNumbers() > maxCount
                 ? null
                 : IntStream.range(0, minima.length)
                         .boxed()
                         .flatMapToLong(range -> LongStream.rangeClosed(minima[range], maxima[range]))
                         .toArray();
+    }
+
+    double countNumbers() {
+        double count = 0;
+        for (int range = 0; range < minima.length; range++) {
+            long difference = maxima[range] - minima[range];
+            count += difference < 0 ? Double.POSITIVE_INFINITY : (double) difference + 1;
+        }
+        return count;
     }
 
     /** Returns the integers that stand for these values in a column: its codes, or its numbers if dictionary is null. */
@@ -133,11 +137,17 @@ public final class ValueSet {
         long least = minima[0];
         long span = maxima[minima.length - 1] - least;
         BitSet bits = (minima.length > 1 && Long.compareUnsigned(span, MAX_BITMAP_BITS) < 0) ? getBitmap() : null;
+        boolean isMatch = false;
         for (int index = 0; index < count; index++) {
             long offset = values[index] - least;
-            if (Long.compareUnsigned(offset, span) <= 0
-                    && (bits != null ? bits.get((int) offset) : contains(values[index]))) {
-                output.accept(index);
+            if (Long.compareUnsigned(offset, span) <= 0) {
+                // A search is not repeated within a run of equal values.
+                isMatch = bits != null
+                        ? bits.get((int) offset)
+                        : (index > 0 && values[index] == values[index - 1]) ? isMatch : contains(values[index]);
+                if (isMatch) {
+                    output.accept(index);
+                }
             }
         }
     }

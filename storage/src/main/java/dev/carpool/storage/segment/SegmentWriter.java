@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class SegmentWriter {
     private static final SecureRandom ID_GENERATOR = new SecureRandom();
     private static final int MAX_BLOCK_ROWS = 400_000;
+    private static final int MAX_CARRIED_ROWS = 4096;
     private static final int MAX_BLOCK_BYTES = 48 << 20;
 
     /** A character takes up to two bytes in a string, and more while its page is coded. */
@@ -82,11 +83,9 @@ public final class SegmentWriter {
                     IntStream.range(rows.rowCount() / 2, rows.rowCount()).toArray()));
         } else if (rows.rowCount() > 0) {
             if (pendingRowCount + rows.rowCount() > MAX_BLOCK_ROWS || pendingBytes > MAX_BLOCK_BYTES) {
-                writeBlock();
+                writeWholeClusters();
             }
-            pendingRows.add(rows);
-            pendingRowCount += rows.rowCount();
-            pendingBytes += rows.getDecodedBytes() + (TEXT_WEIGHT - 1) * rows.getTextLength();
+            addPendingRows(rows);
         }
     }
 
@@ -112,6 +111,34 @@ public final class SegmentWriter {
                 .put(headerBytes);
         pages.forEach(bytes::put);
         return new Segment(header, MemorySegment.ofArray(bytes.array()));
+    }
+
+    private void addPendingRows(ColumnBatch rows) {
+        pendingRows.add(rows);
+        pendingRowCount += rows.rowCount();
+        pendingBytes += rows.getDecodedBytes() + (TEXT_WEIGHT - 1) * rows.getTextLength();
+    }
+
+    /** Leaves the last cluster pending, since it may continue, and scans need less memory if no cluster spans two blocks. */
+    private void writeWholeClusters() {
+        ColumnBatch last = pendingRows.getLast();
+        int start = last.rowCount();
+        if (clusterIndex >= 0 && last.columns().get(clusterIndex) instanceof ColumnVector.Longs keys) {
+            while (start > 0 && keys.get(start - 1) == keys.get(last.rowCount() - 1)) {
+                start--;
+            }
+        }
+        int keptCount = last.rowCount() - start;
+        if (keptCount == 0 || keptCount > Math.min(MAX_CARRIED_ROWS, pendingRowCount / 2)) {
+            writeBlock();
+            return;
+        }
+        pendingRows.set(
+                pendingRows.size() - 1,
+                last.selectRows(IntStream.range(0, start).toArray()));
+        pendingRowCount -= keptCount;
+        writeBlock();
+        addPendingRows(last.selectRows(IntStream.range(start, last.rowCount()).toArray()));
     }
 
     private void writeBlock() {

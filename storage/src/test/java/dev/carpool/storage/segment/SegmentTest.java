@@ -82,6 +82,20 @@ class SegmentTest {
     }
 
     @Test
+    void fullBlockEndsBetweenClusters() {
+        long[] receipts = LongStream.range(0, 900_000).map(row -> row / 7).toArray();
+        SegmentWriter writer = new SegmentWriter(COLUMNS.subList(1, 2), null, List.of("receipt"));
+        writer.add(new ColumnBatch(receipts.length, List.of(ColumnVector.Longs.of(receipts))));
+        Segment segment = writer.finish();
+
+        assertThat(segment.getRowCount()).isEqualTo(receipts.length);
+        assertThat(IntStream.range(0, segment.getBlockCount() - 1)
+                        .map(block -> segment.getDateRuns(block).getRowCount() % 7))
+                .isNotEmpty()
+                .containsOnly(0);
+    }
+
+    @Test
     void everyDamagedByteIsDetected() {
         byte[] bytes =
                 Segment.of(COLUMNS, "day", List.of(createRows(5))).getBytes().toArray(ValueLayout.JAVA_BYTE);

@@ -31,6 +31,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -122,15 +123,22 @@ class SelectiveScanTest {
         };
         String operator = List.of("=", "=", "in", "<", "<=", ">", ">=", "<>").get(random.nextInt(8));
         return operator.equals("in")
-                ? new Call(
-                        "in",
-                        "({0} IN ({1}, {2}))",
-                        List.of(column, literal.get(), literal.get()),
-                        SqlType.BOOLEAN,
-                        false)
+                ? createList(
+                        column,
+                        Stream.generate(literal)
+                                .limit(random.nextBoolean() ? 2 : 30)
+                                .toList())
                 : random.nextBoolean()
                         ? compare(operator, column, literal.get())
                         : compare(operator, literal.get(), column);
+    }
+
+    private static Expression createList(Column column, List<Expression> items) {
+        String template = IntStream.rangeClosed(1, items.size())
+                .mapToObj(index -> "{" + index + "}")
+                .collect(Collectors.joining(", ", "({0} IN (", "))"));
+        return new Call(
+                "in", template, Stream.concat(Stream.of(column), items.stream()).toList(), SqlType.BOOLEAN, false);
     }
 
     private static Expression compare(String operator, Expression left, Expression right) {

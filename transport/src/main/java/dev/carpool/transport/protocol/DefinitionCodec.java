@@ -4,6 +4,7 @@ import dev.carpool.core.Json;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.HeapSize;
 import dev.carpool.core.aggregate.Measure;
+import dev.carpool.core.aggregate.RowPlan;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
@@ -18,6 +19,7 @@ import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes aggregate definitions with every level interned: a repeated definition costs one or two bytes, and a new one
@@ -31,6 +33,8 @@ final class DefinitionCodec {
     private static final int LITERAL = 2;
     private static final int CALL = 3;
     private static final int LOOKUP = 4;
+    private static final List<Class<?>> PLAN_TYPES =
+            List.of(RowPlan.Input.class, RowPlan.Filter.class, RowPlan.Join.class, RowPlan.Aggregate.class);
 
     private final InternTable<String> strings =
             new InternTable<>(CAPACITY, WireWriter::writeString, WireReader::readString);
@@ -46,6 +50,7 @@ final class DefinitionCodec {
     private final InternTable<List<Expression>> expressionLists = InternTable.createForLists(CAPACITY, expressions);
     private final InternTable<List<Measure>> measureLists =
             InternTable.createForLists(CAPACITY, new InternTable<>(CAPACITY, this::writeMeasure, this::readMeasure));
+    private final InternTable<RowPlan> plans = new InternTable<>(CAPACITY, this::writePlan, this::readPlan);
     private final InternTable<Source> sources = createCountedTable(
             this::writeSource,
             this::readSource,
@@ -132,8 +137,7 @@ final class DefinitionCodec {
                 output.writeList(Stream.ofNullable(derived.datedInput()).toList(), this::writeDatedInput);
                 // No limit wraps around to 0, which takes one byte.
                 output.writeUnsigned((derived.maxRowCount() + 1) & Long.MAX_VALUE);
-                output.writeList(
-                        Stream.ofNullable(derived.structure().grouping()).toList(), this::writeGrouping);
+                writeStructure(output, derived.structure());
             }
         }
     }
@@ -152,11 +156,81 @@ final class DefinitionCodec {
                                 .findFirst()
                                 .orElse(null),
                         (input.readUnsigned() - 1) & Long.MAX_VALUE,
-                        new Source.Structure(
-                                input.readList(this::readGrouping).stream()
-                                        .findFirst()
-                                        .orElse(null),
-                                List.of()));
+                        readStructure(input));
+    }
+
+    private void writeStructure(WireWriter output, Source.Structure structure) {
+        output.writeList(Stream.ofNullable(structure.grouping()).toList(), this::writeGrouping);
+        output.writeList(structure.requiredRows(), (out, row) -> {
+            expressionLists.write(out, row.conjuncts());
+            out.writeList(Stream.ofNullable(row.condition()).toList(), expressions::write);
+        });
+        output.writeList(Stream.ofNullable(structure.query()).toList(), (out, query) -> {
+            plans.write(out, query.plan());
+            expressionLists.write(out, query.outputs());
+        });
+    }
+
+    private Source.Structure readStructure(WireReader input) {
+        return new Source.Structure(
+                readOptional(input, this::readGrouping),
+                input.readList(in ->
+                        new Source.RequiredRow(expressionLists.read(in), (Column) readOptional(in, expressions::read))),
+                readOptional(input, in -> new RowPlan.Query(plans.read(in), expressionLists.read(in))));
+    }
+
+    private static <T> @Nullable T readOptional(WireReader input, Function<WireReader, T> reader) {
+        return input.readList(reader).stream().findFirst().orElse(null);
+    }
+
+    private void writePlan(WireWriter output, RowPlan plan) {
+        output.writeElement(PLAN_TYPES, plan.getClass());
+        switch (plan) {
+            case RowPlan.Input input -> {
+                strings.write(output, input.table());
+                stringLists.write(output, input.storedNames());
+                expressionLists.write(output, List.copyOf(input.outputs()));
+            }
+            case RowPlan.Filter filter -> {
+                plans.write(output, filter.input());
+                expressionLists.write(output, filter.conjuncts());
+            }
+            case RowPlan.Join join -> {
+                output.writeElement(List.of(RowPlan.JoinKind.values()), join.kind());
+                plans.write(output, join.left());
+                plans.write(output, join.right());
+                expressionLists.write(output, List.copyOf(join.leftKeys()));
+                expressionLists.write(output, List.copyOf(join.rightKeys()));
+                expressionLists.write(output, join.conjuncts());
+                expressions.write(output, join.isMatched());
+            }
+            case RowPlan.Aggregate aggregate -> {
+                plans.write(output, aggregate.input());
+                writeDefinition(output, aggregate.definition());
+                expressionLists.write(output, List.copyOf(aggregate.outputs()));
+            }
+        }
+    }
+
+    private RowPlan readPlan(WireReader input) {
+        return switch (input.readIndex(PLAN_TYPES.size())) {
+            case 0 -> new RowPlan.Input(strings.read(input), stringLists.read(input), readColumns(input));
+            case 1 -> new RowPlan.Filter(plans.read(input), expressionLists.read(input));
+            case 2 ->
+                new RowPlan.Join(
+                        input.readElement(List.of(RowPlan.JoinKind.values())),
+                        plans.read(input),
+                        plans.read(input),
+                        readColumns(input),
+                        readColumns(input),
+                        expressionLists.read(input),
+                        (Column) expressions.read(input));
+            default -> new RowPlan.Aggregate(plans.read(input), readDefinition(input), readColumns(input));
+        };
+    }
+
+    private List<Column> readColumns(WireReader input) {
+        return expressionLists.read(input).stream().map(Column.class::cast).toList();
     }
 
     private void writeGrouping(WireWriter output, Source.Grouping grouping) {
