@@ -1,5 +1,11 @@
 package dev.carpool.bench.replay;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.Deque;
+import java.util.Map;
+import java.nio.charset.StandardCharsets;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.carpool.core.Json;
@@ -7,9 +13,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -18,16 +21,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
-/** JSON requests to the nodes of a cluster. */
+/** JSON requests to the nodes of a cluster. Every request must be idempotent. Thread-safe. */
 public final class ApiClient implements AutoCloseable {
-    /** HttpClient's default executor starts a thread for each concurrent response, which is several times slower. */
-    private static final int THREAD_COUNT = Math.max(4, Runtime.getRuntime().availableProcessors());
-
-    static {
-        // The default of 30 s would close the connections between two bursts. The nodes close them after 1,800 s.
-        System.setProperty("jdk.httpclient.keepalive.timeout", "1200");
-    }
-
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(20);
 
     /** A response. The status is 0 when none arrived, and the description names the node and the error. */
@@ -37,44 +32,21 @@ public final class ApiClient implements AutoCloseable {
         }
     }
 
-    private final ExecutorService executor = Executors.newFixedThreadPool(
-            THREAD_COUNT, Thread.ofPlatform().name("http-client-", 0).daemon().factory());
-    private final HttpClient client;
-    private final String token;
+    private final Map<URI, Deque<HttpConnection>> idleConnectionsByNode = new ConcurrentHashMap<>();
+    private final ClusterEndpoints cluster;
 
     public ApiClient(ClusterEndpoints cluster) {
-        HttpClient.Builder builder =
-                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).executor(executor);
-        Optional.ofNullable(cluster.sslContext()).ifPresent(builder::sslContext);
-        client = builder.build();
-        token = cluster.token();
+        this.cluster = cluster;
     }
 
     /** Opens about connectionCount connections, spread over the nodes, and keeps them for later requests. */
     void openConnections(List<URI> nodes, int connectionCount) {
-        // No body ends before all are requested, so no request finds an idle connection.
-        CountDownLatch started = new CountDownLatch(connectionCount);
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             for (int index = 0; index < connectionCount; index++) {
-                HttpRequest request = HttpRequest.newBuilder(
-                                nodes.get(index % nodes.size()).resolve("/health"))
-                        .timeout(CONNECT_TIMEOUT)
-                        .build();
-                var _ = threads.submit(() -> holdConnection(request, started));
+                URI node = nodes.get(index % nodes.size());
+                var _ = threads.submit(() ->
+                        getIdleConnections(node).add(HttpConnection.open(node, cluster.sslContext(), CONNECT_TIMEOUT)));
             }
-        }
-    }
-
-    private long holdConnection(HttpRequest request, CountDownLatch started) throws IOException, InterruptedException {
-        HttpResponse<InputStream> response;
-        try {
-            response = client.send(request, HttpResponse.BodyHandlers.ofInputStream());
-        } finally {
-            started.countDown();
-        }
-        started.await();
-        try (InputStream body = response.body()) {
-            return body.transferTo(OutputStream.nullOutputStream());
         }
     }
 
@@ -85,47 +57,67 @@ public final class ApiClient implements AutoCloseable {
 
     Response sendRequest(String method, URI node, String path, @Nullable Object body, Duration timeout)
             throws InterruptedException {
-        URI uri = URI.create(node + path);
         try {
-            HttpRequest.Builder request = createRequest(uri, timeout);
-            if (body == null) {
-                request.method(method, HttpRequest.BodyPublishers.noBody());
-            } else {
-                request.header("Content-Type", "application/json")
-                        .method(method, HttpRequest.BodyPublishers.ofByteArray(Json.MAPPER.writeValueAsBytes(body)));
-            }
-            HttpResponse<byte[]> response = client.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
-            JsonNode json = Json.MAPPER.readTree(response.body());
+            HttpConnection.Reply reply =
+                    exchange(method, node, path, body == null ? new byte[0] : Json.MAPPER.writeValueAsBytes(body), timeout);
+            JsonNode json = Json.MAPPER.readTree(reply.body());
             return new Response(
-                    response.statusCode(),
+                    reply.status(),
                     json,
-                    "%s answered %d %s"
-                            .formatted(
-                                    uri,
-                                    response.statusCode(),
-                                    json.path("error").path("message").asText()));
+                    node + path + " answered " + reply.status() + " "
+                            + json.path("error").path("message").asText());
         } catch (IOException e) {
-            return new Response(0, MissingNode.getInstance(), uri + ": " + e);
+            return new Response(0, MissingNode.getInstance(), node + path + ": " + e);
         }
     }
 
     /** Returns a resource that is not JSON. Throws IOException unless the status is 200. */
-    public String readText(URI uri, Duration timeout) throws IOException, InterruptedException {
-        HttpResponse<String> response =
-                client.send(createRequest(uri, timeout).build(), HttpResponse.BodyHandlers.ofString());
-        if (response.statusCode() != 200) {
-            throw new IOException(uri + " answered " + response.statusCode());
+    public String readText(URI node, String path, Duration timeout) throws IOException, InterruptedException {
+        HttpConnection.Reply reply = exchange("GET", node, path, new byte[0], timeout);
+        if (reply.status() != 200) {
+            throw new IOException(node + path + " answered " + reply.status());
         }
-        return response.body();
+        return new String(reply.body(), StandardCharsets.UTF_8);
     }
 
-    private HttpRequest.Builder createRequest(URI uri, Duration timeout) {
-        return HttpRequest.newBuilder(uri).timeout(timeout).header("Authorization", "Bearer " + token);
+    /** Sends the request again while the server turns out to have closed an idle connection. */
+    private HttpConnection.Reply exchange(String method, URI node, String path, byte[] body, Duration timeout)
+            throws IOException, InterruptedException {
+        Deque<HttpConnection> idleConnections = getIdleConnections(node);
+        while (true) {
+            HttpConnection idle = idleConnections.pollFirst();
+            HttpConnection connection = idle;
+            try {
+                connection = idle != null ? idle : HttpConnection.open(node, cluster.sslContext(), timeout);
+                HttpConnection.Reply reply =
+                        connection.sendRequest(method, node.getRawPath() + path, cluster.token(), body, timeout);
+                if (connection.isReusable()) {
+                    idleConnections.addFirst(connection);
+                } else {
+                    connection.close();
+                }
+                return reply;
+            } catch (IOException e) {
+                if (connection != null) {
+                    connection.close();
+                }
+                // An interrupt closes the socket of a virtual thread.
+                if (Thread.interrupted()) {
+                    throw new InterruptedException("Interrupted while calling " + node);
+                }
+                if (idle == null || !(e instanceof HttpConnection.ClosedException)) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private Deque<HttpConnection> getIdleConnections(URI node) {
+        return idleConnectionsByNode.computeIfAbsent(node, _ -> new ConcurrentLinkedDeque<>());
     }
 
     @Override
     public void close() {
-        client.shutdownNow();
-        executor.shutdownNow();
+        idleConnectionsByNode.values().forEach(connections -> connections.forEach(HttpConnection::close));
     }
 }

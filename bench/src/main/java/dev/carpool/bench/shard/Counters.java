@@ -33,7 +33,7 @@ public record Counters(@JsonValue SortedMap<String, Double> values) {
 
     /** Sites and hubs run the same evaluator, whose counters get other names for a site. */
     private static String readMetrics(ApiClient client, NodeProcess node) throws IOException, InterruptedException {
-        String text = client.readText(node.httpUrl().resolve("/metrics"), TIMEOUT);
+        String text = client.readText(node.httpUrl(), "/metrics", TIMEOUT);
         return node.role() == Role.SITE ? text.replace("carpool_compute_", "carpool_site_compute_") : text;
     }
 
