@@ -121,3 +121,11 @@ SELECT count(*), sum(d.quantity) FROM shipments h LEFT JOIN deliveries d USING (
 -- name: volatile_date_bound_stays_in_the_residual
 -- fragment: sales by[sale_date]
 SELECT count(*) FROM sales WHERE sale_date > (SELECT min(ends_on) FROM promotions WHERE random() < 2);
+
+-- name: where_restricts_a_table_only_through_joins_that_preserve_it
+SELECT count(*), count(s.site_id) FROM products p LEFT JOIN sales s USING (product_id) WHERE s.site_id = 5;
+SELECT count(*), count(s.site_id) FROM sales s RIGHT JOIN calendar c ON c.calendar_date = s.sale_date WHERE s.site_id = 1;
+SELECT count(*), count(s.site_id) FROM sales s FULL JOIN sites t ON t.site_id = s.site_id WHERE s.site_id = 1;
+SELECT count(*), count(p.product_id) FROM sales s LEFT JOIN products p USING (product_id) WHERE s.site_id = 1;
+SELECT count(*) FROM (SELECT * FROM sales ORDER BY site_id, receipt_id, line_number LIMIT 20) s WHERE site_id = 2;
+SELECT count(*), (SELECT count(*) FROM sales) FROM sales WHERE site_id = 1;

@@ -33,17 +33,22 @@ public final class SqlCompiler {
     private static final long MAX_CACHED_CHARACTERS =
             Math.min(32_000_000, Runtime.getRuntime().maxMemory() / 64);
 
+    private static final int CHARACTERS_PER_COLUMN = 64;
+
     private final Catalog catalog;
     private final Binder binder;
     private final boolean isSystemCatalog;
     private final StatementCache statements = new StatementCache(MAX_CACHED_CHARACTERS);
 
-    /** The decompositions of queries without their {@link ScanRestriction}. Their keys are large for their characters. */
-    private final Cache<NormalizedQuery, CompiledQuery> shapes = Caffeine.newBuilder()
+    private final ShapeCache boundShapes = new ShapeCache(MAX_CACHED_CHARACTERS / 16);
+    private final ShapeCache normalizedShapes = new ShapeCache(MAX_CACHED_CHARACTERS / 4);
+
+    /** Only statements with parameters are described again and again. The contexts have no timestamps. */
+    private final Cache<StatementCache.Key, QueryDescription> descriptions = Caffeine.newBuilder()
             .executor(Runnable::run)
-            .maximumWeight(MAX_CACHED_CHARACTERS / 4)
-            .weigher((NormalizedQuery key, CompiledQuery query) ->
-                    Math.clamp(key.estimateLength() + query.residualSql().length(), 0, Integer.MAX_VALUE))
+            .maximumWeight(MAX_CACHED_CHARACTERS / 16)
+            .weigher((StatementCache.Key key, QueryDescription description) -> key.getLength()
+                    + CHARACTERS_PER_COLUMN * description.columns().size())
             .build();
 
     public SqlCompiler(Catalog catalog) {
@@ -68,7 +73,7 @@ public final class SqlCompiler {
             BindingSession session = new BindingSession(context);
             CompiledQuery compiled = TimestampBoundFinder.addBounds(
                     SiteRestriction.restrictQuery(
-                            session.run(() -> decompose(bound, context, session)),
+                            session.run(() -> compileBound(bound, context, session)),
                             context.namespace().privileges().sites()),
                     catalog);
             statements.putQuery(
@@ -87,12 +92,21 @@ public final class SqlCompiler {
     /** Returns the result columns and parameter types. The context may omit parameters, or their values. */
     public QueryDescription describe(String sql, QueryContext context) {
         BoundQuery bound = binder.describe(sql, context);
-        return new QueryDescription(
+        QueryDescription description = new QueryDescription(
                 bound.columns(),
                 bound.parameterTypes(),
                 SnapshotColumns.isAnySelected(bound.root()),
                 bound.inputs().get(),
                 bound.declaredColumns().get());
+        if (bound.clockUse() == ClockUse.NONE && !bound.parameterTypes().isEmpty()) {
+            descriptions.put(new StatementCache.Key(sql, context.withoutTimestamps()), description);
+        }
+        return description;
+    }
+
+    /** Returns what {@link #describe} would, if that needs no work. */
+    public Optional<QueryDescription> findDescription(String sql, QueryContext context) {
+        return Optional.ofNullable(descriptions.getIfPresent(new StatementCache.Key(sql, context.withoutTimestamps())));
     }
 
     /** Like {@link #compile}, but decomposes the query with all of its conditions, and uses no cache. */
@@ -103,7 +117,21 @@ public final class SqlCompiler {
                 .run(() -> normalize(bound, context, allocator).decompose(catalog, allocator));
     }
 
-    /** A miss decomposes the same remainder that a hit finds, so the result does not depend on the cache's content. */
+    /** A miss compiles the same remainder that a hit finds, so the result does not depend on the caches' content. */
+    private CompiledQuery compileBound(BoundQuery bound, QueryContext context, BindingSession session) {
+        Optional<BoundSelection> found =
+                bound.clockUse() == ClockUse.INSTANT ? Optional.empty() : BoundSelection.find(bound.root(), catalog);
+        return found.flatMap(selection -> {
+                    Relation root = selection.remainder();
+                    CompiledQuery compiled = boundShapes.getOrCompile(
+                            new NormalizedQuery(root, List.of(), List.of(), bound.columns(), context.getSettings()),
+                            session,
+                            () -> decompose(bound.withRoot(root), context, session));
+                    return selection.restriction().restrictQuery(compiled);
+                })
+                .orElseGet(() -> decompose(bound, context, session));
+    }
+
     private CompiledQuery decompose(BoundQuery bound, QueryContext context, BindingSession session) {
         ColumnAllocator allocator = new ColumnAllocator();
         NormalizedQuery query = normalize(bound, context, allocator);
@@ -113,15 +141,11 @@ public final class SqlCompiler {
                             ? new OutputTimestamps(restriction.remainder(), List.of())
                             : OutputTimestamps.extractFrom(restriction.remainder());
                     NormalizedQuery shape = query.withRelation(timestamps.relation());
-                    CompiledQuery compiled = shapes.getIfPresent(shape);
-                    Metrics.counter("carpool.compiler.shapes", "source", compiled == null ? "compiled" : "cache")
-                            .increment();
-                    if (compiled == null) {
-                        compiled = shape.decompose(catalog, allocator);
-                        if (session.getClockUse() == ClockUse.NONE) {
-                            shapes.put(shape, compiled);
-                        }
-                    }
+                    CompiledQuery compiled = normalizedShapes.getOrCompile(shape, session, () -> {
+                        Metrics.counter("carpool.compiler.shapes", "source", "compiled")
+                                .increment();
+                        return shape.decompose(catalog, allocator);
+                    });
                     return restriction.restrictQuery(compiled).flatMap(timestamps::insertInto);
                 })
                 .orElseGet(() -> query.decompose(catalog, allocator));

@@ -16,7 +16,7 @@ final class StatementCache {
     private final Cache<Key, Entry> entries;
 
     /** The context has no timestamps unless the query has read the exact time. */
-    private record Key(String sql, QueryContext context) {
+    record Key(String sql, QueryContext context) {
         int getLength() {
             return sql.length()
                     + Math.toIntExact(context.namespace().getLength())

@@ -139,6 +139,20 @@ class CompilerCacheTest {
     }
 
     @Test
+    void descriptionIsCachedByItsContextUnlessItReadsTheTime() {
+        String sql = "SELECT sum(net_amount) FROM sales WHERE site_id = $1";
+        QueryDescription description = compiler.describe(sql, TestingDatabases.CONTEXT);
+        assertThat(compiler.findDescription(sql, new QueryContext(1, "UTC", List.of())))
+                .containsSame(description);
+        assertThat(compiler.findDescription(sql, TestingDatabases.CONTEXT.withNamespace(RESTRICTED)))
+                .isEmpty();
+
+        String timedSql = sql + " AND sale_date = current_date";
+        compiler.describe(timedSql, TestingDatabases.CONTEXT);
+        assertThat(compiler.findDescription(timedSql, TestingDatabases.CONTEXT)).isEmpty();
+    }
+
+    @Test
     void currentDateIsCachedUntilTheSessionsMidnight() {
         String sql = "SELECT count(*) FROM sales WHERE sale_date = current_date";
         LongFunction<QueryContext> context = hour -> new QueryContext(hour * MICROS_PER_HOUR, "Asia/Tokyo", List.of());

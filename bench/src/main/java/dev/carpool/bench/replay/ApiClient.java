@@ -1,22 +1,17 @@
 package dev.carpool.bench.replay;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedDeque;
-import java.util.Deque;
-import java.util.Map;
-import java.nio.charset.StandardCharsets;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.carpool.core.Json;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Deque;
 import java.util.List;
-import java.util.Optional;
-import java.util.concurrent.CountDownLatch;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
@@ -58,8 +53,8 @@ public final class ApiClient implements AutoCloseable {
     Response sendRequest(String method, URI node, String path, @Nullable Object body, Duration timeout)
             throws InterruptedException {
         try {
-            HttpConnection.Reply reply =
-                    exchange(method, node, path, body == null ? new byte[0] : Json.MAPPER.writeValueAsBytes(body), timeout);
+            HttpConnection.Reply reply = exchange(
+                    method, node, path, body == null ? new byte[0] : Json.MAPPER.writeValueAsBytes(body), timeout);
             JsonNode json = Json.MAPPER.readTree(reply.body());
             return new Response(
                     reply.status(),

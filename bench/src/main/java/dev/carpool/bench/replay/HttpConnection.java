@@ -1,28 +1,28 @@
 package dev.carpool.bench.replay;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
-import java.time.Duration;
 import java.io.EOFException;
-import java.util.HashMap;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.io.InputStream;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.SocketException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.Locale;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
-import java.net.Socket;
-import java.net.SocketException;
-import java.net.URI;
-
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A persistent HTTP/1.1 connection for one blocking request at a time. The JDK's HttpClient passes every request through
@@ -69,8 +69,9 @@ final class HttpConnection implements AutoCloseable {
             if (!isSecure) {
                 return new HttpConnection(socket, node.getRawAuthority());
             }
-            SSLSocketFactory factory =
-                    sslContext == null ? (SSLSocketFactory) SSLSocketFactory.getDefault() : sslContext.getSocketFactory();
+            SSLSocketFactory factory = sslContext == null
+                    ? (SSLSocketFactory) SSLSocketFactory.getDefault()
+                    : sslContext.getSocketFactory();
             SSLSocket secure = (SSLSocket) factory.createSocket(socket, node.getHost(), port, true);
             SSLParameters parameters = secure.getSSLParameters();
             parameters.setEndpointIdentificationAlgorithm("HTTPS");
@@ -86,7 +87,8 @@ final class HttpConnection implements AutoCloseable {
     /** {@code timeout} limits each wait for the server. {@code body} is JSON, or empty. */
     Reply sendRequest(String method, String target, String token, byte[] body, Duration timeout) throws IOException {
         ByteArrayOutputStream request = new ByteArrayOutputStream(256 + body.length);
-        request.writeBytes((method + " " + target + " HTTP/1.1\r\nHost: " + authority + "\r\nAuthorization: Bearer " + token
+        request.writeBytes((method + " " + target + " HTTP/1.1\r\nHost: " + authority + "\r\nAuthorization: Bearer "
+                        + token
                         + (body.length == 0 ? "" : "\r\nContent-Type: application/json") + "\r\nContent-Length: "
                         + body.length + "\r\n\r\n")
                 .getBytes(ISO_8859_1));
@@ -131,7 +133,9 @@ final class HttpConnection implements AutoCloseable {
         for (String line = readLine(); !line.isEmpty(); line = readLine()) {
             String text = line.toLowerCase(Locale.ROOT);
             int colonIndex = text.indexOf(':');
-            headers.put(text.substring(0, colonIndex), text.substring(colonIndex + 1).strip());
+            headers.put(
+                    text.substring(0, colonIndex),
+                    text.substring(colonIndex + 1).strip());
         }
         return headers;
     }

@@ -1,22 +1,22 @@
 package dev.carpool.bench.replay;
 
-import org.junit.jupiter.api.AutoClose;
-import java.io.BufferedReader;
-import java.time.Duration;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.io.InputStreamReader;
-import java.util.List;
-import java.util.Map;
-import java.net.ServerSocket;
-import java.net.Socket;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import java.net.URI;
-import java.io.UncheckedIOException;
-
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 @Timeout(30)
 class ApiClientTest {
@@ -34,7 +34,9 @@ class ApiClientTest {
     @Test
     void reusesAConnectionAndReplacesItOnceTheServerHasClosedIt() throws InterruptedException {
         startServer(List.of(
-                List.of(ANSWER + "1", "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n1\r\n2\r\n1\r\n3\r\n0\r\n\r\n"),
+                List.of(
+                        ANSWER + "1",
+                        "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n1\r\n2\r\n1\r\n3\r\n0\r\n\r\n"),
                 List.of("HTTP/1.1 429 Too Many Requests\r\n\r\n4")));
 
         assertThat(List.of(sendRequest(), sendRequest(), sendRequest())).containsExactly("200 1", "200 23", "429 4");
@@ -58,7 +60,8 @@ class ApiClientTest {
         Thread.ofVirtual().start(() -> {
             for (List<String> responses : connections) {
                 try (Socket socket = server.accept()) {
-                    BufferedReader requests = new BufferedReader(new InputStreamReader(socket.getInputStream(), ISO_8859_1));
+                    BufferedReader requests =
+                            new BufferedReader(new InputStreamReader(socket.getInputStream(), ISO_8859_1));
                     for (String response : responses) {
                         assertThat(requests.lines().takeWhile(line -> !line.isEmpty()))
                                 .contains("Authorization: Bearer token");

@@ -63,8 +63,11 @@ final class CompilerPool implements AutoCloseable {
     }
 
     CompletableFuture<QueryDescription> describe(String sql, QueryContext context) {
-        return CompletableFuture.supplyAsync(
-                () -> current.compiler.describe(sql, context), getExecutor(DESCRIPTION_QUEUE_NAME));
+        return current.compiler
+                .findDescription(sql, context)
+                .map(CompletableFuture::completedFuture)
+                .orElseGet(() -> CompletableFuture.supplyAsync(
+                        () -> current.compiler.describe(sql, context), getExecutor(DESCRIPTION_QUEUE_NAME)));
     }
 
     @Override

@@ -118,6 +118,13 @@ record DatePredicateSolver(ColumnSchema dateColumn) {
         if (startFunction == null || endFunction == null || boundValue == null) {
             return Optional.empty();
         }
+        if (isDateColumn(value)
+                && dateColumn.type().equals(SqlType.DATE)
+                && boundValue instanceof LocalDate date
+                && date.toEpochDay() > MIN_DAY
+                && date.toEpochDay() < MAX_DAY) {
+            return Optional.of(DateBound.selectDates(operator, (int) date.toEpochDay(), (int) date.toEpochDay() + 1));
+        }
         IntPredicate isAtLeast = day -> toNumber(startFunction.apply(day)).compareTo(toNumber(boundValue)) >= 0;
         IntPredicate isAbove = day -> toNumber(endFunction.apply(day)).compareTo(toNumber(boundValue)) > 0;
         // The values beyond the searched dates compare like the first or the last of them.

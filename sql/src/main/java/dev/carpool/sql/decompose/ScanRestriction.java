@@ -19,11 +19,12 @@ import dev.carpool.sql.rewrite.Relations;
 import dev.carpool.sql.rewrite.Substitution;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
+import java.util.Set;
 
 /**
  * A normalized query without the conditions that select the dates and sites of its only scan of a site table. The query
@@ -55,9 +56,7 @@ public record ScanRestriction(
         TableSchema table = catalog.getTable(scan.name());
         ColumnSchema date = table.findDateColumn().orElse(null);
         Map<Column, Expression> storedColumns = new HashMap<>();
-        // A site finishes a distinct count if the query reads no other site.
-        Stream.of(hasDistinctCall(relation) ? null : table.siteColumn(), date == null ? null : date.name())
-                .flatMap(name -> Relations.findScanColumn(scan, name).stream())
+        findRestrictedColumns(relation, scan, catalog)
                 .forEach(column -> storedColumns.put(column, SourceBinding.toStoredColumns(column, scan, catalog)));
         Substitution toStored = Substitution.of(storedColumns);
 
@@ -81,7 +80,7 @@ public record ScanRestriction(
         List<Expression> bounds =
                 Predicates.extract(conjuncts, conjunct -> hasMovingBounds && isTimestampBound(conjunct, scan, catalog));
         return Optional.of(new ScanRestriction(
-                replaceNode(relation, scans.getFirst(), Relations.createFilter(scan, conjuncts)),
+                Relations.replaceNode(relation, scans.getFirst(), Relations.createFilter(scan, conjuncts)),
                 scan.name(),
                 filter.siteFilter(),
                 filter.dates(),
@@ -99,6 +98,20 @@ public record ScanRestriction(
                                 && new DatePredicateSolver(new ColumnSchema(column.name(), column.type(), true))
                                         .findDates(conjunct)
                                         .isPresent());
+    }
+
+    /** Returns the outputs of scan, in relation, whose conditions can be left out: its date and its site. */
+    public static Set<Column> findRestrictedColumns(Relation relation, Scan scan, Catalog catalog) {
+        TableSchema table = catalog.getTable(scan.name());
+        Set<Column> columns = new HashSet<>();
+        table.findDateColumn()
+                .flatMap(date -> Relations.findScanColumn(scan, date.name()))
+                .ifPresent(columns::add);
+        // A site finishes a distinct count if the query reads no other site.
+        if (!hasDistinctCall(relation)) {
+            Relations.findScanColumn(scan, table.siteColumn()).ifPresent(columns::add);
+        }
+        return columns;
     }
 
     /** Adds each scan of a site table, with the filter directly above it. */
@@ -123,12 +136,6 @@ public record ScanRestriction(
                 .flatMap(Relations::streamExpressions)
                 .flatMap(Expressions::streamLookups)
                 .anyMatch(lookup -> !catalog.getTable(lookup.table()).isReference());
-    }
-
-    private static Relation replaceNode(Relation relation, Relation node, Relation replacement) {
-        return relation.equals(node)
-                ? replacement
-                : Relations.mapInputs(relation, input -> replaceNode(input, node, replacement));
     }
 
     /**

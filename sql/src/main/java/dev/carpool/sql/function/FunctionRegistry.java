@@ -3,6 +3,8 @@ package dev.carpool.sql.function;
 import static dev.carpool.sql.value.SqlErrors.unsupported;
 import static java.util.Objects.requireNonNull;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.carpool.core.Lists;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
@@ -21,10 +23,20 @@ final class FunctionRegistry {
     private static final Pattern OUTPUT_FUNCTION = Pattern.compile(
             "concat(_ws)?|format|array_to_(string|json)|to_jsonb?|jsonb?_build_.*|\\$json_(element|array|member)");
 
+    private static final int MAX_RESOLVED_TYPE_COUNT = 16_384;
+
     static final FunctionRegistry BUILT_IN = new FunctionRegistry();
 
     private final Map<String, List<ScalarFunction>> overloadsByName = new HashMap<>();
     private final Map<String, ScalarFunction> functionsByKey = new HashMap<>();
+
+    private final Cache<Signature, Overload> resolvedOverloads = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumWeight(MAX_RESOLVED_TYPE_COUNT)
+            .weigher((Signature signature, Overload _) -> 1 + signature.types.size())
+            .build();
+
+    private record Signature(String name, List<SqlType> types) {}
 
     private FunctionRegistry() {
         Casts.register(this);
@@ -77,7 +89,9 @@ final class FunctionRegistry {
                 ? Lists.map(operands, ByteaFunctions::applyOutputFormat)
                 : operands;
         List<SqlType> types = Lists.map(arguments, Expression::type);
-        Overload overload = OverloadResolver.resolve(name, types, overloadsByName.getOrDefault(name, List.of()));
+        Overload overload = resolvedOverloads.get(
+                new Signature(name, types),
+                _ -> OverloadResolver.resolve(name, types, overloadsByName.getOrDefault(name, List.of())));
         List<Expression> converted = new ArrayList<>();
         for (int index = 0; index < arguments.size(); index++) {
             converted.add(Casts.convert(

@@ -21,4 +21,9 @@ public record BoundQuery(
         List<SqlType> parameterTypes,
         ClockUse clockUse,
         Supplier<Map<String, View.Input>> inputs,
-        Supplier<List<ResultColumn>> declaredColumns) {}
+        Supplier<List<ResultColumn>> declaredColumns) {
+    /** {@code newRoot} has the same output. */
+    public BoundQuery withRoot(Relation newRoot) {
+        return new BoundQuery(newRoot, columns, parameterTypes, clockUse, inputs, declaredColumns);
+    }
+}

@@ -211,10 +211,19 @@ public final class Relations {
 
     /** Returns the output that exposes a stored column. */
     public static Optional<Column> findScanColumn(Scan scan, @Nullable String storedName) {
-        return scan.columns().stream()
-                .filter(column -> column.storedName().equals(storedName))
-                .map(ScanColumn::output)
-                .findFirst();
+        for (ScanColumn column : scan.columns()) {
+            if (column.storedName().equals(storedName)) {
+                return Optional.of(column.output());
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Returns relation with replacement instead of each operator that equals node. */
+    public static Relation replaceNode(Relation relation, Relation node, Relation replacement) {
+        return relation.equals(node)
+                ? replacement
+                : mapInputs(relation, input -> replaceNode(input, node, replacement));
     }
 
     public static List<Expression> getValues(List<Assignment> assignments) {
