@@ -1,6 +1,8 @@
 package dev.carpool.engine.compute;
 
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.AggregateRows;
+import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.storage.columnar.UnsupportedAggregationException;
@@ -38,6 +40,7 @@ final class AggregateSelector {
     private static final Duration MAX_HISTORY_DELAY = Duration.ofSeconds(30);
 
     private static final int MAX_UNPROCESSED_READS = 20_000;
+    private static final int MAX_REQUEST_COUNT = 256;
     private static final int MAX_QUEUED_SEED_COUNT = 6;
 
     /** A shape is not worth a search while its reads have cost less than scanning this many of the shard's dates. */
@@ -51,6 +54,7 @@ final class AggregateSelector {
     private final SelectionLimits limits;
     private final BlockingQueue<ObservedRead> unprocessedReads = new LinkedBlockingQueue<>(MAX_UNPROCESSED_READS);
     private final Set<ObservedRead> queuedReads = ConcurrentHashMap.newKeySet();
+    private final BlockingQueue<Requested> requests = new LinkedBlockingQueue<>(MAX_REQUEST_COUNT);
     private final AtomicLong queuedCost = new AtomicLong();
     private final AtomicBoolean isRunning = new AtomicBoolean();
     private volatile boolean isClosed;
@@ -61,6 +65,8 @@ final class AggregateSelector {
     private final Map<ShardTable, Inputs> unexaminedInputs = new HashMap<>();
 
     private record ShardTable(IntRanges shard, String table) {}
+
+    private record Requested(AggregateDescription description, Inputs inputs) {}
 
     private record Choice(ShardRows shard, CandidateSearch.Proposal proposal, MaterializedAggregate aggregate) {}
 
@@ -75,9 +81,13 @@ final class AggregateSelector {
         var _ = unprocessedReads.offer(read);
         queuedReads.add(read);
         queuedCost.addAndGet(read.cost);
-        if (limits.isAutomatic()) {
-            startThread();
-        }
+        startThread();
+    }
+
+    /** Queues the build of an aggregate that another replica uses. */
+    void requestAggregate(AggregateDescription description, Inputs inputs) {
+        var _ = requests.offer(new Requested(description, inputs));
+        startThread();
     }
 
     void finishWaiting(ObservedRead read) {
@@ -88,6 +98,10 @@ final class AggregateSelector {
 
     /** Builds what the reads so far suggest, unless it is stopped. It blocks. */
     void buildForHistory(BooleanSupplier isStopped) {
+        int workerCount = Math.ceilDiv(builder.workers().getWorkerCount(), 4);
+        while (!requests.isEmpty() && !isStopped.getAsBoolean()) {
+            buildRequested(requests.remove(), workerCount, isStopped);
+        }
         List<ObservedRead> reads = new ArrayList<>();
         unprocessedReads.drainTo(reads);
         histories.values().forEach(Demand::decayCosts);
@@ -95,7 +109,7 @@ final class AggregateSelector {
         for (ShardTable key : List.copyOf(unexaminedInputs.keySet())) {
             Inputs inputs = Objects.requireNonNull(unexaminedInputs.remove(key));
             Demand demand = Objects.requireNonNull(histories.get(key));
-            int workerCount = Math.ceilDiv(builder.workers().getWorkerCount(), 4);
+
             while (buildNext(
                     key, inputs, demand, limits.expectedRepeatCount(), Integer.MAX_VALUE, workerCount, isStopped)) {
                 if (isStopped.getAsBoolean()) {
@@ -116,7 +130,7 @@ final class AggregateSelector {
     }
 
     private void startThread() {
-        if (!isRunning.get() && !isClosed && isRunning.compareAndSet(false, true)) {
+        if (limits.isAutomatic() && !isRunning.get() && !isClosed && isRunning.compareAndSet(false, true)) {
             Thread.ofVirtual()
                     .name("aggregate-selector")
                     .inheritInheritableThreadLocals(false)
@@ -128,6 +142,7 @@ final class AggregateSelector {
                                 LOG.warn("The selection of aggregates has failed, and will run again", e);
                             }
                             unprocessedReads.clear();
+                            requests.clear();
                             unexaminedInputs.clear();
                         } finally {
                             isRunning.set(false);
@@ -139,7 +154,7 @@ final class AggregateSelector {
     private void selectUntilIdle() {
         long historyNanos = System.nanoTime();
         long examinedCost = 0;
-        while (!isClosed && !(unprocessedReads.isEmpty() && unexaminedInputs.isEmpty())) {
+        while (!isClosed && !(unprocessedReads.isEmpty() && unexaminedInputs.isEmpty() && requests.isEmpty())) {
             long cost = queuedCost.get();
             Duration elapsed = Duration.ofNanos(System.nanoTime() - historyNanos);
             if (cost > Math.max(limits.minQueuedRows(), examinedCost + examinedCost / 4)) {
@@ -155,6 +170,51 @@ final class AggregateSelector {
             } else {
                 LockSupport.parkNanos(POLL_INTERVAL.toNanos());
             }
+        }
+    }
+
+    private void buildRequested(Requested request, int workerCount, BooleanSupplier isStopped) {
+        AggregateDescription description = request.description();
+        Inputs inputs = request.inputs().moveTo(aggregates.getLatestVersion(0));
+        ScanSource.StoredRows table = inputs.table();
+        List<MaterializedAggregate> held = aggregates.getAggregates(table.table());
+        MaterializedAggregate existing = held.stream()
+                .filter(aggregate -> aggregate.format.definition.equals(description.definition())
+                        && aggregate.format.periodLength == description.periodLength()
+                        && aggregate.siteIds.equals(description.siteIds()))
+                .findFirst()
+                .orElse(null);
+        List<Expression> keys = description.definition().keys();
+        Demand.Candidate candidate = new Demand.Candidate(
+                new Shape(
+                        Set.copyOf(Shape.selectVariable(keys, table.date())),
+                        Set.copyOf(description.definition().measures())),
+                keys.contains(AggregateRows.SITE),
+                description.periodLength(),
+                description.rowsPerSourceRow());
+        if (inputs.version() == 0 || !candidate.shape().canLookUp(table.context())) {
+            return;
+        }
+        try {
+            ShardRows shard = inputs.openSites(description.siteIds());
+            MaterializedAggregate aggregate =
+                    existing != null ? existing : builder.createAggregate(table, shard, candidate);
+            IntRanges dates = Periods.widenDates(shard.getDates(), description.periodLength())
+                    .intersect(description.dates())
+                    .intersect(shard.getReadableDates(aggregate.format.columnNames))
+                    .subtract(aggregate.getDates());
+            aggregate.recordRemoteUse(description);
+            CandidateSearch.Proposal proposal =
+                    new CandidateSearch.Proposal(candidate, existing, dates, aggregate.savedRows.get(), 0);
+            if (!dates.isEmpty()
+                    && aggregates.reserveSpace(proposal, (double)
+                            dates.stream().mapToLong(shard::countRows).sum())) {
+                var _ = builder.buildDates(
+                        aggregate, dates, inputs.version(), inputs::moveTo, held, workerCount, isStopped);
+                aggregates.addAggregate(aggregate);
+            }
+        } catch (UnsupportedAggregationException e) {
+            LOG.debug("Another replica's aggregate cannot be built: {}", e.getMessage());
         }
     }
 
@@ -233,7 +293,8 @@ final class AggregateSelector {
                     aggregates.getAggregates(key.table()),
                     workerCount,
                     isStopped);
-            aggregates.addAggregate(choice.aggregate(), proposal.savings());
+            choice.aggregate().recordRead(proposal.savings());
+            aggregates.addAggregate(choice.aggregate());
         } catch (UnsupportedAggregationException e) {
             LOG.debug("An aggregate cannot be built: {}", e.getMessage());
         } finally {

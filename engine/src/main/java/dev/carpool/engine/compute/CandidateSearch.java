@@ -246,13 +246,7 @@ final class CandidateSearch {
     }
 
     private boolean isComputable(Shape shape) {
-        ComputeContext context = table.context();
-        return shard.getReadableDates(getColumnNames(shape)).intersects(seedDates)
-                && shape.streamExpressions()
-                        .flatMap(Expressions::streamLookups)
-                        .allMatch(lookup -> context.references() != null
-                                && context.references().hasColumn(lookup.table(), lookup.column())
-                                && context.catalog().isCurrent(lookup.table(), lookup.column()));
+        return shard.getReadableDates(getColumnNames(shape)).intersects(seedDates) && shape.canLookUp(table.context());
     }
 
     /** If no period gains, the gain is that of the best one, which lets a search continue from it. */

@@ -8,6 +8,7 @@ import dev.carpool.engine.memory.MemoryPool;
 import dev.carpool.engine.table.SiteSnapshot;
 import dev.carpool.storage.columnar.ColumnAggregator;
 import dev.carpool.storage.columnar.Sized;
+import dev.carpool.storage.columnar.UnsupportedAggregationException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -88,6 +89,13 @@ final class ComputeCaches implements ColumnAggregator.CacheFactory {
     public void onDictionaryEvicted() {
         Thread.startVirtualThread(() -> List.of(columns, summaries, chunks, keyRows, temporary)
                 .forEach(cache -> cache.asMap().values().removeIf(Sized::hasEvictedDictionary)));
+    }
+
+    /** Throws {@link UnsupportedAggregationException} if gathering some rows would take too much of the pool. */
+    void verifyGatheredRows(long rowCount) {
+        if (rowCount * GatheredBlock.ESTIMATED_ROW_BYTES > memory.getCapacityBytes() / 8) {
+            throw new UnsupportedAggregationException("A change affects too many rows: rowCount=" + rowCount);
+        }
     }
 
     /** Returns one instance for equal snapshots of a table, so that their users share its selections. */

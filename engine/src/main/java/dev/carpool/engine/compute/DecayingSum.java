@@ -23,6 +23,10 @@ final class DecayingSum {
         updateNanos = System.nanoTime();
     }
 
+    synchronized void raiseTo(double minimum) {
+        add(Math.max(0, minimum - get()));
+    }
+
     synchronized double get() {
         return sum * getWeight(System.nanoTime() - updateNanos);
     }

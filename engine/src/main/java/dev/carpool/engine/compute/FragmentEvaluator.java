@@ -316,6 +316,17 @@ public final class FragmentEvaluator implements AutoCloseable {
         materialization.advance(new ComputeContext(catalog, aggregator, caches, null), replicas, version);
     }
 
+    /** Describes the materialized aggregates that are in use, and have no other sites than some. */
+    public List<AggregateDescription> describeAggregates(IntRanges siteIds) {
+        return materialization.describeAggregates(siteIds);
+    }
+
+    /** Builds another replica's aggregates in the background, at the version of the last {@link #advance}, as far as memory allows. */
+    public void requestAggregates(ReplicaSource replicas, List<AggregateDescription> descriptions) {
+        materialization.requestAggregates(
+                new ComputeContext(catalog, aggregator, caches, null), replicas, descriptions);
+    }
+
     /** Returns the heap that the materialized aggregates occupy, without the results of fragments. */
     public long getAggregateBytes() {
         return materialization.aggregates.getByteCount();

@@ -32,9 +32,11 @@ final class GatheredBlock implements Block, Sized {
     /** Takes the role of {@link AggregateRows#SITE}, which scans treat as constant in a block. */
     static final Column SITE = new Column("$row_site", SqlType.INTEGER);
 
+    static final int ESTIMATED_ROW_BYTES = 64;
+
     private static final ColumnForm SITE_FORM = new ColumnForm(SITE.name(), null, null);
     private static final ColumnForm WEIGHT_FORM = new ColumnForm(Segment.WEIGHT.name(), null, null);
-    private static final int ESTIMATED_ROW_BYTES = 64;
+
     private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
     private final DateRuns dateRuns;

@@ -143,6 +143,11 @@ final class Maintenance {
             GatheredBlock rows = target.selectOwnSites(shard.selectKeys(keys, period));
             rows = counted == null ? rows : target.selectClusters(rows, counted, period);
             affected.add(format.definition.isAdditive() ? rows : cancelRows(rows, earlierPlan));
+            table.context()
+                    .caches()
+                    .verifyGatheredRows(affected.stream()
+                            .mapToLong(GatheredBlock::getRowCount)
+                            .sum());
         }
         replaceRows(affected, earlierPlan, affected, laterPlan);
     }

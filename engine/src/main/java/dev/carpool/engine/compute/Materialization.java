@@ -1,13 +1,16 @@
 package dev.carpool.engine.compute;
 
+import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.engine.memory.MemoryPool;
 import dev.carpool.engine.table.SiteSnapshot;
 import dev.carpool.storage.Database;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +70,29 @@ final class Materialization {
                 version,
                 table -> createInputs(new ScanSource.StoredRows(context, new Source.Table(table)), replicas, version),
                 builder.workers());
+    }
+
+    List<AggregateDescription> describeAggregates(IntRanges siteIds) {
+        return aggregates.listMaintained().stream()
+                .filter(aggregate -> siteIds.containsAll(aggregate.siteIds))
+                .map(MaterializedAggregate::describe)
+                .toList();
+    }
+
+    /** The largest aggregates are built first, since they may be the ancestors of the others. */
+    void requestAggregates(ComputeContext context, ReplicaSource replicas, List<AggregateDescription> descriptions) {
+        descriptions.stream()
+                .filter(description -> description.definition().isCurrent(context.catalog()))
+                .sorted(Comparator.comparingDouble(description -> -description.rowsPerSourceRow()))
+                .forEach(description -> selector.requestAggregate(
+                        description,
+                        new Inputs(
+                                new ScanSource.StoredRows(context, (Source.Table)
+                                        description.definition().source()),
+                                database,
+                                0,
+                                Map.of(),
+                                replicas)));
     }
 
     void close() {

@@ -41,7 +41,9 @@ final class MaterializedAggregate implements Sized {
 
     private volatile long byteCount;
     private volatile double rowsPerSourceRow;
-    private volatile long readNanos = System.nanoTime();
+
+    /** The time of the last read. An aggregate is not maintained before its first. */
+    private volatile long readNanos = System.nanoTime() - MaterializedAggregates.MAINTENANCE_TIMEOUT.toNanos();
 
     MaterializedAggregate(AggregateFormat format, Shape shape, IntRanges siteIds, int partitionLength) {
         this.format = format;
@@ -72,6 +74,25 @@ final class MaterializedAggregate implements Sized {
     void recordRead(double savedRowCount) {
         readNanos = System.nanoTime();
         savedRows.add(savedRowCount);
+    }
+
+    /** Counts another replica's use. Its savings count half, so that a hub's own aggregates are kept first. */
+    void recordRemoteUse(AggregateDescription description) {
+        long remoteNanos =
+                System.nanoTime() - Duration.ofMillis(description.idleMillis()).toNanos();
+        readNanos = remoteNanos - readNanos > 0 ? remoteNanos : readNanos;
+        savedRows.raiseTo(description.savedRows() / 2);
+    }
+
+    AggregateDescription describe() {
+        return new AggregateDescription(
+                format.definition,
+                format.periodLength,
+                siteIds,
+                getDates(),
+                rowsPerSourceRow,
+                savedRows.get(),
+                getIdleTime().toMillis());
     }
 
     /** Returns a revision that is exact for the sites that the inputs fix, or null if the changes do not lead to one. */

@@ -23,7 +23,7 @@ final class MaterializedAggregates {
     private static final Logger LOG = LoggerFactory.getLogger(MaterializedAggregates.class);
 
     /** An aggregate that has not been read for longer is moved to a new version only when it is read again. */
-    private static final Duration MAINTENANCE_TIMEOUT = Duration.ofMinutes(20);
+    static final Duration MAINTENANCE_TIMEOUT = Duration.ofMinutes(20);
 
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(70);
     private static final int MAX_AGGREGATE_COUNT = 256;
@@ -81,8 +81,7 @@ final class MaterializedAggregates {
     }
 
     /** Registers an aggregate that has gained dates. It may be registered already. */
-    synchronized void addAggregate(MaterializedAggregate aggregate, double expectedSavings) {
-        aggregate.recordRead(expectedSavings);
+    synchronized void addAggregate(MaterializedAggregate aggregate) {
         setAggregates(Stream.concat(streamAggregates(), Stream.of(aggregate)).distinct());
         removeUnusable();
         if (!aggregate.getDates().isEmpty()) {
@@ -114,14 +113,19 @@ final class MaterializedAggregates {
     void advance(long version, Function<String, Inputs> getInputs, WorkerPool workers) {
         announcedVersion = version;
         removeUnusable();
-        List<MaterializedAggregate> active = streamAggregates()
-                .filter(aggregate -> aggregate.getIdleTime().compareTo(MAINTENANCE_TIMEOUT) < 0)
-                .toList();
+        List<MaterializedAggregate> active = listMaintained();
         var _ = workers.callEach(
                 active,
                 workers.getWorkerCount(),
                 aggregate -> aggregate.moveTo(getInputs.apply(aggregate.getTable())) != null);
         LOG.debug("Advanced the aggregates: version={}, aggregateCount={}", version, active.size());
+    }
+
+    /** Returns the aggregates that have lately been read. */
+    List<MaterializedAggregate> listMaintained() {
+        return streamAggregates()
+                .filter(aggregate -> aggregate.getIdleTime().compareTo(MAINTENANCE_TIMEOUT) < 0)
+                .toList();
     }
 
     long getByteCount() {

@@ -9,6 +9,7 @@ import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expression.Literal;
 import dev.carpool.core.expression.Expression.Lookup;
 import dev.carpool.core.expression.Expressions;
+import dev.carpool.storage.columnar.LookupTables;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -83,6 +84,16 @@ record Shape(Set<Expression> dimensions, Set<Measure> measures) {
         return selectVariable(definition.predicate(), date).stream()
                 .anyMatch(conjunct -> !(conjunct.isCall("is_not_null")
                         && conjunct.getChildren().getFirst() instanceof Lookup));
+    }
+
+    /** Returns whether a context's reference tables have the looked-up columns. */
+    boolean canLookUp(ComputeContext context) {
+        LookupTables tables = context.references();
+        return streamExpressions()
+                .flatMap(Expressions::streamLookups)
+                .allMatch(lookup -> tables != null
+                        && tables.hasColumn(lookup.table(), lookup.column())
+                        && context.catalog().isCurrent(lookup.table(), lookup.column()));
     }
 
     boolean hasLookups() {

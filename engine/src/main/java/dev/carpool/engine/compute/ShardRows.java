@@ -244,11 +244,14 @@ final class ShardRows {
 
     private GatheredBlock selectRows(IntRanges selectedDates, Function<StoredBlock, int[]> finder) {
         List<GatheredBlock.Part> parts = new ArrayList<>();
+        long rowCount = 0;
         for (StoredBlock stored : getBlocks()) {
             DateRuns runs = stored.block().getDateRuns();
             if (runs.getSpan().intersects(selectedDates)) {
                 parts.add(new GatheredBlock.Part(
                         stored.block(), retainDates(finder.apply(stored), runs, selectedDates), 1, stored.columns()));
+                rowCount += parts.getLast().rows().length;
+                caches.verifyGatheredRows(rowCount);
             }
         }
         return new GatheredBlock(parts);

@@ -8,6 +8,7 @@ import dev.carpool.core.config.Settings;
 import dev.carpool.engine.compute.FragmentEvaluator.Request;
 import dev.carpool.engine.compute.TestingReads.Read;
 import dev.carpool.engine.memory.MemoryPool;
+import dev.carpool.engine.table.SiteSnapshot;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -169,6 +170,36 @@ class MaterializedAggregateTest {
             repeatedReads.forEach(read -> assertMatchesSql(read, replicas.getVersion()));
         }
         assertThat(reads.countScannedRows("correction")).isPositive();
+    }
+
+    @Test
+    void aggregateDoesNotMoveBackwardThroughALogThatEndsEarlier() {
+        replaceEvaluator(256 << 20, TaskSizes.DEFAULT, NEVER);
+        SiteSnapshot earlier = replicas.findSite(2, replicas.getVersion());
+        replicas.advance(ALL_SITES);
+        materialize(BY_CATEGORY);
+
+        replicas.restoreSite(earlier);
+
+        assertMatchesSql(createRead(BY_CATEGORY, ALL_SITES), earlier.version());
+    }
+
+    @Test
+    void anotherReplicaBuildsTheDescribedAggregatesWithoutReads() {
+        replaceEvaluator(256 << 20, TaskSizes.DEFAULT, NEVER);
+        materialize(BY_CATEGORY);
+        List<AggregateDescription> descriptions = reads.evaluator.describeAggregates(ALL_SITES);
+        replaceEvaluator(256 << 20, TaskSizes.DEFAULT, NEVER);
+        replicas.advance(ALL_SITES);
+
+        reads.evaluator.advance(replicas, replicas.getVersion());
+        reads.evaluator.requestAggregates(replicas, descriptions);
+        reads.evaluator.materialization.selector.buildForHistory(() -> false);
+
+        double scannedCount = reads.countScannedRows("segment");
+        assertMatchesSql(createRead(BY_CATEGORY, ALL_SITES), replicas.getVersion());
+        assertThat(reads.countScannedRows("segment")).isEqualTo(scannedCount);
+        assertThat(reads.evaluator.describeAggregates(IntRanges.of(1, 2))).isEmpty();
     }
 
     private void replaceEvaluator(long poolBytes, TaskSizes sizes, long minResultRows) {

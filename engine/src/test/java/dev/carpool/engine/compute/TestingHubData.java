@@ -196,7 +196,8 @@ final class TestingHubData implements ReplicaSource {
     @Override
     public SiteSnapshot findSite(int siteId, long version) {
         SiteSnapshot head = heads.get(siteId);
-        return new SiteSnapshot(siteId, 1, Math.min(version, head.version()), head.merges(), head.tables());
+        return new SiteSnapshot(
+                siteId, 1, Math.min(version, head.version()), head.version(), head.merges(), head.tables());
     }
 
     @Override

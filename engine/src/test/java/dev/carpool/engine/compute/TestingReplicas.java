@@ -162,6 +162,11 @@ final class TestingReplicas implements ReplicaSource {
                         head.tables()));
     }
 
+    /** Replaces a site's state by an earlier one, as a copy from a lagging hub does. */
+    void restoreSite(SiteSnapshot earlier) {
+        heads.put(earlier.siteId(), earlier);
+    }
+
     /** Returns null if a site lacks a column on one of the dates. */
     Request findRequest(Read read, long version) {
         ColumnDemand demand = ColumnDemand.of(read.fragment(), sites.catalog);
@@ -202,7 +207,12 @@ final class TestingReplicas implements ReplicaSource {
     public SiteSnapshot findSite(int siteId, long version) {
         SiteSnapshot head = heads.get(siteId);
         return new SiteSnapshot(
-                siteId, head.incarnation(), Math.min(version, head.version()), head.merges(), head.tables());
+                siteId,
+                head.incarnation(),
+                Math.min(version, head.version()),
+                head.version(),
+                head.merges(),
+                head.tables());
     }
 
     @Override

@@ -149,6 +149,16 @@ public final class HubStore implements AggregateStore, AutoCloseable {
         if (services.settings().isRetaining()) {
             store.createStandbyService(STANDBY_PAGE_BYTES).registerMethods(handlers.restrictTo(topology::isHub));
             store.startReplication(config, topology, shards, peerHubs);
+            AggregateMirror mirror = new AggregateMirror(dependencies.evaluator(), store.sites.getReplicas());
+            mirror.registerMethods(handlers.restrictTo(topology::isHub));
+            store.scheduleTask(
+                    () -> shards.get()
+                            .forEach(shard -> shard.replicas().stream()
+                                    .filter(hub -> !hub.equals(config.name()))
+                                    .forEach(hub -> store.runLogged(
+                                            () -> mirror.followReplica(peerHubs.apply(hub), shard.sites())))),
+                    AggregateMirror.INTERVAL,
+                    () -> true);
             store.scheduleForEachSite(store::materializeDueColumns, MATERIALIZATION_INTERVAL);
             store.scheduleForEachSite(site -> site.files().saveState(), SAVE_INTERVAL);
             store.scheduleForEachSite(store::maintainSite, MAINTENANCE_INTERVAL);

@@ -66,7 +66,7 @@ public record SiteState(
 
     /** Returns the tables at a version that is not after the head version. */
     public SiteSnapshot getSnapshot(int siteId, long version) {
-        return new SiteSnapshot(siteId, incarnation, version, merges, tables);
+        return new SiteSnapshot(siteId, incarnation, version, headVersion, merges, tables);
     }
 
     /** Returns how current a version is at the site, if this state can be read at that version without asking it. */

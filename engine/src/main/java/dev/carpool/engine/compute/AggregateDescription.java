@@ -1,0 +1,20 @@
+package dev.carpool.engine.compute;
+
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.AggregateDefinition;
+
+/**
+ * What another replica of a shard needs to build the same materialized aggregate from its own rows.
+ *
+ * @param periodLength the days that one row stands for
+ * @param savedRows the scan costs that reads have lately avoided
+ * @param idleMillis the time since the last read at any replica
+ */
+public record AggregateDescription(
+        AggregateDefinition definition,
+        int periodLength,
+        IntRanges siteIds,
+        IntRanges dates,
+        double rowsPerSourceRow,
+        double savedRows,
+        long idleMillis) {}
