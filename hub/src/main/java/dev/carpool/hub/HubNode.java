@@ -132,7 +132,7 @@ public final class HubNode implements Node {
         components.push(RpcServer.start(
                 config.listenHost(),
                 address.rpcPort(),
-                RpcOptions.of(config).withRevocations(topology::isRevoked),
+                RpcOptions.of(config).withRevocations(topology::isRevoked).withLinkLimits(topology),
                 handlers));
         links.prefetchReferences();
         components.push(HttpServer.start(

@@ -5,7 +5,6 @@ import dev.carpool.core.Node;
 import dev.carpool.core.SourceHealth;
 import dev.carpool.core.catalog.LiveCatalog;
 import dev.carpool.core.config.NodeConfig;
-import dev.carpool.core.config.Settings;
 import dev.carpool.core.config.SiteSettings;
 import dev.carpool.core.config.SourceSettings;
 import dev.carpool.site.postgres.PostgresSource;
@@ -157,12 +156,10 @@ public final class SiteNode implements Node {
     }
 
     private static Database.Options getDatabaseOptions(NodeConfig config) {
-        Settings settings = config.settings();
-
         return new Database.Options(
                 config.dataDirectory().resolve("site.duckdb"),
-                settings.get(SiteSettings.SITE_THREAD_COUNT),
-                settings.get(SiteSettings.SITE_MEMORY_LIMIT_MIB),
+                config.getSiteSetting(SiteSettings.SITE_THREAD_COUNT),
+                config.getSiteSetting(SiteSettings.SITE_MEMORY_LIMIT_MIB),
                 config.dataDirectory().resolve("spill"));
     }
 

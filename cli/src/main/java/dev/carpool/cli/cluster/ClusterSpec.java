@@ -9,8 +9,11 @@ import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.Privileges;
 import dev.carpool.core.config.Role;
+import dev.carpool.core.config.Setting;
 import dev.carpool.core.config.Settings;
+import dev.carpool.core.config.SiteSettings;
 import dev.carpool.core.config.SourceSettings;
+import dev.carpool.core.config.TransportSettings;
 import dev.carpool.core.config.User.UserRole;
 import dev.carpool.gateway.session.Session;
 import java.io.IOException;
@@ -40,6 +43,14 @@ public record ClusterSpec(
         List<Account> users,
         Map<String, String> settings,
         double backboneMbit) {
+    /** The settings whose qualifier must be a site of the cluster. */
+    static final List<Setting<?>> SITE_SETTINGS = List.of(
+            SourceSettings.SOURCE,
+            TransportSettings.LINK_MAX_MBIT,
+            SiteSettings.SITE_THREAD_COUNT,
+            SiteSettings.SITE_MEMORY_LIMIT_MIB,
+            SiteSettings.SITE_SCAN_THREADS);
+
     static final String DEFAULT_REGION = "default";
 
     public ClusterSpec {
@@ -177,10 +188,12 @@ public record ClusterSpec(
                 "Setting " + String.join(", ", unknownKeys)
                         + " does not exist; docs/configuration.md lists the settings");
         parsed.checkValues();
-        for (String siteId : parsed.getQualifiers(SourceSettings.SOURCE)) {
-            require(
-                    sites.stream().anyMatch(site -> siteId.equals(Integer.toString(site.siteId()))),
-                    "Setting source.%s does not name a site of the cluster".formatted(siteId));
+        for (Setting<?> setting : SITE_SETTINGS) {
+            for (String siteId : parsed.getQualifiers(setting)) {
+                require(
+                        sites.stream().anyMatch(site -> siteId.equals(Integer.toString(site.siteId()))),
+                        "Setting %s.%s does not name a site of the cluster".formatted(setting.getKey(), siteId));
+            }
         }
     }
 

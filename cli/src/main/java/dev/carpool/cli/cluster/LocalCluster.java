@@ -10,9 +10,11 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.SchemaNames;
 import dev.carpool.core.config.AbsentTables;
+import dev.carpool.core.config.Membership;
 import dev.carpool.core.config.Role;
 import dev.carpool.core.config.Settings;
 import dev.carpool.core.config.SiteLink;
+import dev.carpool.core.config.Topology;
 import dev.carpool.site.postgres.PostgresSource;
 import dev.carpool.site.segment.SegmentScheduler;
 import java.io.IOException;
@@ -139,6 +141,12 @@ public final class LocalCluster {
             ProgressWait.waitUntilReady(
                     () -> ClusterUpdate.findNonmembers(cluster, client.getMembership()), progress, STALL_ADVICE);
             client.getSourceWarnings().forEach(progress);
+            Membership current = client.getMembership().membership();
+            Topology limited = current.topology()
+                    .withLinkLimits(new Settings(directory.readSpec().settings()));
+            if (!limited.equals(current.topology())) {
+                client.changeTopology(current.version(), limited);
+            }
         }
         new ClusterUsers(directory).publishUsers();
     }

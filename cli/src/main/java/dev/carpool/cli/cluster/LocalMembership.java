@@ -140,7 +140,7 @@ public final class LocalMembership {
             ClusterSpec spec = directory.readSpec();
             ClusterFile.Node node = directory.readClusterFile().getNode(name);
             Map<String, String> settings = new TreeMap<>(spec.settings());
-            settings.remove("source." + node.siteId());
+            ClusterSpec.SITE_SETTINGS.forEach(setting -> settings.remove(setting.getKey() + "." + node.siteId()));
             settings.remove("absent_tables." + node.siteId());
             removeNode(
                     name,

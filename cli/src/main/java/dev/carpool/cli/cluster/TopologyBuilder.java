@@ -4,6 +4,7 @@ import dev.carpool.cli.cluster.ClusterSpec.Machine;
 import dev.carpool.cli.cluster.ClusterSpec.Site;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.Role;
+import dev.carpool.core.config.Settings;
 import dev.carpool.core.config.SiteLink;
 import dev.carpool.core.config.Topology;
 import java.util.ArrayList;
@@ -17,14 +18,15 @@ final class TopologyBuilder {
 
     static Topology build(ClusterSpec spec) {
         return new Topology(
-                toAddresses(spec.coordinators(), Role.COORDINATOR),
-                toAddresses(spec.hubs(), Role.HUB),
-                spec.sites().stream()
-                        .sorted(Comparator.comparingInt(Site::siteId))
-                        .map(site ->
-                                new SiteLink(site.siteId(), site.region(), site.bandwidthMbit(), site.roundTripMs()))
-                        .toList(),
-                spec.backboneMbit());
+                        toAddresses(spec.coordinators(), Role.COORDINATOR),
+                        toAddresses(spec.hubs(), Role.HUB),
+                        spec.sites().stream()
+                                .sorted(Comparator.comparingInt(Site::siteId))
+                                .map(site -> new SiteLink(
+                                        site.siteId(), site.region(), site.bandwidthMbit(), site.roundTripMs()))
+                                .toList(),
+                        spec.backboneMbit())
+                .withLinkLimits(new Settings(spec.settings()));
     }
 
     private static List<NodeAddress> toAddresses(List<Machine> machines, Role role) {

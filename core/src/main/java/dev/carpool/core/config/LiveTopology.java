@@ -6,12 +6,14 @@ import com.fasterxml.jackson.annotation.Nulls;
 import dev.carpool.core.IntRanges;
 import java.io.IOException;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
@@ -30,6 +32,7 @@ public final class LiveTopology {
     private final Map<String, NodeAddress> firstHubs = new ConcurrentHashMap<>();
 
     private volatile Versioned current;
+    private volatile Map<Integer, LinkLimit> linkLimits = Map.of();
     private volatile boolean isStored = true;
 
     /**
@@ -62,6 +65,8 @@ public final class LiveTopology {
         file = new NodeStateFile<>(config, "topology", Content.class);
         configured = config.topology();
         current = file.readIfIntact().map(this::mergeSaved).orElseGet(() -> new Versioned(0, config.topology()));
+        subscribe(topology -> linkLimits = topology.sites().stream()
+                .collect(Collectors.toUnmodifiableMap(SiteLink::siteId, SiteLink::limit, (first, _) -> first)));
     }
 
     public Topology get() {
@@ -83,6 +88,11 @@ public final class LiveTopology {
                 .filter(candidate -> !hasMoved && candidate.name().equals(hub.name()))
                 .findFirst()
                 .orElse(hub);
+    }
+
+    /** Returns the present limit of a site's link; infinity if it has none. */
+    public double getLinkLimitMbit(int siteId) {
+        return linkLimits.getOrDefault(siteId, LinkLimit.NONE).getMbit(Instant.now());
     }
 
     public boolean isHub(String name) {

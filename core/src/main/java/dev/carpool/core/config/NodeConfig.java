@@ -31,6 +31,11 @@ public record NodeConfig(
         Catalog catalog,
         Topology topology,
         Settings settings) {
+    /** Returns this site's own value of a setting that has a default, or else the general one. */
+    public <T> T getSiteSetting(Setting<T> setting) {
+        return settings.findQualified(setting, siteId).orElseThrow();
+    }
+
     public NodeConfig withCatalog(Catalog newCatalog) {
         return new NodeConfig(
                 name,

@@ -14,14 +14,15 @@ import java.time.Duration;
 public final class SiteSettings {
     static final SettingGroup GROUP = new SettingGroup();
 
-    public static final Setting<Integer> SITE_THREAD_COUNT =
-            GROUP.define("site.thread_count", ofInteger(1, 1024), "cores, up to 2", _ -> Math.min(2, getCoreCount()));
+    public static final Setting<Integer> SITE_THREAD_COUNT = GROUP.define(
+            "site.thread_count[.<site_id>]", ofInteger(1, 1024), "cores, up to 2", _ -> Math.min(2, getCoreCount()));
     public static final Setting<Long> SITE_MEMORY_LIMIT_MIB = GROUP.define(
-            "site.memory_limit_mib",
+            "site.memory_limit_mib[.<site_id>]",
             ofMebibytes(16),
             "twice the heap, 256 to 2048",
             _ -> Math.clamp(2 * getHeapMib(), 256L, 2048L));
-    public static final Setting<Integer> SITE_SCAN_THREADS = GROUP.define("site.scan_threads", ofInteger(1, 1024), "2");
+    public static final Setting<Integer> SITE_SCAN_THREADS =
+            GROUP.define("site.scan_threads[.<site_id>]", ofInteger(1, 1024), "2");
     public static final Setting<Long> SITE_PREAGGREGATE_MIN_ROWS =
             GROUP.define("site.preaggregate_min_rows", ofCount(0), "1000000");
     public static final Setting<Duration> SITE_HISTORY_RETENTION =

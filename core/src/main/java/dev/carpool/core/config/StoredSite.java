@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link SiteLink} as a file or a log entry holds it.
@@ -18,9 +20,11 @@ record StoredSite(
         String region,
         double bandwidthMbit,
         double roundTripMs,
+        @Nullable LinkLimit limit,
         @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> hubs) {
     SiteLink toLink() {
-        return new SiteLink(siteId, region, bandwidthMbit, roundTripMs);
+        return new SiteLink(
+                siteId, region, bandwidthMbit, roundTripMs, Objects.requireNonNullElse(limit, LinkLimit.NONE));
     }
 
     /** Returns shards of {@link Shard#DERIVED_EPOCH} in which each site has the first two hubs of its list. */

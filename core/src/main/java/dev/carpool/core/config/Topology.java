@@ -80,6 +80,21 @@ public record Topology(
         return new Topology(coordinators, hubs, sites, newShards, backboneMbit, minNotBeforeByName);
     }
 
+    /** Returns this topology with the link limits of some settings. */
+    public Topology withLinkLimits(Settings settings) {
+        return new Topology(
+                coordinators,
+                hubs,
+                sites.stream()
+                        .map(site ->
+                                site.withLimit(settings.findQualified(TransportSettings.LINK_MAX_MBIT, site.siteId())
+                                        .orElseThrow()))
+                        .toList(),
+                shards,
+                backboneMbit,
+                minNotBeforeByName);
+    }
+
     public Topology withMinNotBefore(Map<String, Long> secondsByName) {
         return new Topology(coordinators, hubs, sites, shards, backboneMbit, secondsByName);
     }

@@ -18,5 +18,11 @@ public final class TransportSettings {
     public static final Setting<Duration> RPC_SITE_LINK_IDLE_PING_INTERVAL =
             GROUP.define("rpc.site_link.idle_ping_interval_ms", ofMillis(10), "45000");
 
+    /** Nodes read it from the topology, through which it changes while they run. */
+    public static final Setting<LinkLimit> LINK_MAX_MBIT = GROUP.define(
+            "link.max_mbit[.<site_id>]",
+            new SettingType<>("none, 0.1 or more, or a schedule", LinkLimit::parse),
+            "none");
+
     private TransportSettings() {}
 }

@@ -14,7 +14,7 @@ record WaitLimit(double bytesPerSite) {
     static WaitLimit forTopology(Topology topology) {
         double slowestMbit = topology.sites().stream()
                 .filter(site -> site.siteId() != SiteLink.REFERENCE_SITE_ID)
-                .mapToDouble(SiteLink::bandwidthMbit)
+                .mapToDouble(SiteLink::getUsableMbit)
                 .min()
                 .orElse(Double.POSITIVE_INFINITY);
         return new WaitLimit(MAX_TRANSFER_SECONDS / (8 / (slowestMbit * 1e6) + 1 / PRODUCED_BYTES_PER_SECOND));

@@ -77,7 +77,7 @@ public final class HubLinks implements AutoCloseable {
         PublishCatalog.register(handlers, catalog);
         SiteUsers.register(handlers, config, users);
         SignedState.register(handlers, config, store.getLifecycle()::confirmRestore);
-        RpcOptions options = RpcOptions.of(config).withByteListener(new LedgerListener());
+        RpcOptions options = RpcOptions.of(config).withLinkLimits(topology).withByteListener(new LedgerListener());
         dialer = new HubDialer(
                 () -> getDialedHubs(config), hub -> RpcClient.start(hub, options, handlers), this::isHubIdle);
     }

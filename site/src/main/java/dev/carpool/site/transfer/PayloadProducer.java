@@ -113,7 +113,7 @@ final class PayloadProducer {
         this.segments = segments;
         this.minProofRowCount = config.settings().get(SiteSettings.SITE_PREAGGREGATE_MIN_ROWS);
         NativeMemoryGuard memoryGuard =
-                NativeMemoryGuard.create(config.settings().get(SiteSettings.SITE_MEMORY_LIMIT_MIB));
+                NativeMemoryGuard.create(config.getSiteSetting(SiteSettings.SITE_MEMORY_LIMIT_MIB));
         this.scanner = new SiteScanner(
                 database,
                 catalog,
@@ -122,7 +122,7 @@ final class PayloadProducer {
                 new SiteScanner.Options(
                         config.siteId(),
                         Compression.forTransfers(config.settings()),
-                        config.settings().get(SiteSettings.SITE_THREAD_COUNT),
+                        config.getSiteSetting(SiteSettings.SITE_THREAD_COUNT),
                         Runtime.getRuntime().maxMemory() * 3 / 8,
                         memoryGuard));
         this.replica = new ReferenceReplica(catalog, database, pools.getChangeExecutor(), store::getOldestVersion);

@@ -35,7 +35,7 @@ public final class SiteTransfers implements AutoCloseable {
                         settings.get(SiteSettings.TRANSFER_MAX_MIB) << 20,
                         settings.get(SiteSettings.TRANSFER_SPOOL_EXPIRY)),
                 InstantSource.system());
-        pools = new ScanPools(settings.get(SiteSettings.SITE_SCAN_THREADS));
+        pools = new ScanPools(config.getSiteSetting(SiteSettings.SITE_SCAN_THREADS));
         maintenance = SegmentScheduler.create(config, database, store);
         producer = new PayloadProducer(config, database, store, maintenance.getSegments(), pools, spool);
         links = new HubLinks(config, store, producer, spool, ledger);

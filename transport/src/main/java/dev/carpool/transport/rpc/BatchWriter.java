@@ -26,6 +26,10 @@ final class BatchWriter implements AutoCloseable {
     private static final int MAX_FRAME_HEADER_BYTES = 16;
     private static final int MAX_BATCHES_PER_TASK = 32;
     private static final int SITE_LINK_COALESCING_MS = 2;
+
+    /** A paced writer looks this often for a more urgent message, or a new limit. */
+    private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
     private static final ThreadLocal<Buffers> BUFFERS = ThreadLocal.withInitial(Buffers::new);
 
     private static final class Buffers {
@@ -40,6 +44,7 @@ final class BatchWriter implements AutoCloseable {
     private final Channel channel;
     private final SocketMeter socketMeter;
     private final boolean siteLink;
+    private final SendPacer pacer;
     private final ZstdCompressCtx compressor = new ZstdCompressCtx()
             .setLevel(3)
             .setWindowLog(Wire.WINDOW_LOG)
@@ -53,7 +58,8 @@ final class BatchWriter implements AutoCloseable {
     private boolean flushing;
     private boolean closed;
 
-    BatchWriter(Channel channel, SocketMeter socketMeter, boolean siteLink) {
+    BatchWriter(Channel channel, SocketMeter socketMeter, boolean siteLink, SendPacer pacer) {
+        this.pacer = pacer;
         this.channel = channel;
         this.socketMeter = socketMeter;
         this.siteLink = siteLink;
@@ -108,6 +114,12 @@ final class BatchWriter implements AutoCloseable {
     private void flushBatches() {
         try {
             for (int batchCount = 1; !closed && (pingDue || pongDue || !messagesByKey.isEmpty()); batchCount++) {
+                long delayNanos = pacer.getDelayNanos(getMostUrgentPriority());
+                if (delayNanos > 0) {
+                    var _ = channel.eventLoop()
+                            .schedule(this::flushBatches, Math.min(delayNanos, MAX_PAUSE_NANOS), TimeUnit.NANOSECONDS);
+                    return;
+                }
                 ChannelFuture written = writeBatch();
                 if (!written.isSuccess() || batchCount == MAX_BATCHES_PER_TASK) {
                     var _ = written.addListener(result -> {
@@ -124,6 +136,17 @@ final class BatchWriter implements AutoCloseable {
         } catch (RuntimeException | OutOfMemoryError e) {
             channel.pipeline().fireExceptionCaught(e);
         }
+    }
+
+    private Priority getMostUrgentPriority() {
+        if (!pingDue && !pongDue) {
+            for (Map.Entry<Priority, Deque<OutboundMessage>> queue : queues.entrySet()) {
+                if (!queue.getValue().isEmpty()) {
+                    return queue.getKey();
+                }
+            }
+        }
+        return Priority.CONTROL;
     }
 
     private ChannelFuture writeBatch() {
@@ -151,15 +174,16 @@ final class BatchWriter implements AutoCloseable {
                 shares.add(new SocketMeter.Share(frame.compressibleBytes() * ratio + frame.rawBytes(), frame.meter()));
             }
         }
+        pacer.recordBatch(output.readableBytes());
         return socketMeter.writeAttributed(channel, output, shares);
     }
 
     private List<Frame> collectFrames(ByteBuf output, ByteBuf raw) {
+        int maxBytes = pacer.getMaxBatchBytes();
         List<Frame> frames = new ArrayList<>();
         for (Deque<OutboundMessage> queue : queues.values()) {
             while (!queue.isEmpty()) {
-                int capacity =
-                        Wire.MAX_BATCH_BYTES - MAX_FRAME_HEADER_BYTES - output.readableBytes() - raw.readableBytes();
+                int capacity = maxBytes - MAX_FRAME_HEADER_BYTES - output.readableBytes() - raw.readableBytes();
                 if (capacity <= 0) {
                     return frames;
                 }

@@ -65,7 +65,8 @@ public final class RpcConnection implements RpcCaller, AutoCloseable {
         this.handlers = handlers;
         this.socketMeter = socketMeter;
         boolean siteLink = options.isSiteLink(peerName);
-        writer = new BatchWriter(channel, socketMeter, siteLink);
+        writer =
+                new BatchWriter(channel, socketMeter, siteLink, options.pacers().apply(peerName));
         reader = new BatchReader(writer::sendPong, this::handleMessage);
         failureDetector = new FailureDetector(siteLink ? options.siteLink() : options.backbone(), isClient);
     }

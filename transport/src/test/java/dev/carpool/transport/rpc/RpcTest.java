@@ -92,6 +92,26 @@ final class RpcTest {
         }
     }
 
+    /** The pacer's clock stands still, so it lets only a few batches pass. */
+    @Test
+    void pacedConnectionSendsControlMessagesAheadOfWaitingBulk() {
+        AtomicLong nanos = new AtomicLong();
+        SendPacer pacer = new SendPacer(() -> 2, nanos::get);
+        serverHandlers.register(UPLOAD, (_, _) -> Empty.INSTANCE).register(PROBE, (_, _) -> Empty.INSTANCE);
+        RpcClient client = startClient("hub-1", createOptions("site-7").withPacers(_ -> pacer));
+
+        CompletableFuture<Empty> upload = client.call(UPLOAD, generateBytes(50_000), TIMEOUT);
+        client.call(PROBE, Empty.INSTANCE, TIMEOUT).join();
+
+        assertThat(upload).isNotDone();
+        while (!upload.isDone()) {
+            nanos.addAndGet(pacer.getDelayNanos(Priority.BULK));
+            Thread.onSpinWait();
+        }
+        upload.join();
+        assertThat(Duration.ofNanos(nanos.get())).isBetween(Duration.ofMillis(180), Duration.ofMillis(260));
+    }
+
     @Test
     void serverCallsClientOnAcceptedConnection() {
         CompletableFuture<RpcConnection> accepted = new CompletableFuture<>();
