@@ -15,6 +15,7 @@ import java.util.function.Predicate;
  */
 public final class Aggregation extends BlockScan {
     private static final int BATCH_ROWS = 131_072;
+    private static final int TILE_ROWS = 2048;
     private static final int MIN_ROWS_FOR_RUNS = 64;
 
     private final Accumulators accumulators;
@@ -164,12 +165,42 @@ public final class Aggregation extends BlockScan {
         return (int) rejectedCount;
     }
 
-    private ColumnBlock toBlock(int[] aggregateRows, int sign, int dateIndex) {
-        List<long[]> columns = groups.readKeys(plan.steps.keys(), aggregateRows);
-        for (int termIndex = 0; termIndex < plan.steps.terms().size(); termIndex++) {
-            columns.add(accumulators.readTerm(termIndex, aggregateRows, sign));
+    /** It packs a tile of groups at a time, so that their keys and terms stay in a core's cache. */
+    private ColumnBlock toBlock(int[] unsortedGroups, int sign, int dateIndex) {
+        int[] aggregateRows = unsortedGroups;
+        DateRuns dateRuns = DateRuns.createUndated(aggregateRows.length);
+        if (dateIndex >= 0) {
+            long[] dates = ColumnBlock.toDates(
+                    groups.readKeys(plan.steps.keys().subList(dateIndex, dateIndex + 1), aggregateRows)
+                            .getFirst(),
+                    plan.findOutputDictionary(dateIndex));
+            int[] order = RowOrder.findSortedRows(dates);
+            aggregateRows = order == null ? aggregateRows : new JoinedBlock.RowList(aggregateRows).selectRows(order);
+            dateRuns = DateRuns.of(order == null ? dates : RowOrder.selectValues(dates, order));
         }
-        return ColumnBlock.pack(
-                siteId, aggregateRows.length, plan.outputNames, columns, plan::findOutputDictionary, dateIndex);
+        int[] tileSizes = new int[Math.max(1, Math.ceilDiv(aggregateRows.length, TILE_ROWS))];
+        PackedColumn[][] tiles = new PackedColumn[plan.outputNames.size()][tileSizes.length];
+        for (int tile = 0; tile < tileSizes.length; tile++) {
+            int[] tileGroups = Arrays.copyOfRange(
+                    aggregateRows, tile * TILE_ROWS, Math.min(aggregateRows.length, (tile + 1) * TILE_ROWS));
+            tileSizes[tile] = tileGroups.length;
+            List<long[]> keys = groups.readKeys(plan.steps.keys(), tileGroups);
+            for (int index = 0; index < tiles.length; index++) {
+                tiles[index][tile] = PackedColumn.pack(
+                        index < keys.size()
+                                ? keys.get(index)
+                                : accumulators.readTerm(index - keys.size(), tileGroups, sign),
+                        plan.findOutputDictionary(index),
+                        null);
+            }
+        }
+        List<PackedColumn> columns = new ArrayList<>();
+        for (PackedColumn[] parts : tiles) {
+            columns.add(
+                    parts.length == 1
+                            ? parts[0]
+                            : PackedColumn.concatenate(List.of(parts), tileSizes, parts[0].dictionary));
+        }
+        return new ColumnBlock(siteId, dateRuns, plan.outputNames, columns);
     }
 }

@@ -92,22 +92,15 @@ public final class BlockLayout {
      * @param sourceNames for each column, its name in the block
      */
     public ColumnBlock convertBlock(Block block, List<String> sourceNames) {
-        int[] rows = IntStream.range(0, block.getRowCount()).toArray();
-        List<long[]> values = new ArrayList<>();
-        for (int index = 0; index < names.size(); index++) {
-            values.add(block.readRows(
-                    new ColumnForm(
-                            sourceNames.get(index),
-                            null,
-                            getForm(names.get(index)).dictionary()),
-                    rows));
-        }
-        return ColumnBlock.pack(
+        List<PackedColumn> columns = IntStream.range(0, names.size())
+                .mapToObj(index -> block.getColumn(new ColumnForm(
+                        sourceNames.get(index), null, getForm(names.get(index)).dictionary())))
+                .toList();
+        return ColumnBlock.sortColumns(
                 block.getSiteId(),
-                rows.length,
+                block.getRowCount(),
                 names,
-                values,
-                index -> getForm(names.get(index)).dictionary(),
+                columns,
                 dateName == null ? -1 : names.indexOf(dateName));
     }
 

@@ -95,30 +95,35 @@ abstract class BlockScan {
 
     private void scanDates(Block block, IntRanges dates) {
         DateRuns runs = block.getDateRuns();
-        int rowCount = runs.countRows(dates);
+        int[] bounds = runs.findSelectedRuns(dates);
+        int rowCount = 0;
+        int dateCount = 0;
+        for (int index = 0; index < bounds.length; index += 2) {
+            rowCount += runs.getStart(bounds[index + 1]) - runs.getStart(bounds[index]);
+            dateCount += bounds[index + 1] - bounds[index];
+        }
         if (rowCount == 0) {
             return;
         }
         int dateInput = bindColumns(block);
         prepareParts();
-        startBlock(rowCount, runs.countRuns(dates));
-        long[] dateCodes = dateInput < 0 ? new long[0] : cursor.columns[dateInput].getStoredValues();
-        int run = 0;
-        while (run < runs.getRunCount()) {
-            int firstRun = run++;
-            if (runs.isSelected(firstRun, dates)) {
-                if (dateInput >= 0) {
-                    if (DateRanges.isAmbiguous(runs.getDate(firstRun))) {
-                        throw new UnsupportedAggregationException(
-                                "Several date keys have date=" + runs.getDate(firstRun));
-                    }
-                    cursor.constants[dateInput] = dateCodes[firstRun];
-                }
-                while (dateInput < 0 && run < runs.getRunCount() && runs.isSelected(run, dates)) {
-                    run++;
-                }
-                scanRows(runs.getStart(firstRun), runs.getStart(run));
+        startBlock(rowCount, dateCount);
+        for (int index = 0; index < bounds.length; index += 2) {
+            if (dateInput < 0) {
+                scanRows(runs.getStart(bounds[index]), runs.getStart(bounds[index + 1]));
+            } else {
+                scanEachDate(runs, bounds[index], bounds[index + 1], dateInput);
             }
+        }
+    }
+
+    private void scanEachDate(DateRuns runs, int firstRun, int endRun, int dateInput) {
+        for (int run = firstRun; run < endRun; run++) {
+            if (DateRanges.isAmbiguous(runs.getDate(run))) {
+                throw new UnsupportedAggregationException("Several date keys have date=" + runs.getDate(run));
+            }
+            cursor.constants[dateInput] = cursor.columns[dateInput].get(run);
+            scanRows(runs.getStart(run), runs.getStart(run + 1));
         }
     }
 

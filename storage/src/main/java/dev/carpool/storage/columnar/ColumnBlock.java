@@ -3,7 +3,6 @@ package dev.carpool.storage.columnar;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.DateRanges;
 import dev.carpool.transport.codec.ColumnBatch;
-import dev.carpool.transport.codec.ColumnVector;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -47,24 +46,33 @@ public final class ColumnBlock implements Block, Sized {
             List<long[]> values,
             IntFunction<@Nullable ValueDictionary> dictionaries,
             int dateIndex) {
-        DateRuns dateRuns = DateRuns.createUndated(rowCount);
-        int[] sortedRows = null;
-        if (dateIndex >= 0) {
-            long[] dates = toDates(values.get(dateIndex), dictionaries.apply(dateIndex));
-            sortedRows = RowOrder.isSorted(dates, 0, rowCount)
-                    ? null
-                    : RowOrder.sortRows(IntStream.range(0, rowCount).toArray(), dates);
-            dateRuns = DateRuns.of(sortedRows == null ? dates : RowOrder.selectValues(dates, sortedRows));
+        return sortColumns(
+                siteId,
+                rowCount,
+                names,
+                IntStream.range(0, names.size())
+                        .mapToObj(index -> PackedColumn.pack(values.get(index), dictionaries.apply(index), null))
+                        .toList(),
+                dateIndex);
+    }
+
+    /** Returns a block of columns, sorted by the one with dateIndex unless that is -1. */
+    static ColumnBlock sortColumns(
+            int siteId, int rowCount, List<String> names, List<PackedColumn> columns, int dateIndex) {
+        if (dateIndex < 0) {
+            return new ColumnBlock(siteId, DateRuns.createUndated(rowCount), names, columns);
         }
-        PackedColumn[] columns = new PackedColumn[names.size()];
-        for (int index = 0; index < columns.length; index++) {
-            long[] column = values.get(index);
-            columns[index] = PackedColumn.pack(
-                    sortedRows == null ? column : RowOrder.selectValues(column, sortedRows),
-                    dictionaries.apply(index),
-                    null);
-        }
-        return new ColumnBlock(siteId, dateRuns, names, List.of(columns));
+        long[] values = new long[rowCount];
+        columns.get(dateIndex).readRange(0, rowCount, values);
+        long[] dates = toDates(values, columns.get(dateIndex).dictionary);
+        int[] order = RowOrder.findSortedRows(dates);
+        return order == null
+                ? new ColumnBlock(siteId, DateRuns.of(dates), names, columns)
+                : new ColumnBlock(
+                        siteId,
+                        DateRuns.of(RowOrder.selectValues(dates, order)),
+                        names,
+                        columns.stream().map(column -> column.selectRows(order)).toList());
     }
 
     /** Returns each column in the representation in which it was packed, by name. */
@@ -174,13 +182,18 @@ public final class ColumnBlock implements Block, Sized {
                 columns.stream().map(column -> column.toVector(getRowCount())).toList());
     }
 
-    private static long[] toDates(long[] values, @Nullable ValueDictionary dictionary) {
-        ColumnVector decoded = dictionary == null ? null : dictionary.decode(values);
+    /** Converts the numbers or codes of a date column to {@link DateRanges dates}. */
+    static long[] toDates(long[] values, @Nullable ValueDictionary dictionary) {
         long[] dates = new long[values.length];
         for (int row = 0; row < dates.length; row++) {
-            dates[row] = decoded != null
-                    ? DateRuns.readDate(decoded, row)
-                    : values[row] == PackedColumn.NULL ? DateRanges.NULL_DATE : DateRanges.toDate(values[row]);
+            if (row > 0 && values[row] == values[row - 1]) {
+                dates[row] = dates[row - 1];
+            } else if (dictionary != null && !dictionary.hasOnlyNumbers()) {
+                dates[row] = DateRuns.readDate(dictionary.decode(new long[] {values[row]}), 0);
+            } else {
+                long number = dictionary == null ? values[row] : dictionary.getNumbers()[(int) values[row]];
+                dates[row] = number == PackedColumn.NULL ? DateRanges.NULL_DATE : DateRanges.toDate(number);
+            }
         }
         return dates;
     }

@@ -90,18 +90,36 @@ public final class DateRuns {
         return isDated() ? selection.contains(dates[run]) : !selection.isEmpty();
     }
 
-    int countRuns(IntRanges selection) {
-        int count = 0;
-        for (int run = 0; run < getRunCount(); run++) {
-            count += isSelected(run, selection) ? 1 : 0;
+    /** Returns the first run and the end of each sequence of selected runs, in ascending order. */
+    int[] findSelectedRuns(IntRanges selection) {
+        if (!isDated() || dates.length == 0) {
+            return (selection.isEmpty() || getRunCount() == 0) ? new int[0] : new int[] {0, 1};
         }
-        return count;
+        int[] bounds = new int[2 * Math.min(selection.getRangeCount(), dates.length)];
+        int count = 0;
+        for (int range = 0;
+                range < selection.getRangeCount() && selection.getStart(range) <= dates[dates.length - 1];
+                range++) {
+            int first = selection.getEnd(range) <= dates[0] ? dates.length : findFirstRun(selection.getStart(range));
+            int end = first == dates.length ? first : findFirstRun(selection.getEnd(range));
+            if (first < end) {
+                bounds[count++] = first;
+                bounds[count++] = end;
+            }
+        }
+        return count == bounds.length ? bounds : Arrays.copyOf(bounds, count);
+    }
+
+    private int findFirstRun(int minimumDate) {
+        int index = Arrays.binarySearch(dates, minimumDate);
+        return index >= 0 ? index : -index - 1;
     }
 
     public int countRows(IntRanges selection) {
+        int[] bounds = findSelectedRuns(selection);
         int count = 0;
-        for (int run = 0; run < getRunCount(); run++) {
-            count += isSelected(run, selection) ? starts[run + 1] - starts[run] : 0;
+        for (int index = 0; index < bounds.length; index += 2) {
+            count += starts[bounds[index + 1]] - starts[bounds[index]];
         }
         return count;
     }

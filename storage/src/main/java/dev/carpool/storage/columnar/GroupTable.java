@@ -210,10 +210,14 @@ final class GroupTable {
         return digits;
     }
 
+    /** The product with the reciprocal is the quotient or 1 less, and costs a fifth of a division. */
     private static void removeDigits(long[] keys, long weight, int[] digits) {
+        long reciprocal = Long.divideUnsigned(-1L, weight);
         for (int row = 0; row < keys.length; row++) {
-            digits[row] = (int) (weight == 1 ? keys[row] : keys[row] / weight);
-            keys[row] -= digits[row] * weight;
+            long quotient = Math.unsignedMultiplyHigh(keys[row], reciprocal);
+            quotient += (weight - 1 - (keys[row] - quotient * weight)) >>> 63;
+            digits[row] = (int) quotient;
+            keys[row] -= quotient * weight;
         }
     }
 

@@ -232,9 +232,12 @@ public final class PackedColumn implements Sized {
 
     /** Returns a column of some rows, without runs. */
     public PackedColumn selectRows(int[] rows) {
-        long[] values = new long[rows.length];
-        readRows(rows, rows.length, values);
-        return pack(values, dictionary, null);
+        return packRanges(
+                rows.length,
+                new ValueBounds(minimum, maximum, hasNulls),
+                dictionary,
+                null,
+                (start, count, output) -> readRows(Arrays.copyOfRange(rows, start, start + count), count, output));
     }
 
     /** Returns a vector that owns the array. */
@@ -283,25 +286,37 @@ public final class PackedColumn implements Sized {
         if (runs == null || count == 0) {
             widen(start, count, output);
         } else {
-            int firstRun = runs.getRun(start);
-            widen(firstRun, runs.getRun(start + count - 1) - firstRun + 1, output);
-            runs.expandInPlace(start, count, output);
+            long[] runValues = ScanCursor.borrowVector();
+            for (int offset = 0; offset < count; offset += runValues.length) {
+                int length = Math.min(runValues.length, count - offset);
+                int firstRun = runs.getRun(start + offset);
+                widen(firstRun, runs.getRun(start + offset + length - 1) - firstRun + 1, runValues);
+                runs.expandRuns(start + offset, length, runValues, output, offset);
+            }
+            ScanCursor.returnVector(runValues);
         }
     }
 
     /**
      * Lists the rows of a range whose code has the flag 1, without widening the codes first. Returns their count, or -1
-     * unless there is a code of 2 bytes for each row.
+     * unless there is a code of 1 or 2 bytes for each row.
      */
     int selectFlaggedRows(int start, int count, byte[] flags, int[] rows) {
-        if (runs != null || !(offsets instanceof short[] codes)) {
+        if (runs != null || hasNulls || (width != Byte.BYTES && width != Short.BYTES)) {
             return -1;
         }
         int codeBase = (int) base;
         int keptCount = 0;
-        for (int row = start; row < start + count; row++) {
-            rows[keptCount] = row;
-            keptCount += flags[codeBase + codes[row]];
+        if (offsets instanceof short[] codes) {
+            for (int row = start; row < start + count; row++) {
+                rows[keptCount] = row;
+                keptCount += flags[codeBase + codes[row]];
+            }
+        } else if (offsets instanceof byte[] codes) {
+            for (int row = start; row < start + count; row++) {
+                rows[keptCount] = row;
+                keptCount += flags[codeBase + codes[row]];
+            }
         }
         return keptCount;
     }

@@ -2,6 +2,8 @@ package dev.carpool.storage.columnar;
 
 import dev.carpool.transport.codec.multiset.LongIndex;
 import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Sorts rows by columns that repeat their values. */
 public final class RowOrder {
@@ -13,22 +15,41 @@ public final class RowOrder {
         if (isSorted(indexes, 0, indexes.length)) {
             return rows;
         }
+        ValueBounds bounds = ValueBounds.compute(indexes);
+        if (!bounds.hasNulls() && Long.compareUnsigned(bounds.maximum() - bounds.minimum(), 2L * rows.length) < 0) {
+            for (int index = 0; index < indexes.length; index++) {
+                indexes[index] -= bounds.minimum();
+            }
+            return sortByRank(rows, indexes, (int) (bounds.maximum() - bounds.minimum()) + 1);
+        }
         long[] distinctKeys = LongIndex.replaceWithIndexes(indexes);
         long[] sortedKeys = distinctKeys.clone();
         Arrays.sort(sortedKeys);
         int[] ranks = Arrays.stream(distinctKeys)
                 .mapToInt(key -> Arrays.binarySearch(sortedKeys, key))
                 .toArray();
-        int[] positions = new int[ranks.length + 1];
-        for (long index : indexes) {
-            positions[ranks[(int) index] + 1]++;
+        Arrays.setAll(indexes, index -> ranks[(int) indexes[index]]);
+        return sortByRank(rows, indexes, ranks.length);
+    }
+
+    /** Returns all rows in the stable order of their keys, or null if they are in that order already. */
+    static int @Nullable [] findSortedRows(long[] keys) {
+        return isSorted(keys, 0, keys.length)
+                ? null
+                : sortRows(IntStream.range(0, keys.length).toArray(), keys);
+    }
+
+    private static int[] sortByRank(int[] rows, long[] ranks, int rankCount) {
+        int[] positions = new int[rankCount + 1];
+        for (long rank : ranks) {
+            positions[(int) rank + 1]++;
         }
         for (int rank = 1; rank < positions.length; rank++) {
             positions[rank] += positions[rank - 1];
         }
         int[] sorted = new int[rows.length];
         for (int position = 0; position < rows.length; position++) {
-            sorted[positions[ranks[(int) indexes[position]]]++] = rows[position];
+            sorted[positions[(int) ranks[position]]++] = rows[position];
         }
         return sorted;
     }

@@ -77,19 +77,19 @@ public final class RunBitmap {
         return rows.build().toArray();
     }
 
-    /** Replaces the values of the runs of count rows from start on by the values of those rows. */
-    void expandInPlace(int start, int count, long[] values) {
-        int row = start + count - 1;
-        int source = getRun(row) - getRun(start);
-        while (row >= start) {
-            long bits = words[row >>> 6] << ~row;
-            int firstIndex = Math.max(0, (row & -Long.SIZE) - start);
-            for (int index = row - start; index >= firstIndex; index--) {
-                values[index] = values[source];
-                source -= (int) (bits >>> 63);
-                bits <<= 1;
+    /** Writes the values of count rows from start on, given the values of their runs from the first on. */
+    void expandRuns(int start, int count, long[] runValues, long[] output, int outputOffset) {
+        // The first row has the first value, whether or not it starts a run.
+        int run = -(int) (words[start >>> 6] >>> start & 1);
+        for (int row = start; row < start + count; ) {
+            long bits = words[row >>> 6] >>> row;
+            int end = Math.min(start + count, (row | (Long.SIZE - 1)) + 1);
+            for (int index = outputOffset + row - start; index < outputOffset + end - start; index++) {
+                run += (int) bits & 1;
+                bits >>>= 1;
+                output[index] = runValues[run];
             }
-            row = start + firstIndex - 1;
+            row = end;
         }
     }
 

@@ -89,13 +89,28 @@ final class ScanCursor {
                 : -1;
         if (keptCount < 0) {
             codeFunction.evaluate(this, codes);
-            keptCount = 0;
-            for (int index = 0; index < count; index++) {
-                rows[keptCount] = isRange ? start + index : rows[index];
-                keptCount += flags[(int) codes[index]];
-            }
+            keptCount =
+                    isRange ? selectInRange(codes, flags, start, count, rows) : selectInList(codes, flags, count, rows);
         }
         isRange = isRange && keptCount == count;
         count = keptCount;
+    }
+
+    private static int selectInRange(long[] codes, byte[] flags, int start, int count, int[] rows) {
+        int keptCount = 0;
+        for (int index = 0; index < count; index++) {
+            rows[keptCount] = start + index;
+            keptCount += flags[(int) codes[index]];
+        }
+        return keptCount;
+    }
+
+    private static int selectInList(long[] codes, byte[] flags, int count, int[] rows) {
+        int keptCount = 0;
+        for (int index = 0; index < count; index++) {
+            rows[keptCount] = rows[index];
+            keptCount += flags[(int) codes[index]];
+        }
+        return keptCount;
     }
 }
