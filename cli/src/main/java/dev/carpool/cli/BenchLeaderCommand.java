@@ -189,19 +189,12 @@ final class BenchLeaderCommand implements Callable<Integer> {
                     .toList();
             System.out.printf(
                     Locale.ROOT,
-                    "; %d queries, median %.3f s, p99 %.3f s; %.2f s of planning for the last %d; %d failed%s",
+                    "; %d queries, median %.3f s, p99 %.3f s; slowest window planned in %.2f s; %d failed%s",
                     waits.length,
                     waits[waits.length / 2],
                     waits[waits.length * 99 / 100],
-                    windows.stream()
-                                    .mapToDouble(
-                                            window -> window.path("planning_ms").asDouble())
-                                    .sum()
-                            / 1000,
-                    windows.stream()
-                            .mapToLong(window -> window.path("query_count").asLong())
-                            .sum(),
-                    failures.size(),
+                    windows.stream().mapToDouble(window -> window.path("planning_ms").asDouble()).max().orElse(0) / 1000,
+failures.size(),
                     failures.isEmpty() ? "" : ", such as " + failures.getFirst().description);
         }
 

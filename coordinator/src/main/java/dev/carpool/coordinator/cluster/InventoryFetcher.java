@@ -1,5 +1,6 @@
 package dev.carpool.coordinator.cluster;
 
+import java.util.LinkedHashMap;
 import dev.carpool.coordinator.loop.HubCalls;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.HeldColumns;
@@ -26,7 +27,8 @@ final class InventoryFetcher {
     private final Map<String, List<HeldColumns>> heldColumnsByHub = new HashMap<>();
     private Map<Integer, Map<String, TableStatistics>> statistics = Map.of();
     private IntRanges describedSites = IntRanges.EMPTY;
-    private List<HeldColumns> heldColumns = List.of();
+    private List<HeldColumns> reportedColumns = List.of();
+private List<HeldColumns> heldColumns = List.of();
 
     /** {@code onUrgentChange} runs after a change for which windows may be waiting. */
     InventoryFetcher(HubCalls calls, RetainedSlices retained, Runnable onUrgentChange) {
@@ -71,12 +73,18 @@ final class InventoryFetcher {
         return describedSites;
     }
 
-    /** Returns the columns of some hubs. The instance changes only when they do. */
+    /** Returns the columns of some hubs, with the sites of equal columns and dates merged. The instance changes only when they do. */
     List<HeldColumns> mergeHeldColumns(Stream<String> hubs) {
-        List<HeldColumns> merged = hubs.flatMap(hub -> heldColumnsByHub.getOrDefault(hub, List.of()).stream())
+        List<HeldColumns> reported = hubs.flatMap(hub -> heldColumnsByHub.getOrDefault(hub, List.of()).stream())
                 .toList();
-        if (!merged.equals(heldColumns)) {
-            heldColumns = merged;
+        if (!reported.equals(reportedColumns)) {
+            reportedColumns = reported;
+            Map<List<?>, HeldColumns> merged = new LinkedHashMap<>();
+            reported.forEach(held -> merged.merge(
+                    List.of(held.table(), held.columns(), held.dates()),
+                    held,
+                    (first, _) -> new HeldColumns(held.table(), held.columns(), first.sites().union(held.sites()), held.dates())));
+            heldColumns = List.copyOf(merged.values());
         }
         return heldColumns;
     }
