@@ -1,5 +1,6 @@
 package dev.carpool.cli.cluster;
 
+import dev.carpool.core.config.SiteLink;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
@@ -51,7 +52,7 @@ public record ClusterSpec(
             SiteSettings.SITE_MEMORY_LIMIT_MIB,
             SiteSettings.SITE_SCAN_THREADS);
 
-    static final String DEFAULT_REGION = "default";
+    static final String DEFAULT_REGION = SiteLink.DEFAULT_REGION;
 
     public ClusterSpec {
         require(schema != null, "schema is missing");

@@ -16,7 +16,8 @@ public record NodeAddress(String name, String host, int rpcPort, int raftPort, S
     public static final String DEFAULT_ZONE = "default";
 
     public NodeAddress {
-        zone = Objects.requireNonNullElse(zone, DEFAULT_ZONE);
+        region = Objects.requireNonNullElse(region, SiteLink.DEFAULT_REGION);
+zone = Objects.requireNonNullElse(zone, DEFAULT_ZONE);
     }
 
     public NodeAddress(String name, String host, int rpcPort, int raftPort, String region) {

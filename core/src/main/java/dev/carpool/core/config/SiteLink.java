@@ -1,12 +1,18 @@
 package dev.carpool.core.config;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import java.util.Objects;
 import java.util.OptionalInt;
 
 /** A site and its link. Site 0 is the head office, which holds the reference tables. */
 public record SiteLink(int siteId, String region, double bandwidthMbit, double roundTripMs, LinkLimit limit) {
     public static final int REFERENCE_SITE_ID = 0;
     public static final String NAME_PREFIX = "site-";
+    public static final String DEFAULT_REGION = "default";
+
+    public SiteLink {
+        region = Objects.requireNonNullElse(region, DEFAULT_REGION);
+    }
 
     public SiteLink(int siteId, String region, double bandwidthMbit, double roundTripMs) {
         this(siteId, region, bandwidthMbit, roundTripMs, LinkLimit.NONE);

@@ -142,6 +142,15 @@ class ShardPlannerTest {
     }
 
     @Test
+    void requestWithoutRegionsGetsShards() {
+        Topology requested = Json.fromText("""
+                {"coordinators": [], "hubs": [{"name": "hub-1"}, {"name": "hub-2"}], "sites": [{"site_id": 0}, {"site_id": 1}]}
+                """, Topology.class);
+
+        checkInvariants(requested.planShards(requested));
+    }
+
+    @Test
     void topologyOfThreeThousandSitesFitsInACommand() {
         Topology topology = createTopology(
                 createHubs(100, index -> "zone-" + index % 3), createSites(3000, siteId -> "region-" + siteId % 12));
