@@ -193,8 +193,13 @@ final class BenchLeaderCommand implements Callable<Integer> {
                     waits.length,
                     waits[waits.length / 2],
                     waits[waits.length * 99 / 100],
-                    windows.stream().mapToDouble(window -> window.path("planning_ms").asDouble()).max().orElse(0) / 1000,
-failures.size(),
+                    windows.stream()
+                                    .mapToDouble(
+                                            window -> window.path("planning_ms").asDouble())
+                                    .max()
+                                    .orElse(0)
+                            / 1000,
+                    failures.size(),
                     failures.isEmpty() ? "" : ", such as " + failures.getFirst().description);
         }
 

@@ -1,6 +1,5 @@
 package dev.carpool.cli.cluster;
 
-import dev.carpool.core.config.SiteLink;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
@@ -12,6 +11,7 @@ import dev.carpool.core.config.Privileges;
 import dev.carpool.core.config.Role;
 import dev.carpool.core.config.Setting;
 import dev.carpool.core.config.Settings;
+import dev.carpool.core.config.SiteLink;
 import dev.carpool.core.config.SiteSettings;
 import dev.carpool.core.config.SourceSettings;
 import dev.carpool.core.config.TransportSettings;

@@ -1,6 +1,5 @@
 package dev.carpool.coordinator.cluster;
 
-import java.util.LinkedHashMap;
 import dev.carpool.coordinator.loop.HubCalls;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.HeldColumns;
@@ -10,6 +9,7 @@ import dev.carpool.protocol.HubMethods;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,7 +28,7 @@ final class InventoryFetcher {
     private Map<Integer, Map<String, TableStatistics>> statistics = Map.of();
     private IntRanges describedSites = IntRanges.EMPTY;
     private List<HeldColumns> reportedColumns = List.of();
-private List<HeldColumns> heldColumns = List.of();
+    private List<HeldColumns> heldColumns = List.of();
 
     /** {@code onUrgentChange} runs after a change for which windows may be waiting. */
     InventoryFetcher(HubCalls calls, RetainedSlices retained, Runnable onUrgentChange) {
@@ -83,7 +83,8 @@ private List<HeldColumns> heldColumns = List.of();
             reported.forEach(held -> merged.merge(
                     List.of(held.table(), held.columns(), held.dates()),
                     held,
-                    (first, _) -> new HeldColumns(held.table(), held.columns(), first.sites().union(held.sites()), held.dates())));
+                    (first, _) -> new HeldColumns(
+                            held.table(), held.columns(), first.sites().union(held.sites()), held.dates())));
             heldColumns = List.copyOf(merged.values());
         }
         return heldColumns;

@@ -17,7 +17,7 @@ public record NodeAddress(String name, String host, int rpcPort, int raftPort, S
 
     public NodeAddress {
         region = Objects.requireNonNullElse(region, SiteLink.DEFAULT_REGION);
-zone = Objects.requireNonNullElse(zone, DEFAULT_ZONE);
+        zone = Objects.requireNonNullElse(zone, DEFAULT_ZONE);
     }
 
     public NodeAddress(String name, String host, int rpcPort, int raftPort, String region) {

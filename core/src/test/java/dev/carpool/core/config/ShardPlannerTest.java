@@ -157,7 +157,8 @@ class ShardPlannerTest {
 
         String text = Json.toText(topology);
 
-        assertThat(text.length()).isLessThan(300_000);
+        // A command has at most 3 MiB, which must hold several times this cluster.
+        assertThat(text.length()).isLessThan((3 << 20) / 8);
         assertThat(Json.fromText(text, Topology.class)).isEqualTo(topology);
     }
 

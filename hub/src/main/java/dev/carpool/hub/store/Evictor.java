@@ -17,6 +17,8 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +30,8 @@ final class Evictor {
     /** Data that was not read for this long also makes way for new columns. */
     private static final Duration IDLE_TIMEOUT = Duration.ofHours(1);
 
+    /** How long a former replica keeps a site like its own, so that the new replicas can copy it. */
+    private static final Duration HANDOVER_TIMEOUT = Duration.ofMinutes(10);
     /** The definitions of retained aggregates are on this hub's heap, and on the leader's. */
     static final long MAX_DEFINITION_BYTES = 32 << 20;
 
@@ -45,7 +49,9 @@ final class Evictor {
     private final LoadingCache<AggregateDefinition, Long> definitionBytes =
             Caffeine.newBuilder().weakKeys().executor(Runnable::run).build(HeapSize::estimateBytes);
 
-    private record Candidate(long readNanos, long byteCount, Runnable removal) {}
+    private final Map<Integer, Long> ownedAtNanos = new HashMap<>();
+
+    private record Candidate(int siteId, long readNanos, long byteCount, Runnable removal) {}
 
     Evictor(StoreClock clock, SiteRegistry sites, DiskBudget diskBudget) {
         this.clock = clock;
@@ -54,8 +60,19 @@ final class Evictor {
         this.startNanos = clock.getNanos();
     }
 
-    /** The data of protectedSites stays, since those sites are unreachable and cannot send it again. */
-    void evictSegments(IntRanges protectedSites) {
+    /**
+     * Evicts first what this hub has neither replicated nor read for {@link #HANDOVER_TIMEOUT}. The data of a replicated
+     * site outside connectedSites stays, since that site cannot send it again. Calls must not overlap.
+     */
+    void evictSegments(IntRanges ownSites, IntRanges connectedSites) {
+        sites.getSites().stream()
+                .map(site -> site.store().siteId)
+                .filter(ownSites::contains)
+                .forEach(siteId -> ownedAtNanos.put(siteId, clock.getNanos()));
+        IntPredicate isReplicated =
+                siteId -> !clock.hasElapsed(ownedAtNanos.getOrDefault(siteId, startNanos), HANDOVER_TIMEOUT);
+        Predicate<Candidate> isSurplus = candidate ->
+                !isReplicated.test(candidate.siteId()) && clock.hasElapsed(candidate.readNanos(), HANDOVER_TIMEOUT);
         long heldBytes = sites.getSites().stream()
                 .mapToLong(site -> site.files().getHeldBytes())
                 .sum();
@@ -67,14 +84,17 @@ final class Evictor {
         }
         List<Candidate> candidates = sites.getSites().stream()
                 .map(RetainedSite::store)
-                .filter(site -> !protectedSites.contains(site.siteId))
+                .filter(site -> connectedSites.contains(site.siteId) || !isReplicated.test(site.siteId))
                 .flatMap(this::streamCandidates)
-                .sorted(Comparator.comparingLong(candidate -> candidate.readNanos() - startNanos))
+                .sorted(Comparator.comparing(isSurplus.negate()::test)
+                        .thenComparingLong(candidate -> candidate.readNanos() - startNanos))
                 .toList();
         long remainingBytes = heldBytes;
         for (Candidate candidate : candidates) {
             if (remainingBytes
-                    > (clock.hasElapsed(candidate.readNanos(), IDLE_TIMEOUT) ? idleLimitBytes : limitBytes)) {
+                    > (isSurplus.test(candidate) || clock.hasElapsed(candidate.readNanos(), IDLE_TIMEOUT)
+                            ? idleLimitBytes
+                            : limitBytes)) {
                 candidate.removal().run();
                 remainingBytes -= candidate.byteCount();
             }
@@ -139,6 +159,7 @@ final class Evictor {
         Stream<Candidate> segments = state.tables().entrySet().stream()
                 .flatMap(table -> table.getValue().getSegments().stream()
                         .map(segment -> new Candidate(
+                                site.siteId,
                                 segment.findReadNanos().orElse(startNanos),
                                 segment.getRows().getBytes().byteSize(),
                                 () -> site.update(current -> current.updateTable(
@@ -147,6 +168,7 @@ final class Evictor {
                                                 other -> other.getRows().equals(segment.getRows())))))));
         Stream<Candidate> aggregates = state.aggregates().getUsages().stream()
                 .map(usage -> new Candidate(
+                        site.siteId,
                         usage.readNanos(),
                         SegmentStore.sumBytes(usage.streamSegments()),
                         () -> state.aggregates().removeRevisions(usage.revision()::equals)));

@@ -274,9 +274,9 @@ public final class HubStore implements AggregateStore, AutoCloseable {
     }
 
     void evictSegments() {
-        IntRanges offlineSites = roles.ownSites().subtract(services.gateway().getConnectedSites());
-        evictor.evictDefinitions(offlineSites);
-        evictor.evictSegments(offlineSites);
+        IntRanges connectedSites = services.gateway().getConnectedSites();
+        evictor.evictDefinitions(roles.ownSites().subtract(connectedSites));
+        evictor.evictSegments(roles.ownSites(), connectedSites);
     }
 
     /**

@@ -160,6 +160,47 @@ class StandbyTest {
         }
     }
 
+    @Test
+    void formerReplicaKeepsAnOfflineSiteForAWhileAndThenEvictsItFirst() {
+        settings = TestingHub.COLUMNS;
+        long heldBytes;
+        try (TestingHub hub = createHub("former")) {
+            readWhileCommitting(hub, 0);
+            heldBytes = hub.store.getSites().getSites().stream()
+                    .mapToLong(site -> site.files().getHeldBytes())
+                    .sum();
+        }
+        settings = TestingHub.createSettings(
+                StoreSettings.Materialization.ALWAYS, heldBytes * 11 / 10, Duration.ofHours(1));
+        try (TestingHub hub = createHub("former")) {
+            hub.runMaintenance();
+            hub.gateway.connectedSites = IntRanges.of(1, 2);
+            hub.store.setRoles(new HubStore.SiteRoles(IntRanges.of(1), IntRanges.of(1, 2)));
+            List<Long> initialCounts = countSegments(hub);
+
+            hub.nanos.addAndGet(Duration.ofMinutes(9).toNanos());
+            hub.store.evictSegments();
+            assertThat(countSegments(hub)).isEqualTo(initialCounts);
+
+            hub.nanos.addAndGet(Duration.ofMinutes(2).toNanos());
+            hub.store.evictSegments();
+            assertThat(countSegments(hub)).startsWith(initialCounts.get(0), initialCounts.get(1));
+            assertThat(countSegments(hub).getLast()).isLessThan(initialCounts.getLast());
+        }
+    }
+
+    private static List<Long> countSegments(TestingHub hub) {
+        return SITES.stream()
+                .mapToObj(siteId -> hub.store
+                        .getSites()
+                        .getSite(siteId)
+                        .store()
+                        .getState()
+                        .streamSegments()
+                        .count())
+                .toList();
+    }
+
     private void readWhileCommitting(TestingHub hub, int commitCount) {
         for (int index = 0; index <= commitCount; index++) {
             if (index > 0) {
