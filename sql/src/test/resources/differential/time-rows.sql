@@ -6,3 +6,5 @@ FROM generate_series(0, 359) r, generate_series(1, 3) l;
 -- Each date ends at 05:00 UTC on the next day.
 INSERT INTO keyed
 SELECT site_id, receipt, line, to_char(day, 'YYYYMMDD')::integer, sold_at + INTERVAL '5 hours', item, amount FROM dated;
+INSERT INTO undated SELECT site_id, receipt, line, sold_at, item, amount FROM dated;
+INSERT INTO instants SELECT * FROM undated;

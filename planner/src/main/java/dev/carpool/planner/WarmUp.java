@@ -101,7 +101,7 @@ public final class WarmUp {
                 }
             }
         }
-        String dates = table.findDateColumn()
+        String dates = table.findDateSource()
                 .map(column -> " AND f.%s BETWEEN %s AND %s"
                         .formatted(
                                 quoteIdentifier(column.declaredName()),

@@ -71,11 +71,12 @@ public final class SqlCompiler {
         try {
             BoundQuery bound = binder.bind(sql, context);
             BindingSession session = new BindingSession(context);
-            CompiledQuery compiled = TimestampBoundFinder.addBounds(
+            CompiledQuery compiled = session.run(() -> addTimestampBounds(
                     SiteRestriction.restrictQuery(
-                            session.run(() -> compileBound(bound, context, session)),
+                            compileBound(bound, context, session),
                             context.namespace().privileges().sites()),
-                    catalog);
+                    bound,
+                    context));
             statements.putQuery(
                     sql, context, Collections.max(List.of(bound.clockUse(), session.getClockUse())), compiled);
             return compiled;
@@ -149,6 +150,16 @@ public final class SqlCompiler {
                     return restriction.restrictQuery(compiled).flatMap(timestamps::insertInto);
                 })
                 .orElseGet(() -> query.decompose(catalog, allocator));
+    }
+
+    /** A derived source has its bounds only in its SQL, so they are taken from the query's scan. */
+    private CompiledQuery addTimestampBounds(CompiledQuery query, BoundQuery bound, QueryContext context) {
+        Optional<ScanRestriction> scan = TimestampBoundFinder.hasDerivedTimestamp(query, catalog)
+                ? ScanRestriction.find(
+                        normalize(bound, context, new ColumnAllocator()).relation(), catalog, true)
+                : Optional.empty();
+        return TimestampBoundFinder.addBounds(
+                query, scan.map(ScanRestriction::predicate).orElse(List.of()), catalog);
     }
 
     private NormalizedQuery normalize(BoundQuery bound, QueryContext context, ColumnAllocator allocator) {

@@ -9,6 +9,7 @@ import dev.carpool.core.SqlText;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.DateBound;
+import dev.carpool.core.aggregate.DateRanges;
 import dev.carpool.core.aggregate.Fragment;
 import dev.carpool.core.aggregate.LookupJoins;
 import dev.carpool.core.aggregate.Rollup;
@@ -209,7 +210,7 @@ public final class TestingDatabases implements AutoCloseable {
     private List<String> executePartitioned(PartitionedResidual residual, CompiledQuery query) {
         String referencesSql = toWithSql(query.referenceColumns(), table -> toTableSql(table, 0));
         try {
-            int resultIndex = query.fragments().size();
+            int resultIndex = query.getInputCount();
             for (PartitionedResidual.Step step : residual.steps()) {
                 String resultsSql = IntStream.range(0, 3)
                         .mapToObj(partition -> "(%sSELECT * FROM (%s))"
@@ -386,7 +387,7 @@ public final class TestingDatabases implements AutoCloseable {
     private static String toDatesSql(ColumnSchema column, IntRanges dates) {
         String dateSql = "least(coalesce(i.%s%s, %d), %d)"
                 .formatted(
-                        column.name(),
+                        SqlText.quoteIdentifier(column.name()),
                         column.type().isInteger() ? "" : " - DATE '1970-01-01'",
                         Integer.MIN_VALUE,
                         Integer.MAX_VALUE - 1);
@@ -415,7 +416,9 @@ public final class TestingDatabases implements AutoCloseable {
                         .map(entry -> "%s AS NOT MATERIALIZED (SELECT %s FROM %s)"
                                 .formatted(
                                         entry.getKey(),
-                                        String.join(", ", entry.getValue()),
+                                        entry.getValue().stream()
+                                                .map(SqlText::quoteIdentifier)
+                                                .collect(Collectors.joining(", ")),
                                         tableSql.apply(entry.getKey())))
                         .collect(Collectors.joining(", ", "WITH ", " "));
     }
@@ -424,7 +427,8 @@ public final class TestingDatabases implements AutoCloseable {
         TableSchema table = catalog.getTable(name);
         return table.isReference()
                 ? "stored." + name
-                : "(SELECT * FROM stored.%s WHERE %s = %d)".formatted(name, table.siteColumn(), site);
+                : DateRanges.addHiddenDate(
+                        table, "(SELECT * FROM stored.%s WHERE %s = %d)".formatted(name, table.siteColumn(), site));
     }
 
     public static List<String> queryRows(Connection connection, String sql) throws SQLException {

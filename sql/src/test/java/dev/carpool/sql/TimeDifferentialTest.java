@@ -50,7 +50,9 @@ class TimeDifferentialTest {
                     "date_key integer, sold_at timestamptz",
                     "date_key",
                     DateTimeFormatter.BASIC_ISO_DATE::format,
-                    true));
+                    true),
+            new Table("undated", "day text, sold_at timestamp", "CAST(sold_at AS date)", LocalDate::toString, true),
+            new Table("instants", "day text, sold_at timestamptz", "CAST(sold_at AS date)", LocalDate::toString, true));
 
     private static TestingDatabases databases;
 
@@ -122,6 +124,21 @@ class TimeDifferentialTest {
                         .toList());
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            count(*) FROM instants WHERE sold_at >= now() - interval '35 days' | America/New_York | instants dates[2026-03-07, *]; instants where[(sold_at >= 2026-03-06 11:30:00)] dates[2026-03-06, 2026-03-07]
+            count(*) FROM instants WHERE sold_at >= '2026-03-09'               | America/New_York | instants dates[2026-03-10, *]; instants where[(sold_at >= 2026-03-09 04:00:00)] dates[2026-03-09, 2026-03-10]
+            count(*) FROM instants WHERE sold_at >= '2026-03-09'               | UTC | instants dates[2026-03-09, *]
+            CAST(sold_at AS date), count(*) FROM undated WHERE extract(year FROM sold_at) = 2026 GROUP BY 1 | Asia/Tokyo | undated by[$date] dates[2026-01-01, 2027-01-01]
+            item FROM undated WHERE sold_at > '2026-04-09 12:00' ORDER BY 1 LIMIT 1 | UTC | derived[undated] by[$c0] dates[2026-04-09, *]
+            """)
+    void selectsHiddenDatesWithoutADayQuery(String sql, String zone, String expectedFragments) throws SQLException {
+        CompiledQuery query = checkQuery("SELECT " + sql, zone);
+
+        assertThat(query.timestampBounds()).isEmpty();
+        assertThat(TestingDatabases.describe(query).replace("\n", "; ")).isEqualTo(expectedFragments);
+    }
+
     private static CompiledQuery checkQuery(String sql, String zone) throws SQLException {
         databases.executeOnPostgres("SET TimeZone = '" + zone + "'");
         return databases.assertSameRows(sql, new QueryContext(NOW.toEpochMilli() * 1000, zone, List.of()));
@@ -172,7 +189,7 @@ class TimeDifferentialTest {
     private record Generator(Random random, Table table) {
         String createQuery() {
             String rowsSql = " FROM %s WHERE %s".formatted(table.name, createCondition());
-            return switch (random.nextInt(8)) {
+            return switch (random.nextInt(9)) {
                 case 0 -> "SELECT item, sold_at, now()" + rowsSql;
                 case 1 ->
                     "SELECT item, %s, sum(amount)%s GROUP BY 1 ORDER BY sum(amount) DESC NULLS LAST, 1 LIMIT 3"
@@ -180,6 +197,9 @@ class TimeDifferentialTest {
                 case 2 ->
                     "SELECT %s%s AND item IN (SELECT item FROM %s WHERE %s AND amount > 95)"
                             .formatted(createCall(), rowsSql, table.name, createCondition());
+                case 5 ->
+                    "SELECT n, count(*) FROM (SELECT sum(amount) AS n%s GROUP BY site_id, receipt) b GROUP BY 1"
+                            .formatted(rowsSql);
                 case 3, 4 -> "SELECT %s, %s%s".formatted(createCall(), createCall(), rowsSql);
                 default ->
                     "SELECT %s, %s, %s, %s%s GROUP BY 1"
@@ -192,7 +212,8 @@ class TimeDifferentialTest {
                     "item",
                     "site_id",
                     table.dateColumn,
-                    "date_trunc('day', sold_at)",
+                    "date_trunc('%s', sold_at)".formatted(chooseText("day", "week", "month")),
+                    "extract(%s FROM sold_at)".formatted(chooseText("hour", "dow", "month", "year")),
                     createDateCondition(),
                     "CASE WHEN %s THEN 'this' WHEN %s THEN 'last' END"
                             .formatted(createDateCondition(), createDateCondition()));

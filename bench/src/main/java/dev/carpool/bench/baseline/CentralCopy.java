@@ -122,14 +122,16 @@ final class CentralCopy {
 
     private long encodeFile(CopiedTable table, Path file) {
         String relationSql = "read_parquet(%s)".formatted(SqlText.quoteLiteral(file.toString()));
-        List<IntRanges> ranges = table.schema()
-                .findDateColumn()
+        // The baseline copies only the source's columns.
+        TableSchema schema =
+                table.schema().findDateTimestamp().isPresent() ? table.schema().withDateKey(null) : table.schema();
+        List<IntRanges> ranges = schema.findDateColumn()
                 .map(date -> splitDates(relationSql, date.name()))
                 .orElse(List.of(IntRanges.ALL));
         AtomicLong bytes = new AtomicLong();
         ColumnTransferEncoder encoder = new ColumnTransferEncoder(
                 database,
-                table.schema(),
+                schema,
                 new ColumnRequest(table.schema().name(), 1, List.of(), table.getColumnNames(), ranges),
                 chunk -> bytes.addAndGet(chunk.length));
         ranges.forEach(range -> encoder.encodeRange(relationSql, range));

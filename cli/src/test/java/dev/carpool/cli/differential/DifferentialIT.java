@@ -163,7 +163,12 @@ class DifferentialIT {
                 new TestingDatabases(TestingGrammar.readResource("time-schema.sql"), Set.of("items"), Map.of(), 3)) {
             databases.executeOnPostgres(TestingGrammar.readResource("time-rows.sql"));
             Map<String, String> settings = Map.of(
-                    "retention.materialization", materialization, "planner.min_reduction_bytes", minReductionBytes);
+                    "retention.materialization",
+                    materialization,
+                    "planner.min_reduction_bytes",
+                    minReductionBytes,
+                    "site.preaggregate_min_rows",
+                    "1");
             try (TestingMirroredCluster cluster = startCluster(databases, SharingMode.FULL, settings)) {
                 runRounds(cluster, grammar, List.of(), () -> grammar.generateSql("query"), ROUND_COUNT);
                 assertThat(cluster.readUsedPaths()).contains(ExecutionPath.DAY_QUERY);

@@ -23,9 +23,12 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Records the catalog in the query log, and keeps this coordinator's catalog equal to the logged one. */
 public final class CatalogService {
+    private static final Logger LOG = LoggerFactory.getLogger(CatalogService.class);
     private static final Duration HUB_TIMEOUT = Duration.ofSeconds(2);
 
     /** The time in which a connected site reports. */
@@ -197,6 +200,23 @@ public final class CatalogService {
             findLostCatalog()
                     .or(() -> isMissing ? Optional.of(catalog.getSnapshot()) : Optional.empty())
                     .ifPresent(next -> pendingCommit = log.append(new Command.ChangeCatalog(next)));
+        }
+    }
+
+    /**
+     * Commits the hidden dates that the catalog's tables lack, as after an upgrade. Hubs then drop what they hold of those tables, so
+     * the leader calls this only while every site is connected, and on the thread of {@link #runStep}.
+     */
+    void addHiddenDates() {
+        if (pendingCommit.isDone() && getUnreportedSites().isEmpty()) {
+            log.getTable()
+                    .findCatalog()
+                    .map(SchemaChange::addHiddenDates)
+                    .filter(change -> !change.steps().isEmpty())
+                    .ifPresent(change -> {
+                        LOG.info("Changing the schema: steps={}", change.steps());
+                        pendingCommit = log.append(new Command.ChangeCatalog(change.catalog()));
+                    });
         }
     }
 

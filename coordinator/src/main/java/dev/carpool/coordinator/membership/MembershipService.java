@@ -196,6 +196,11 @@ public final class MembershipService implements AutoCloseable {
         }
         // Publishing sends the catalog too, so a hub that has this membership version also has its catalog.
         catalog.runStep(isLeader);
+        if (isLeader
+                && isReconciled()
+                && publisher.getConnectedSites().containsAll(current.topology().getSiteIds())) {
+            catalog.addHiddenDates();
+        }
         LiveTopology.Versioned versioned = new LiveTopology.Versioned(
                 current.version(), current.getConnectedTopology(), current.getJoiningSites());
         topology.update(versioned);

@@ -186,7 +186,9 @@ final class PlacedWindow {
         for (int index = 0; index < attempt.slices.size(); index++) {
             Slice slice = attempt.slices.get(index);
             if (Attempt.readsData(slice)) {
-                FragmentUse use = residual == null ? FragmentUse.ALL_ROWS : residual.findUse(index, slice.definition());
+                FragmentUse use = residual == null
+                        ? FragmentUse.ALL_ROWS
+                        : residual.findUse(attempt.key.compiled().getInputIndex(index), slice.definition());
                 inputs.next().forEach(fragmentIndex -> usesByFragment.merge(fragmentIndex, use, FragmentUse::merge));
             }
         }

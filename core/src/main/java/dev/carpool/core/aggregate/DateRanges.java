@@ -6,6 +6,7 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.SqlText;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.catalog.TableSchema;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -23,6 +24,9 @@ public final class DateRanges {
 
     /** A predicate with more ranges becomes a binary search. */
     private static final int MAX_DISJUNCT_COUNT = 64;
+
+    /** DuckDB converts the dates up to this distance from 1970 to timestamps. */
+    private static final int MAX_TIMESTAMP_DAY = 100_000_000;
 
     private DateRanges() {}
 
@@ -82,6 +86,39 @@ public final class DateRanges {
         return dates.getRangeCount() == 1
                 ? hull
                 : "(" + hull + " AND " + toSearchSql(column, dates, 0, dates.getRangeCount()) + ")";
+    }
+
+    /** Adds any hidden date to a relation with the columns that a site stores. Both are valid after FROM. */
+    public static String addHiddenDate(TableSchema table, String relationSql) {
+        return table.findDateTimestamp()
+                .map(timestamp -> "(SELECT *, CAST(%s AS DATE) AS %s FROM %s)"
+                        .formatted(
+                                SqlText.quoteIdentifier(timestamp.name()),
+                                SqlText.quoteIdentifier(TableSchema.HIDDEN_DATE),
+                                relationSql))
+                .orElse(relationSql);
+    }
+
+    /**
+     * Returns a predicate on the result of {@link #addHiddenDate} that is true for the rows with one of the dates, or for all rows of
+     * an undated table. DuckDB skips row groups only by a stored column, so it also bounds a hidden date's timestamp.
+     */
+    public static String toStoredPredicateSql(TableSchema table, IntRanges dates) {
+        String sql =
+                table.findDateColumn().map(date -> toPredicateSql(date, dates)).orElse("true");
+        ColumnSchema timestamp = table.findDateTimestamp().orElse(null);
+        if (timestamp == null || dates.isEmpty()) {
+            return sql;
+        }
+        int start = dates.getStart(0);
+        int end = dates.getEnd(dates.getRangeCount() - 1);
+        return "(%s AND %s)"
+                .formatted(
+                        sql,
+                        toRangeSql(
+                                timestamp,
+                                start < -MAX_TIMESTAMP_DAY ? NULL_DATE : Math.min(start, MAX_TIMESTAMP_DAY),
+                                end > MAX_TIMESTAMP_DAY ? Integer.MAX_VALUE : Math.max(end, -MAX_TIMESTAMP_DAY)));
     }
 
     /** Returns the last dateCount of some dates, which must not be empty, as one range with all later dates. */

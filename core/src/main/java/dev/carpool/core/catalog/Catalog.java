@@ -59,7 +59,7 @@ public interface Catalog {
     default boolean isCurrent(String tableName, String columnName) {
         return tables().stream()
                 .filter(table -> table.name().equals(tableName))
-                .flatMap(table -> table.columns().stream())
+                .flatMap(table -> table.getReadableColumns().stream())
                 .anyMatch(column -> column.name().equals(columnName));
     }
 

@@ -86,7 +86,14 @@ public record ColumnStates(List<State> states) {
             Catalog catalog, int siteId, Map<String, ? extends Collection<String>> columnsByTable, long version) {
         for (State state : states) {
             Collection<String> columns = columnsByTable.get(state.table);
-            if (columns != null && (state.column.equals(ROWS) || columns.contains(state.column))) {
+            // Every read selects its rows by the hidden date, and so depends on its timestamp.
+            if (columns != null
+                    && (state.column.equals(ROWS)
+                            || columns.contains(state.column)
+                            || catalog.findTable(state.table)
+                                    .flatMap(TableSchema::findDateTimestamp)
+                                    .filter(timestamp -> timestamp.name().equals(state.column))
+                                    .isPresent())) {
                 state.checkReadable(catalog, siteId, version);
             }
         }

@@ -1,5 +1,6 @@
 package dev.carpool.core.catalog;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -19,6 +20,10 @@ public final class DateKeys {
     private static final Pattern DIMENSION_NAME =
             Pattern.compile("(?<![a-z])(dim)?(date|day|calendar)s?(dim|dimension)?(?![a-z])");
 
+    /** Rows would move between the dates of such a timestamp as they change. */
+    private static final Pattern CHANGING_TIME_NAME =
+            Pattern.compile("update|modif|change|edit|delete|expir|sync|refresh|(?<![a-z])last");
+
     /** A declared foreign key of one column. */
     public record ForeignKey(String table, String column, String referencedTable) {}
 
@@ -33,6 +38,26 @@ public final class DateKeys {
                         ? table
                         : assignKey(table, dimensions, foreignKeys))
                 .toList();
+    }
+
+    /**
+     * Gives a site table without a date column a hidden date, from the first timestamp that it was created with. One that is
+     * NOT NULL comes first.
+     */
+    public static TableSchema assignTimestamp(TableSchema table) {
+        if (table.isReference() || table.findDateColumn().isPresent()) {
+            return table;
+        }
+        return table.columns().stream()
+                .filter(column -> column.type().isTimestamp()
+                        && column.addedVersion() == 0
+                        && !CHANGING_TIME_NAME
+                                .matcher(toLowerCase(column.declaredName()))
+                                .find())
+                .sorted(Comparator.comparing(ColumnSchema::isNullable))
+                .findFirst()
+                .map(column -> table.withDateKey(column.name()))
+                .orElse(table);
     }
 
     private static TableSchema assignKey(TableSchema table, List<TableSchema> dimensions, Set<ForeignKey> foreignKeys) {

@@ -39,6 +39,22 @@ public final class SchemaChange {
         return new SchemaChange(current).deriveCatalog(declaredTables);
     }
 
+    /** Gives each table that qualifies a hidden date, and with it a new name. Hubs then drop what they hold of it. */
+    public static Result addHiddenDates(CatalogSnapshot current) {
+        SchemaChange change = new SchemaChange(current);
+        return change.createResult(
+                current.tables().stream().map(change::addHiddenDate).toList());
+    }
+
+    private TableSchema addHiddenDate(TableSchema table) {
+        TableSchema dated = DateKeys.assignTimestamp(table);
+        if (dated.equals(table)) {
+            return table;
+        }
+        steps.add("partition table %s by the day of %s".formatted(table.declaredName(), dated.dateKey()));
+        return dated.withName(createName(table.declaredName(), current.tableNames()));
+    }
+
     private Result deriveCatalog(List<TableSchema> declaredTables) {
         List<TableSchema> tables = new ArrayList<>();
         for (TableSchema declared : declaredTables) {
@@ -58,6 +74,10 @@ public final class SchemaChange {
                     ErrorCode.FEATURE_NOT_SUPPORTED,
                     "The schema change is refused, and nothing was altered:\n" + String.join("\n", problems));
         }
+        return createResult(tables);
+    }
+
+    private Result createResult(List<TableSchema> tables) {
         if (tables.equals(current.tables())) {
             return new Result(current, List.of());
         }
@@ -131,9 +151,9 @@ public final class SchemaChange {
         TableSchema table = createTable.apply(old.name());
         boolean keepsName = table.primaryKey().equals(old.primaryKey())
                 && Objects.equals(table.siteColumn(), old.siteColumn())
-                && table.findDateColumn()
+                && table.findDateSource()
                         .map(ColumnSchema::name)
-                        .equals(old.findDateColumn().map(ColumnSchema::name));
+                        .equals(old.findDateSource().map(ColumnSchema::name));
         return keepsName ? table : createTable.apply(createName(declared.name(), current.tableNames()));
     }
 
@@ -149,11 +169,13 @@ public final class SchemaChange {
                 : table.getColumn(table.siteColumn()).declaredName();
     }
 
-    /** A table keeps its date column while that exists, also if it becomes nullable. */
+    /** A table keeps its date column while that exists, also if it becomes nullable. Only {@link #addHiddenDates} adds a hidden one. */
     private @Nullable String deriveDateKey(TableSchema old, TableSchema declared, List<ColumnSchema> columns) {
-        Optional<ColumnSchema> kept = old.findDateColumn()
+        Optional<ColumnSchema> kept = old.findDateSource()
                 .flatMap(date -> columns.stream().filter(date::isSameColumn).findFirst())
-                .filter(date -> date.type().isInteger() || date.type().equals(SqlType.DATE));
+                .filter(date -> date.type().isInteger()
+                        || date.type().equals(SqlType.DATE)
+                        || old.findDateTimestamp().isPresent());
         if (kept.isPresent()) {
             return (old.dateKey() != null || kept.get().isNullable())
                     ? kept.get().name()
@@ -162,6 +184,7 @@ public final class SchemaChange {
         Optional<ColumnSchema> key = columns.stream()
                 .filter(column ->
                         column.addedVersion() == 0 && column.declaredName().equals(declared.dateKey()))
+                .filter(column -> !column.type().isTimestamp())
                 .findFirst();
         key.ifPresent(
                 column -> steps.add("make %s.%s the date column".formatted(declared.name(), column.declaredName())));

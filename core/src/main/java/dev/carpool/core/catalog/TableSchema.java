@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param droppedColumns every column that the table had in an earlier catalog version, and lacks now
  * @param namespace the PostgreSQL schema that the schema file qualifies the name with; null if it is unqualified
  * @param addedVersion the catalog version that added the table
- * @param dateKey the integer or nullable date column that is the date column if there is no NOT NULL date; see {@link DateKeys}
+ * @param dateKey if there is no NOT NULL date: the integer or nullable date column that is the date column, or the timestamp
+ *     whose day is. See {@link DateKeys}.
  */
 public record TableSchema(
         String name,
@@ -33,6 +34,12 @@ public record TableSchema(
         @Nullable String namespace,
         long addedVersion,
         @Nullable String dateKey) {
+    /**
+     * The name of the date column of a table whose dateKey is a timestamp. It has that timestamp's day, in UTC for a
+     * timestamptz. Users do not see it, and sources do not have it: a site computes it as it reads its store.
+     */
+    public static final String HIDDEN_DATE = "$date";
+
     public TableSchema {
         List<ColumnSchema> givenColumns = columns;
         columns = SchemaNames.truncateNames(
@@ -57,6 +64,19 @@ public record TableSchema(
                 declaredName,
                 droppedColumns,
                 newNamespace,
+                addedVersion,
+                dateKey);
+    }
+
+    TableSchema withName(String newName) {
+        return new TableSchema(
+                newName,
+                columns,
+                primaryKey,
+                siteColumn,
+                declaredName,
+                droppedColumns,
+                namespace,
                 addedVersion,
                 dateKey);
     }
@@ -97,6 +117,9 @@ public record TableSchema(
 
     /** Also finds a dropped column, so that work which began before a change can finish. */
     public Optional<ColumnSchema> findColumn(String columnName) {
+        if (columnName.equals(HIDDEN_DATE)) {
+            return findHiddenDate();
+        }
         for (ColumnSchema column : columns) {
             if (column.name().equals(columnName)) {
                 return Optional.of(column);
@@ -123,9 +146,36 @@ public record TableSchema(
 
     /**
      * Returns the column by which transfers of a site table are partitioned: the first NOT NULL date column that it was
-     * created with, or else its date key.
+     * created with, or else its date key, or else its hidden date.
      */
     public Optional<ColumnSchema> findDateColumn() {
+        return findDateSource().map(column -> column.type().isTimestamp() ? createHiddenDate(column) : column);
+    }
+
+    /** Returns the timestamp from which the hidden date is computed. */
+    public Optional<ColumnSchema> findDateTimestamp() {
+        return dateKey == null
+                ? Optional.empty()
+                : findDateSource().filter(column -> column.type().isTimestamp());
+    }
+
+    /** Returns the columns that definitions can read, and hubs can hold: the current ones, and any hidden date. */
+    public List<ColumnSchema> getReadableColumns() {
+        return findHiddenDate()
+                .map(date -> Stream.concat(columns.stream(), Stream.of(date)).toList())
+                .orElse(columns);
+    }
+
+    private Optional<ColumnSchema> findHiddenDate() {
+        return findDateTimestamp().map(TableSchema::createHiddenDate);
+    }
+
+    private static ColumnSchema createHiddenDate(ColumnSchema timestamp) {
+        return new ColumnSchema(HIDDEN_DATE, SqlType.DATE, timestamp.isNullable());
+    }
+
+    /** Returns the one of {@link #columns} that is the date column, or from which that is computed. */
+    public Optional<ColumnSchema> findDateSource() {
         return columns.stream()
                 .filter(column -> !isReference() && column.addedVersion() == 0)
                 .filter(column -> dateKey == null

@@ -30,17 +30,31 @@ public record TimestampBounds(
         CompiledQuery result = query;
         for (TimestampBounds bounds : query.timestampBounds()) {
             if (bounds.dayQuery.equals(dayQuery)) {
-                result = bounds.splitFragment(result, days);
+                result = splitFragment(
+                        result,
+                        bounds.fragmentIndex,
+                        bounds.conjuncts,
+                        days.findDates(bounds.possibleDays),
+                        days.findDates(IntRanges.ALL.subtract(bounds.certainDays)));
             }
         }
         return result.withoutTimestampBounds(bounds -> bounds.dayQuery.equals(dayQuery));
     }
 
-    private CompiledQuery splitFragment(CompiledQuery query, TimestampDays days) {
+    /**
+     * Divides a fragment into its whole dates and its edges.
+     *
+     * @param passingDates a superset of the dates with a row that passes the conjuncts
+     * @param failingDates a superset of the dates with a row that does not
+     */
+    public static CompiledQuery splitFragment(
+            CompiledQuery query,
+            int fragmentIndex,
+            List<Expression> conjuncts,
+            IntRanges passingDates,
+            IntRanges failingDates) {
         Fragment fragment = query.fragments().get(fragmentIndex);
         AggregateDefinition definition = fragment.definition();
-        IntRanges passingDates = days.findDates(possibleDays);
-        IntRanges failingDates = days.findDates(IntRanges.ALL.subtract(certainDays));
         // The hull adds only dates without rows, so that days on which the sites were closed do not divide the range.
         IntRanges wholeDates = getHull(passingDates.subtract(failingDates))
                 .subtract(failingDates)
@@ -71,7 +85,10 @@ public record TimestampBounds(
                 query.returnsEveryRow(),
                 query.reductions().stream()
                         .map(reduction -> updateReduction(
-                                reduction, fragments, query.fragments().size()))
+                                reduction,
+                                fragments,
+                                fragmentIndex,
+                                query.fragments().size()))
                         .toList(),
                 query.partitioning(),
                 query.timestampBounds(),
@@ -79,7 +96,8 @@ public record TimestampBounds(
     }
 
     /** A reduction also restricts the edge, and a top N ranks only the dates that its fragments read. */
-    private Reduction updateReduction(Reduction reduction, List<Fragment> fragments, int edgeIndex) {
+    private static Reduction updateReduction(
+            Reduction reduction, List<Fragment> fragments, int fragmentIndex, int edgeIndex) {
         if (!reduction.fragmentIndexes().contains(fragmentIndex)) {
             return reduction;
         }

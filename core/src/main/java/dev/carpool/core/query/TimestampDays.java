@@ -6,6 +6,7 @@ import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.DateRanges;
 import dev.carpool.core.aggregate.Fragment;
+import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
@@ -39,13 +40,16 @@ public record TimestampDays(List<Run> runs) {
      * Returns the day query, whose rows {@link #parse} reads. Its fragment has only row counts, so hubs maintain it from
      * the change log.
      *
-     * @param scope gives the source, the sites and the dates
+     * @param scope gives the table, the sites and the dates
      */
     public static CompiledQuery createQuery(Fragment scope, ColumnSchema dateColumn, Expression.Column timestamp) {
         Expression date = new Expression.Column(dateColumn.name(), dateColumn.type());
         Expression day = new Expression.Call("cast", "CAST({0} AS DATE)", List.of(timestamp), SqlType.DATE, false);
-        AggregateDefinition definition =
-                new AggregateDefinition(scope.definition().source(), List.of(), List.of(date, day), List.of());
+        AggregateDefinition definition = new AggregateDefinition(
+                new Source.Table(scope.definition().source().findDatedTable().orElseThrow()),
+                List.of(),
+                List.of(date, day),
+                List.of());
         String sql = """
                 SELECT CAST(day_offset AS VARCHAR), CAST(min(row_date) AS VARCHAR), CAST(max(row_date) AS VARCHAR) \
                 FROM (SELECT CAST(%2$s AS BIGINT) - %1$s AS day_offset, %1$s AS row_date, %1$s // %3$d AS run_index \

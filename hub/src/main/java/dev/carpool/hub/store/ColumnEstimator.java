@@ -110,7 +110,7 @@ final class ColumnEstimator {
         Map<String, ColumnCost> columns = measured.columns();
         TableSchema schema = catalog.getTable(table);
         if (columns.keySet().containsAll(columnNames)
-                && schema.columns().stream()
+                && schema.getReadableColumns().stream()
                                 .filter(column -> columns.containsKey(column.name()))
                                 .count()
                         == columns.size()) {

@@ -99,7 +99,7 @@ public final class LogSubscriptions {
     private Set<String> getCurrentColumns(String table) {
         return catalog.tables().stream()
                 .filter(schema -> schema.name().equals(table))
-                .flatMap(schema -> schema.columns().stream().map(ColumnSchema::name))
+                .flatMap(schema -> schema.getReadableColumns().stream().map(ColumnSchema::name))
                 .collect(Collectors.toSet());
     }
 }

@@ -37,7 +37,7 @@ final class ClusterRows {
         this.name = name;
         this.values = values;
         this.dates = dates;
-        columns = table.getSchema().columns().stream()
+        columns = table.getSchema().getReadableColumns().stream()
                 .filter(column -> !column.name().equals(table.getSchema().siteColumn()))
                 .filter(column -> columnNames.contains(column.name())
                         || column.name().equals(name)

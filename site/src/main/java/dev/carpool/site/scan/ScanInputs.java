@@ -115,11 +115,9 @@ record ScanInputs(
     }
 
     private String getDatesSql(String table, IntRanges dates) {
-        return catalog.getTable(table)
-                .findDateColumn()
-                .filter(_ -> definition.source().findDatedTable().equals(Optional.of(table)))
-                .map(column -> DateRanges.toPredicateSql(column, dates))
-                .orElse("true");
+        return definition.source().findDatedTable().equals(Optional.of(table))
+                ? DateRanges.toStoredPredicateSql(catalog.getTable(table), dates)
+                : "true";
     }
 
     private String getInputSql(Source.Derived derived, String table, long version, IntRanges dates) {

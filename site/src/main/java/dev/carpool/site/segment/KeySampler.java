@@ -2,7 +2,7 @@ package dev.carpool.site.segment;
 
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.DateRanges;
-import dev.carpool.core.catalog.ColumnSchema;
+import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.storage.Database;
@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
  *
  * @param rowCounts the number of rows on each date
  */
-record KeySampler(Database database, String rowsSql, ColumnSchema dateColumn, Map<Integer, Long> rowCounts) {
+record KeySampler(Database database, String rowsSql, TableSchema table, Map<Integer, Long> rowCounts) {
     private static final long SAMPLE_ROW_COUNT = 100_000;
 
     /** Returns the aggregate rows for each row, for each set of keys. */
@@ -37,7 +37,7 @@ record KeySampler(Database database, String rowsSql, ColumnSchema dateColumn, Ma
                 .mapToObj(index -> "hash(%d, %s) AS h%1$d".formatted(index, Expressions.toSql(keys.get(index))))
                 .collect(Collectors.joining(", "));
         String samplesSql = "CREATE OR REPLACE TEMPORARY TABLE sampled_keys AS SELECT %s FROM %s WHERE %s"
-                .formatted(hashesSql, rowsSql, DateRanges.toPredicateSql(dateColumn, IntRanges.from(dates.build())));
+                .formatted(hashesSql, rowsSql, DateRanges.toStoredPredicateSql(table, IntRanges.from(dates.build())));
         double sampleRowCount = (double) Math.max(1, rowCount);
         List<Double> ratios = new ArrayList<>();
         database.run(connection -> {

@@ -78,7 +78,7 @@ final class PartitionBuilder {
                                 DateRanges.toDateSql(date),
                                 SqlText.quoteIdentifier(date.name()),
                                 rowsSql,
-                                DateRanges.toPredicateSql(date, dates));
+                                DateRanges.toStoredPredicateSql(table.getSchema(), dates));
         NavigableMap<Integer, Long> rowCounts = new TreeMap<>();
         database.query(sql, row -> Map.entry(row.getInt(1), row.getLong(2)))
                 .forEach(entry -> rowCounts.merge(entry.getKey(), entry.getValue(), Long::sum));
@@ -100,13 +100,7 @@ final class PartitionBuilder {
             IntRanges blockDates = range.intersect(dates);
             if (!blockDates.isEmpty()) {
                 String sql = "SELECT %s FROM %s WHERE %s"
-                        .formatted(
-                                columnsSql,
-                                rowsSql,
-                                table.getSchema()
-                                        .findDateColumn()
-                                        .map(date -> DateRanges.toPredicateSql(date, blockDates))
-                                        .orElse("true"));
+                        .formatted(columnsSql, rowsSql, DateRanges.toStoredPredicateSql(table.getSchema(), blockDates));
                 database.run(connection -> ChunkIo.exportBatches(
                         connection,
                         sql,

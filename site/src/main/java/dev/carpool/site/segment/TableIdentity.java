@@ -28,12 +28,13 @@ record TableIdentity(
     static Optional<TableIdentity> find(long incarnation, TableSchema table, ColumnStates states) {
         Predicate<String> isFilled =
                 name -> states.getState(table.name(), name).firstVersion() != ColumnStates.NO_VERSION;
-        List<Column> columns = table.columns().stream()
+        List<Column> columns = table.getReadableColumns().stream()
                 .filter(column -> !column.name().equals(table.siteColumn()) && isFilled.test(column.name()))
                 .map(column -> new Column(column.name(), column.type()))
                 .toList();
         String dateName = table.findDateColumn().map(ColumnSchema::name).orElse(null);
-        boolean hasDate = dateName == null || columns.stream().map(Column::name).anyMatch(dateName::equals);
+        boolean hasDate = table.findDateSource().map(ColumnSchema::name).stream()
+                .allMatch(name -> columns.stream().map(Column::name).anyMatch(name::equals));
         return Optional.of(new TableIdentity(incarnation, table.name(), columns, dateName))
                 .filter(_ -> !table.isReference() && isFilled.test(ColumnStates.ROWS) && !columns.isEmpty() && hasDate);
     }

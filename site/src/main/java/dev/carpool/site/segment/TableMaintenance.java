@@ -149,7 +149,7 @@ final class TableMaintenance {
         KeySampler sampler = new KeySampler(
                 context.database(),
                 rowsSql,
-                date,
+                table.getSchema(),
                 PartitionBuilder.countRows(context.database(), table, rowsSql, statistics.dates()));
         List<AggregateDefinition> definitions = new BaseAggregateSelector(
                         context.catalog(), table.getSchema(), identity.getColumnNames(), statistics)

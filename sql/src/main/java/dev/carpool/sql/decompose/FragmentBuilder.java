@@ -40,6 +40,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -88,11 +89,13 @@ final class FragmentBuilder {
                         rows.conjuncts(), request.streamExpressions().toList())),
                 catalog,
                 allocator);
-        Substitution toSource = Substitution.of(binding.columns());
+        Substitution toColumns = Substitution.of(binding.columns());
+        UnaryOperator<Expression> toHiddenDate = HiddenDates.createRewrite(binding.source(), catalog);
+        UnaryOperator<Expression> toSource = value -> toHiddenDate.apply(toColumns.apply(value));
         List<Expression> conjuncts = Predicates.splitConjuncts(
-                Predicates.concat(toSource.applyAll(rows.conjuncts()), binding.outerConjuncts()));
+                Predicates.concat(rows.conjuncts().stream().map(toSource).toList(), binding.outerConjuncts()));
         Set<Column> nonNullColumns =
-                Relations.getColumns(toSource.applyAll(rows.getNullability(catalog).nonNullColumns().stream()
+                Relations.getColumns(toColumns.applyAll(rows.getNullability(catalog).nonNullColumns().stream()
                         .filter(binding.columns()::containsKey)
                         .toList()));
         MeasureNormalizer normalizer = new MeasureNormalizer(new Nullability(catalog, nonNullColumns, conjuncts));

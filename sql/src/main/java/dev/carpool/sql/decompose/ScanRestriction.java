@@ -43,9 +43,9 @@ public record ScanRestriction(
     /**
      * Matches a relation that reads site tables only through one filtered scan.
      *
-     * @param hasMovingBounds whether the query reads {@code now()}, so that its bounds on timestamps are left out too
+     * @param removesTimestampBounds whether bounds on timestamps are left out too, as they must be if they move with {@code now()}
      */
-    public static Optional<ScanRestriction> find(Relation relation, Catalog catalog, boolean hasMovingBounds) {
+    public static Optional<ScanRestriction> find(Relation relation, Catalog catalog, boolean removesTimestampBounds) {
         List<Relation> scans = new ArrayList<>();
         collectSiteScans(relation, catalog, scans);
         if (scans.size() != 1
@@ -77,8 +77,8 @@ public record ScanRestriction(
         conjuncts.removeIf(conjunct -> candidates.containsKey(conjunct)
                 && !conjunct.isCall("is_not_null")
                 && !filter.predicate().contains(candidates.get(conjunct)));
-        List<Expression> bounds =
-                Predicates.extract(conjuncts, conjunct -> hasMovingBounds && isTimestampBound(conjunct, scan, catalog));
+        List<Expression> bounds = Predicates.extract(
+                conjuncts, conjunct -> removesTimestampBounds && isTimestampBound(conjunct, scan, catalog));
         return Optional.of(new ScanRestriction(
                 Relations.replaceNode(relation, scans.getFirst(), Relations.createFilter(scan, conjuncts)),
                 scan.name(),

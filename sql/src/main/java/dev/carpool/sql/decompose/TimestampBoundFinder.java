@@ -34,6 +34,10 @@ public final class TimestampBoundFinder {
             List<Expression> conjuncts,
             IntRanges certainDays,
             IntRanges possibleDays) {
+        boolean isDateTimestamp() {
+            return table.findDateTimestamp().equals(Optional.of(timestamp));
+        }
+
         boolean canShareDayQuery(Candidate other) {
             return table.name().equals(other.table.name())
                     && timestamp.equals(other.timestamp)
@@ -42,13 +46,42 @@ public final class TimestampBoundFinder {
         }
     }
 
-    /** Returns the query and its key queries with their bounds. The filters of its fragments must be final. */
-    public static CompiledQuery addBounds(CompiledQuery query, Catalog catalog) {
+    /** Returns whether a derived source of the query reads a timestamp of its dated table, and so may bound it. */
+    public static boolean hasDerivedTimestamp(CompiledQuery query, Catalog catalog) {
+        return query.fragments().stream()
+                .anyMatch(fragment -> fragment.definition().source() instanceof Source.Derived derived
+                        && derived.findDatedTable().stream()
+                                .anyMatch(table -> derived.inputs().getOrDefault(table, List.of()).stream()
+                                        .anyMatch(column -> catalog.getTable(table)
+                                                .getColumn(column)
+                                                .type()
+                                                .isTimestamp())));
+    }
+
+    /**
+     * Returns the query and its key queries with their bounds. Those on the timestamp of a hidden date need no day query, and
+     * are applied. The filters of the fragments must be final.
+     *
+     * @param scanConjuncts conjuncts that the query's only scan of a site table applies, which a derived source has in its SQL
+     */
+    public static CompiledQuery addBounds(CompiledQuery query, List<Expression> scanConjuncts, Catalog catalog) {
+        CompiledQuery result = query;
         List<Candidate> candidates = new ArrayList<>();
         for (int index = 0; index < query.fragments().size(); index++) {
-            findCandidate(index, query.fragments().get(index), catalog).ifPresent(candidates::add);
+            Candidate candidate = findCandidate(index, query.fragments().get(index), scanConjuncts, catalog)
+                    .orElse(null);
+            if (candidate != null && candidate.isDateTimestamp()) {
+                result = TimestampBounds.splitFragment(
+                        result,
+                        index,
+                        candidate.conjuncts,
+                        candidate.possibleDays,
+                        IntRanges.ALL.subtract(candidate.certainDays));
+            } else if (candidate != null && candidate.fragment.dates().getSize() > MAX_UNPRUNED_DATE_COUNT) {
+                candidates.add(candidate);
+            }
         }
-        return query.mapKeyQueries(keyQuery -> addBounds(keyQuery, catalog))
+        return result.mapKeyQueries(keyQuery -> addBounds(keyQuery, List.of(), catalog))
                 .withTimestampBounds(candidates.stream()
                         .map(candidate -> new TimestampBounds(
                                 candidate.fragmentIndex,
@@ -59,25 +92,27 @@ public final class TimestampBoundFinder {
                         .toList());
     }
 
-    /** Of several bounded columns, it chooses the one with the fewest days. */
-    private static Optional<Candidate> findCandidate(int index, Fragment fragment, Catalog catalog) {
-        if (!(fragment.definition().source() instanceof Source.Table(String tableName))
-                || fragment.definition().predicate().isEmpty()
-                || fragment.dates().getSize() <= MAX_UNPRUNED_DATE_COUNT) {
-            return Optional.empty();
-        }
-        TableSchema table = catalog.getTable(tableName);
-        return table.columns().stream()
-                .filter(column ->
-                        column.type().isTimestamp() && table.findDateColumn().isPresent())
-                .flatMap(column -> solveConjuncts(index, fragment, table, column).stream())
-                .min(Comparator.comparingLong(candidate -> candidate.possibleDays.getSize()));
+    /** Of several bounded columns, it chooses that of a hidden date, or else the one with the fewest days. */
+    private static Optional<Candidate> findCandidate(
+            int index, Fragment fragment, List<Expression> scanConjuncts, Catalog catalog) {
+        Source source = fragment.definition().source();
+        List<Expression> conjuncts =
+                source instanceof Source.Table ? fragment.definition().predicate() : scanConjuncts;
+        return source.findDatedTable()
+                .filter(_ -> !conjuncts.isEmpty())
+                .map(catalog::getTable)
+                .filter(table -> table.findDateColumn().isPresent())
+                .flatMap(table -> table.columns().stream()
+                        .filter(column -> column.type().isTimestamp())
+                        .flatMap(column -> solveConjuncts(index, fragment, conjuncts, table, column).stream())
+                        .min(Comparator.comparingLong(
+                                candidate -> candidate.isDateTimestamp() ? 0 : candidate.possibleDays.getSize())));
     }
 
     private static Optional<Candidate> solveConjuncts(
-            int index, Fragment fragment, TableSchema table, ColumnSchema timestamp) {
+            int index, Fragment fragment, List<Expression> allConjuncts, TableSchema table, ColumnSchema timestamp) {
         DatePredicateSolver solver = new DatePredicateSolver(timestamp);
-        List<Expression> conjuncts = fragment.definition().predicate().stream()
+        List<Expression> conjuncts = allConjuncts.stream()
                 .filter(conjunct -> solver.findDates(conjunct).isPresent())
                 .toList();
         if (conjuncts.isEmpty()) {
@@ -85,16 +120,13 @@ public final class TimestampBoundFinder {
         }
         Expression predicate = ExpressionFactory.and(conjuncts);
         IntRanges possibleDays = solver.findPossibleDates(predicate).orElseThrow();
+        // A derived source keeps its conjuncts on every date.
+        IntRanges certainDays = fragment.definition().source() instanceof Source.Table
+                ? solver.findDates(predicate).orElseThrow()
+                : IntRanges.EMPTY;
         return possibleDays.containsAll(IntRanges.range(DateRanges.FIRST_DATE, Integer.MAX_VALUE))
                 ? Optional.empty()
-                : Optional.of(new Candidate(
-                        index,
-                        fragment,
-                        table,
-                        timestamp,
-                        conjuncts,
-                        solver.findDates(predicate).orElseThrow(),
-                        possibleDays));
+                : Optional.of(new Candidate(index, fragment, table, timestamp, conjuncts, certainDays, possibleDays));
     }
 
     private static CompiledQuery createDayQuery(Candidate candidate, List<Candidate> candidates) {

@@ -74,10 +74,16 @@ public final class SchemaParser {
             }
         }
         return Catalog.of(DateKeys.assignKeys(
-                tables.stream()
-                        .map(table -> referenceTables.contains(table.name()) ? table : toSiteTable(table, settings))
-                        .toList(),
-                definitions.stream().flatMap(TableDefinition::streamForeignKeys).collect(Collectors.toSet())));
+                        tables.stream()
+                                .map(table ->
+                                        referenceTables.contains(table.name()) ? table : toSiteTable(table, settings))
+                                .toList(),
+                        definitions.stream()
+                                .flatMap(TableDefinition::streamForeignKeys)
+                                .collect(Collectors.toSet()))
+                .stream()
+                .map(DateKeys::assignTimestamp)
+                .toList());
     }
 
     /** Returns the tables without deciding which are site tables, so each as a reference table. */

@@ -62,9 +62,7 @@ record TransferColumns(List<Column> columns, int givenCount, int dateIndex) {
                                 .map(column -> quoteIdentifier(column.name()))
                                 .collect(Collectors.joining(", ")),
                         snapshotSql,
-                        table.findDateColumn()
-                                .map(date -> DateRanges.toPredicateSql(date, dates))
-                                .orElse("true"));
+                        DateRanges.toStoredPredicateSql(table, dates));
     }
 
     /** Concatenates batches of the leading columns. A wide decimal is text only if one of these rows exceeds 64 bits. */

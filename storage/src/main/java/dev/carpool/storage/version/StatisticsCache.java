@@ -131,12 +131,15 @@ final class StatisticsCache {
         List<String> determinant = key.isEmpty() ? List.of() : key.subList(0, key.size() - 1);
         Map<String, ColumnStatistics> columns = new TreeMap<>();
         if (rowCount == 0) {
-            schema.columns().forEach(column -> columns.put(column.name(), new ColumnStatistics(0, 0, 0)));
+            schema.getReadableColumns().forEach(column -> columns.put(column.name(), new ColumnStatistics(0, 0, 0)));
             return new TableStatistics(
                     0, daySql.isEmpty() ? IntRanges.ALL : IntRanges.EMPTY, columns, determinant, List.of());
         }
-        Database.execute(connection, "CREATE TEMP TABLE sampled_rows AS " + getSampleSql(table, rowCount));
-        for (ColumnSchema column : schema.columns()) {
+        Database.execute(
+                connection,
+                "CREATE TEMP TABLE sampled_rows AS FROM "
+                        + DateRanges.addHiddenDate(schema, "(" + getSampleSql(table, rowCount) + ")"));
+        for (ColumnSchema column : schema.getReadableColumns()) {
             columns.put(column.name(), estimateColumn(connection, column, rowCount));
         }
         IntRanges dates = daySql.isEmpty() ? IntRanges.ALL : findDates(connection, table);
@@ -156,7 +159,7 @@ final class StatisticsCache {
         ColumnSchema column = table.getSchema().findDateColumn().orElseThrow();
         String sql = """
                 SELECT DISTINCT %s FROM (
-                SELECT %s FROM temp.sampled_rows UNION SELECT unnest([min(%2$s), max(%2$s)]) FROM %s) ORDER BY 1""".formatted(DateRanges.toDateSql(column), quoteIdentifier(column.name()), table.getLiveSql());
+                SELECT %s FROM temp.sampled_rows UNION SELECT unnest([min(%2$s), max(%2$s)]) FROM %s) ORDER BY 1""".formatted(DateRanges.toDateSql(column), quoteIdentifier(column.name()), getRowsSql(table));
         List<Integer> dates = Database.query(connection, sql, row -> row.getInt(1));
         for (long maxGap = MAX_DATE_GAP; ; maxGap *= 2) {
             List<Integer> bounds = new ArrayList<>();
@@ -177,7 +180,7 @@ final class StatisticsCache {
     /** Counts on the median date of the sample. Hashes stand for the values, whatever their types. */
     private static PairCounts countPairs(Connection connection, VersionedTable table, Optional<String> daySql)
             throws SQLException {
-        List<ColumnSchema> columns = table.getSchema().columns().stream()
+        List<ColumnSchema> columns = table.getSchema().getReadableColumns().stream()
                 .filter(column -> !column.name().equals(table.getSchema().siteColumn()))
                 .limit(MAX_PAIR_COLUMN_COUNT)
                 .toList();
@@ -189,7 +192,7 @@ final class StatisticsCache {
                         VersionedTable.joinSql(
                                 columns,
                                 column -> "CAST(hash(%s) >> 1 AS BIGINT)".formatted(quoteIdentifier(column.name()))),
-                        table.getLiveSql(),
+                        getRowsSql(table),
                         daySql.map(" WHERE %1$s = (SELECT quantile_disc(%1$s, 0.5) FROM temp.sampled_rows)"::formatted)
                                 .orElse(""),
                         PAIR_ROW_COUNT);
@@ -219,6 +222,10 @@ final class StatisticsCache {
         }
         double bitCount = 1 << indexBits;
         return Math.round(-bitCount * Math.log1p(-seen.cardinality() / bitCount));
+    }
+
+    private static String getRowsSql(VersionedTable table) {
+        return DateRanges.addHiddenDate(table.getSchema(), table.getLiveSql());
     }
 
     private static String getSampleSql(VersionedTable table, long rowCount) {
@@ -280,7 +287,7 @@ final class StatisticsCache {
     /** Checks adjacent rows, since a sample rarely holds two rows with the same determinant. */
     private static List<String> findDeterminedColumns(
             Connection connection, VersionedTable table, List<String> determinant) throws SQLException {
-        List<ColumnSchema> candidates = table.getSchema().columns().stream()
+        List<ColumnSchema> candidates = table.getSchema().getReadableColumns().stream()
                 .filter(column -> !determinant.contains(column.name())
                         && !column.name().equals(table.getSchema().siteColumn()))
                 .toList();
@@ -295,7 +302,7 @@ final class StatisticsCache {
                 "SELECT bool_and(COLUMNS(*)) FROM (SELECT %s FROM (FROM %s LIMIT %d) GROUP BY %s HAVING count(*) > 1)"
                         .formatted(
                                 checks,
-                                table.getLiveSql(),
+                                getRowsSql(table),
                                 DEPENDENCY_ROW_COUNT,
                                 determinant.stream()
                                         .map(SqlText::quoteIdentifier)

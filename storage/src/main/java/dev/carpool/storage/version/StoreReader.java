@@ -9,10 +9,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 
 /**
  * Reads the closed versions of one incarnation, from a pinned version on. The relations that it returns are valid after
- * FROM and before an alias. They keep their meaning under concurrent commits, until the reader is closed.
+ * FROM and before an alias, and end with any hidden date. They keep their meaning under concurrent commits, until the reader is closed.
  */
 public final class StoreReader implements AutoCloseable {
     /** The commit version of a changed row, a bigint. */
@@ -48,18 +49,18 @@ public final class StoreReader implements AutoCloseable {
     /** Returns the table's rows at a version. */
     public String getSnapshotSql(String table, long version) {
         checkReadable(version);
-        return tables.getTable(table).getSnapshotSql(version);
+        return readTable(table, stored -> stored.getSnapshotSql(version));
     }
 
     /** Returns the imported rows that no commit has changed, in their stored order. Every version contains them. */
     public String getUnchangedRowsSql(String table) {
-        return tables.getTable(table).getUnchangedRowsSql();
+        return readTable(table, VersionedTable::getUnchangedRowsSql);
     }
 
     /** Returns at least those rows at a version that an earlier statement over {@link #getUnchangedRowsSql} lacked. */
     public String getOtherRowsSql(String table, long version) {
         checkReadable(version);
-        return tables.getTable(table).getOtherRowsSql(version);
+        return readTable(table, stored -> stored.getOtherRowsSql(version));
     }
 
     /**
@@ -68,7 +69,7 @@ public final class StoreReader implements AutoCloseable {
      */
     public String getChangesSql(String table, long fromVersion, long toVersion) {
         checkReadable(fromVersion, toVersion);
-        return tables.getTable(table).getChangesSql(fromVersion, toVersion);
+        return readTable(table, stored -> stored.getChangesSql(fromVersion, toVersion));
     }
 
     /**
@@ -77,7 +78,7 @@ public final class StoreReader implements AutoCloseable {
      */
     public String getDifferenceSql(String table, long fromVersion, long toVersion) {
         checkReadable(fromVersion, toVersion);
-        return tables.getTable(table).getDifferenceSql(fromVersion, toVersion);
+        return readTable(table, stored -> stored.getDifferenceSql(fromVersion, toVersion));
     }
 
     /** Returns the version of the last applied commit, which is readable whether or not it is closed. */
@@ -106,7 +107,10 @@ public final class StoreReader implements AutoCloseable {
             }
             Optional<String> daySql = table.getSchema().findDateColumn().map(DateRanges::toDateSql);
             List<Integer> days = database.query(
-                    "SELECT DISTINCT %s FROM %s".formatted(daySql.orElse("0"), table.getChangesSql(low, high)),
+                    "SELECT DISTINCT %s FROM %s"
+                            .formatted(
+                                    daySql.orElse("0"),
+                                    DateRanges.addHiddenDate(table.getSchema(), table.getChangesSql(low, high))),
                     row -> row.getInt(1));
             if (!days.isEmpty()) {
                 changedDates.put(
@@ -122,6 +126,11 @@ public final class StoreReader implements AutoCloseable {
     @Override
     public void close() {
         registry.unregister(this);
+    }
+
+    private String readTable(String name, Function<VersionedTable, String> toSql) {
+        VersionedTable table = tables.getTable(name);
+        return DateRanges.addHiddenDate(table.getSchema(), toSql.apply(table));
     }
 
     private void checkReadable(long... versions) {

@@ -51,7 +51,7 @@ public final class VersionedTable {
 
     /** Inserts the rows of a relation with the table's columns, sorted by date, or else by key, so that zone maps prune. */
     public void insertInitialRows(Connection connection, String relationSql) throws SQLException {
-        List<ColumnSchema> order = Stream.concat(schema.findDateColumn().stream(), getKeyColumns().stream())
+        List<ColumnSchema> order = Stream.concat(schema.findDateSource().stream(), getKeyColumns().stream())
                 .filter(column -> !column.name().equals(schema.siteColumn()))
                 .distinct()
                 .toList();

@@ -32,6 +32,9 @@ class DateKeysTest {
             shipped_on date                                                    | shipped_on
             date_id int, loaded_on date NOT NULL                               | loaded_on
             customer_id int, candidate_id int, holiday_id int, date_key text   |
+            updated_at timestamp NOT NULL, paid_at timestamptz                 | $date
+            sold_at timestamp NOT NULL, shipped_on date                        | shipped_on
+            last_seen timestamp NOT NULL                                       |
             """)
     void choosesTheDateColumn(String columnsSql, String expectedName) {
         assertThat(parseCatalog(columnsSql).getTable("facts").findDateColumn().map(ColumnSchema::name))
@@ -47,6 +50,9 @@ class DateKeysTest {
             date_id int                      | date_id numeric(12)          | facts#1 |
             date_id int, due_date_id int     | due_date_id int              | facts#1 | due_date_id
             a date NOT NULL, b date NOT NULL | a date, b date NOT NULL      | facts#1 | a#1
+            a timestamp                      | a timestamp, b date NOT NULL | facts   | $date
+            a timestamp NOT NULL             | a timestamp                  | facts#1 | $date
+            a timestamp, b timestamp         | b timestamp                  | facts#1 |
             """)
     void renamesATableWhoseDateColumnChanges(String oldSql, String newSql, String expectedTable, String expectedName) {
         TableSchema table = SchemaChange.derive(
@@ -57,6 +63,20 @@ class DateKeysTest {
 
         assertThat(table.name()).isEqualTo(expectedTable);
         assertThat(table.findDateColumn().map(ColumnSchema::name)).isEqualTo(Optional.ofNullable(expectedName));
+    }
+
+    @Test
+    void addsAHiddenDateToAnExistingTableOnlyOnItsOwn() {
+        CatalogSnapshot declared = parseCatalog("paid_at timestamp, sold_at timestamptz NOT NULL");
+        CatalogSnapshot old = declared.withoutDateKeys();
+        CatalogSnapshot dated = SchemaChange.addHiddenDates(old).catalog();
+
+        assertThat(SchemaChange.derive(old, declared.tables()).steps()).isEmpty();
+        assertThat(dated.getTable("facts#1").findDateTimestamp().map(ColumnSchema::name))
+                .contains("sold_at");
+        assertThat(dated.descendsFrom(old.computeId())).isTrue();
+        assertThat(SchemaChange.derive(dated, declared.tables()).steps()).isEmpty();
+        assertThat(SchemaChange.addHiddenDates(dated).steps()).isEmpty();
     }
 
     @Test

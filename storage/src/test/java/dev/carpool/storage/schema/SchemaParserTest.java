@@ -77,7 +77,8 @@ class SchemaParserTest {
                                         new ColumnSchema("ratio", SqlType.DOUBLE, true)),
                                 List.of("store", "id"),
                                 "store")
-                        .withNamespace("shop"));
+                        .withNamespace("shop")
+                        .withDateKey("at"));
     }
 
     @Test
