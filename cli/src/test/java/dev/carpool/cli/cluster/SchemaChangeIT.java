@@ -17,6 +17,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -59,6 +60,9 @@ class SchemaChangeIT {
 
     private final AtomicInteger lastSaleId = new AtomicInteger(10_000);
     private final AtomicInteger checkedAnswerCount = new AtomicInteger();
+    /** The nodes of another schema. A site among them has copied its source anew, and so returns no commit_version. */
+    private final Set<String> refusedNodes = new HashSet<>();
+
     private volatile long minVersion;
     private volatile boolean isStopped;
     private TestingPostgres server;
@@ -233,6 +237,7 @@ class SchemaChangeIT {
                     Thread.sleep(100);
                 }
                 start.cancel(true);
+                refusedNodes.add(name);
                 assertEqualToPostgres(BY_CHANNEL.formatted("2, 3"));
             }
         }
@@ -327,7 +332,7 @@ class SchemaChangeIT {
         for (int siteId = 0, attempt = 0; siteId <= 2; attempt++) {
             ClusterFile.Node site = getNode("site-" + siteId);
             try {
-                if (chain.cluster.isRunning(site)) {
+                if (chain.cluster.isRunning(site) && !refusedNodes.contains(site.name())) {
                     minVersion = Math.max(
                             minVersion,
                             chain.send(site, "/v1/commit_version", null)
