@@ -96,7 +96,13 @@ record Shape(Set<Expression> dimensions, Set<Measure> measures) {
                         && context.catalog().isCurrent(lookup.table(), lookup.column()));
     }
 
-    boolean hasLookups() {
+    /** Returns whether a dimension compares a timestamp with a literal. Such bounds follow the clock, so they do not recur. */
+boolean hasTimestampBound() {
+return dimensions.stream().anyMatch(dimension -> dimension.type().equals(SqlType.BOOLEAN) && dimension.getChildren().stream().anyMatch(operand -> operand instanceof Literal
+&& (operand.type().kind() == SqlType.Kind.TIMESTAMP || operand.type().kind() == SqlType.Kind.TIMESTAMPTZ)));
+}
+
+boolean hasLookups() {
         return streamExpressions().flatMap(Expressions::streamLookups).findAny().isPresent();
     }
 

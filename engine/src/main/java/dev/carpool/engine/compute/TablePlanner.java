@@ -83,7 +83,7 @@ final class TablePlanner implements ScanPlan.Planner, AutoCloseable {
                         table, recorder == null ? fragment : recorder.format.definition, sites, sizes.minTaskRows()),
                 recorder);
         plan.reads().forEach(ReadPlan.AggregateRead::recordSavings);
-        if (observed == null && cost >= limits.minObservedRows()) {
+        if (observed == null && cost >= limits.minObservedRows() && !shape.hasTimestampBound()) {
             ObservedRead read = new ObservedRead(inputs, fragment, shape, dateGroups, regions, cost);
             observed = read;
             selector.addRead(read);
