@@ -118,7 +118,9 @@ final class CandidateSearch {
                 }
             }
         }
+        // Merging shapes rarely turns a start that is far from repaying its cost into one that does.
         Stream<Proposal> widened = starts.stream()
+                .filter(start -> start.gain() > 0 || start.savings() > -start.gain() / 2)
                 .sorted(Comparator.comparingDouble(start -> -start.gain()))
                 .limit(MAX_WIDENED_START_COUNT)
                 .map(this::widenProposal);
@@ -249,7 +251,7 @@ final class CandidateSearch {
         return shard.getReadableDates(getColumnNames(shape)).intersects(seedDates) && shape.canLookUp(table.context());
     }
 
-    /** If no period gains, the gain is that of the best one, which lets a search continue from it. */
+    /** If no period gains, the savings and the gain are those of the best one, which lets a search continue from it. */
     private Proposal evaluateCandidate(Demand.Candidate candidate, @Nullable MaterializedAggregate existing) {
         int length = Math.max(Periods.WEEK, candidate.periodLength());
         Map<IntRanges, Double> savingsByPeriod = new HashMap<>();
@@ -267,6 +269,7 @@ final class CandidateSearch {
         double totalSavings = 0;
         double totalGain = 0;
         double bestGain = -Double.MAX_VALUE;
+        double bestSavings = 0;
         for (Map.Entry<IntRanges, Double> entry : savingsByPeriod.entrySet()) {
             IntRanges period = Periods.selectWhole(entry.getKey().intersect(available), candidate.periodLength());
             double inputRatio = ancestors.stream()
@@ -283,6 +286,7 @@ final class CandidateSearch {
                             * (inputRatio * BUILD_COST_PER_INPUT_ROW
                                     + candidate.rowsPerSourceRow() * BUILD_COST_PER_OUTPUT_ROW);
             if (rowCount > 0) {
+                bestSavings = gain > bestGain ? savings : bestSavings;
                 bestGain = Math.max(bestGain, gain);
                 if (gain > 0) {
                     dates = dates.union(period);
@@ -291,7 +295,12 @@ final class CandidateSearch {
                 }
             }
         }
-        return new Proposal(candidate, existing, dates, totalSavings, dates.isEmpty() ? bestGain : totalGain);
+        return new Proposal(
+                candidate,
+                existing,
+                dates,
+                dates.isEmpty() ? bestSavings : totalSavings,
+                dates.isEmpty() ? bestGain : totalGain);
     }
 
     static Set<String> getColumnNames(Shape shape) {

@@ -8,8 +8,6 @@ import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.storage.columnar.Block;
 import dev.carpool.storage.segment.ColumnBatches;
 import dev.carpool.transport.codec.ColumnVector;
-import dev.carpool.transport.codec.multiset.LongIndex;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -75,14 +73,23 @@ final class GroupEstimator {
                 hashes[row] = (Long.rotateLeft(hashes[row], 29) + values[row]) * HASH_MULTIPLIER;
             }
         }
-        int[] rowCounts = new int[LongIndex.replaceWithIndexes(hashes).length];
-        for (long group : hashes) {
-            rowCounts[(int) group]++;
+        // The hashes are well mixed, so their high bits choose the slots.
+        int mask = 2 * SAMPLE_ROWS - 1;
+        long[] slots = new long[mask + 1];
+        int[] rowCounts = new int[mask + 1];
+        for (long hash : hashes) {
+            int slot = (int) (hash >>> Long.numberOfLeadingZeros(mask));
+            while (rowCounts[slot] > 0 && slots[slot] != hash) {
+                slot = (slot + 1) & mask;
+            }
+            slots[slot] = hash;
+            rowCounts[slot]++;
         }
-        return new Frequencies(
-                rowCounts.length,
-                (int) Arrays.stream(rowCounts).filter(count -> count == 1).count(),
-                (int) Arrays.stream(rowCounts).filter(count -> count == 2).count());
+        int[] groupCounts = new int[4];
+        for (int rowCount : rowCounts) {
+            groupCounts[Math.min(3, rowCount)]++;
+        }
+        return new Frequencies(slots.length - groupCounts[0], groupCounts[1], groupCounts[2]);
     }
 
     private int[] hashValues(ScanSource.StoredRows table, Expression dimension) {

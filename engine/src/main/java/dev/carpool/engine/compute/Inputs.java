@@ -44,6 +44,20 @@ record Inputs(
                 replicas);
     }
 
+    /** Returns the same inputs with the latest change logs, which a read needs if an aggregate has moved on while it waited. */
+    Inputs refreshLogs() {
+        return fixSites(snapshots.values().stream()
+                .map(site -> {
+                    SiteSnapshot latest = replicas.findSite(site.siteId(), site.version());
+                    return (latest != null
+                                    && ShardRows.SiteVersion.of(latest).equals(ShardRows.SiteVersion.of(site))
+                                    && latest.headVersion() > site.headVersion())
+                            ? latest
+                            : site;
+                })
+                .toList());
+    }
+
     Inputs fixSites(List<SiteSnapshot> sites) {
         return new Inputs(
                 table,

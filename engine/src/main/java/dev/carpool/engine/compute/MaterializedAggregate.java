@@ -123,7 +123,7 @@ final class MaterializedAggregate implements Sized {
                 current, Comparator.comparingLong(revision -> Math.abs(revision.version() - inputs.version())));
         boolean isLatest = inputs.version() >= latest.version();
         try {
-            Revision moved = moveRevision(nearest, inputs, inputs.openSites(siteIds));
+            Revision moved = moveRevision(nearest, inputs, inputs.refreshLogs().openSites(siteIds));
             setRevisions(Stream.concat(
                             isLatest ? Stream.of(moved) : Stream.of(latest, moved),
                             current.stream()

@@ -3,6 +3,7 @@ package dev.carpool.engine.compute;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Measure;
+import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.core.expression.Expression.Column;
@@ -97,12 +98,16 @@ record Shape(Set<Expression> dimensions, Set<Measure> measures) {
     }
 
     /** Returns whether a dimension compares a timestamp with a literal. Such bounds follow the clock, so they do not recur. */
-boolean hasTimestampBound() {
-return dimensions.stream().anyMatch(dimension -> dimension.type().equals(SqlType.BOOLEAN) && dimension.getChildren().stream().anyMatch(operand -> operand instanceof Literal
-&& (operand.type().kind() == SqlType.Kind.TIMESTAMP || operand.type().kind() == SqlType.Kind.TIMESTAMPTZ)));
-}
+    boolean hasTimestampBound() {
+        return dimensions.stream()
+                .anyMatch(dimension -> dimension.type().equals(SqlType.BOOLEAN)
+                        && dimension.getChildren().stream()
+                                .anyMatch(operand -> operand instanceof Literal
+                                        && (operand.type().kind() == SqlType.Kind.TIMESTAMP
+                                                || operand.type().kind() == SqlType.Kind.TIMESTAMPTZ)));
+    }
 
-boolean hasLookups() {
+    boolean hasLookups() {
         return streamExpressions().flatMap(Expressions::streamLookups).findAny().isPresent();
     }
 

@@ -64,7 +64,7 @@ final class TablePlanner implements ScanPlan.Planner, AutoCloseable {
                         + remaining.stream().mapToLong(SiteBlocks::countRows).sum();
         sites.addAll(remaining);
         ResultRecorder recorder = null;
-        if (hasOneRegion && cost >= limits.minResultRows()) {
+        if (hasOneRegion && cost > limits.minResultRows()) {
             MaterializedAggregates.ResultKey key = new MaterializedAggregates.ResultKey(fragment, regions.getFirst());
             MaterializedAggregate result = aggregates.findResult(key);
             Revision revision = result == null ? null : result.findRevision(inputs);

@@ -185,6 +185,21 @@ class MaterializedAggregateTest {
     }
 
     @Test
+    void requestThatWaitedWhileAnAggregateWasBuiltReadsItAtItsOwnVersion() {
+        replaceEvaluator(256 << 20, TaskSizes.DEFAULT, NEVER);
+        Read read = createRead(BY_CATEGORY, ALL_SITES);
+        long version = replicas.getVersion();
+        Request request = replicas.findRequest(read, version);
+        replicas.advance(ALL_SITES);
+        materialize(BY_CATEGORY);
+        double scannedCount = reads.countScannedRows("segment");
+
+        reads.assertMatchesSql(read, replicas.getSnapshot(version), reads.evaluator.evaluate(request, () -> false));
+
+        assertThat(reads.countScannedRows("segment")).isEqualTo(scannedCount);
+    }
+
+    @Test
     void anotherReplicaBuildsTheDescribedAggregatesWithoutReads() {
         replaceEvaluator(256 << 20, TaskSizes.DEFAULT, NEVER);
         materialize(BY_CATEGORY);
@@ -228,7 +243,7 @@ class MaterializedAggregateTest {
                 reads.evaluator.evaluate(replicas.findRequest(read, version), () -> false));
     }
 
-    /** Each round has a new version. Some of its reads have other sites and dates than before, or an earlier version. */
+    /** Each round has a new version. Some of its reads have other sites and dates than before, or an earlier version, or were created in the round before. */
     private void runRounds(int concurrency) {
         List<Read> repeatedReads = Stream.of(
                         EXAMPLES.stream(),
@@ -243,6 +258,7 @@ class MaterializedAggregateTest {
                         .map(fragment -> reads.chooseRead(random, sql, fragment)))
                 .toList();
         record Call(Read read, long version, Request request) {}
+        List<Call> delayedCalls = List.of();
         for (int round = 0; round < ROUND_COUNT; round++) {
             List<Call> calls = new ArrayList<>();
             for (Read repeated : repeatedReads) {
@@ -257,6 +273,10 @@ class MaterializedAggregateTest {
                             .ifPresent(request -> calls.add(new Call(read, version, request)));
                 }
             }
+            List<Call> nextDelayedCalls =
+                    calls.stream().filter(_ -> random.nextInt(5) == 0).toList();
+            calls.addAll(delayedCalls);
+            delayedCalls = nextDelayedCalls;
             CompletableFuture<Void> selection = CompletableFuture.runAsync(
                     () -> reads.evaluator.materialization.selector.buildForHistory(() -> false),
                     concurrency > 1 ? Thread::startVirtualThread : Runnable::run);
