@@ -40,6 +40,9 @@ A central copy of that store takes about 19.4 MB, so the total is 1.21 times tha
 transfer learns again 1.2 MB. The first burst alone costs 1.1 to 2.1 MB without sharing, so the bound forbids serving it from a copy, and its
 1.4 MB of aggregates are 7% of the copy.
 
+On a cluster of two stores, 500 s of ordinary traffic took 7.7 MB with `none`, and the hub had recorded 9.0 MB as that figure. Estimates of fragments over
+tables were unbiased in total, and those over subqueries 4.8 times too high, so the latter now count a fifth.
+
 On a cluster of four hotels, 100 random distinct queries took 370 kB, against 361 kB with `none`, and no column was copied.
 
 | Rejected on paper | Why |

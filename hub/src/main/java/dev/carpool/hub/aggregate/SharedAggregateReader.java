@@ -6,6 +6,7 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.ColumnDemand;
 import dev.carpool.core.aggregate.Slice;
+import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.query.FragmentUse;
@@ -50,6 +51,9 @@ final class SharedAggregateReader implements ShardReader.SharedAggregateLease {
 
     /** The most retries after DATA_CORRUPTED. Each attempt drops only the damaged segments that it has read. */
     private static final int MAX_CORRUPTION_RETRIES = 3;
+
+    /** The columns of a derived source have no statistics, so its estimates are about this many times too high. */
+    private static final int DERIVED_OVERESTIMATE_FACTOR = 5;
 
     private final ReaderFactory readerFactory;
     private final Catalog catalog;
@@ -264,9 +268,11 @@ final class SharedAggregateReader implements ShardReader.SharedAggregateLease {
 
     /** No site's part of a fragment is larger than the whole, which bounds the error of the planner's estimate. */
     private void recordSavings(FragmentPlan fragment, long resultBytes, boolean readsColumns) {
+        long estimatedBytes = fragment.unsharedBytesPerSite()
+                / (fragment.slice().definition().source() instanceof Source.Derived ? DERIVED_OVERESTIMATE_FACTOR : 1);
         long siteBytes = fragment.use().equals(FragmentUse.ALL_ROWS)
-                ? Math.min(fragment.unsharedBytesPerSite(), resultBytes + Materializer.REQUEST_BYTES)
-                : fragment.unsharedBytesPerSite();
+                ? Math.min(estimatedBytes, resultBytes + Materializer.REQUEST_BYTES)
+                : estimatedBytes;
         IntRanges siteIds = fragment.slice().sites();
         sites.getPolicies()
                 .recordReads(
