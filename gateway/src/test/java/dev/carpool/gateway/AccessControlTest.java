@@ -121,6 +121,24 @@ class AccessControlTest {
     }
 
     @Test
+    void usersDefaultExcludesSitesOnlyFromAQueryThatShowsThem() throws SQLException {
+        setExtraUsers(createAnalyst("dashboard", Map.of("carpool.unavailable_sites", "exclude")));
+        cluster.scheduler.unavailableSites = IntRanges.of(7);
+        String hidingSql = "SELECT count(*) FROM items WHERE id <> ALL (excluded_sites())";
+        try (Connection connection = connect("dashboard", "")) {
+            assertThat(queryRows(connection, "SELECT excluded_sites() FROM items LIMIT 1"))
+                    .containsExactly("{7}");
+            assertThat(queryRows(connection, hidingSql)).containsExactly("250");
+
+            connection.createStatement().execute("SET carpool.unavailable_sites = 'exclude'");
+            assertThat(queryRows(connection, hidingSql)).containsExactly("249");
+
+            connection.createStatement().execute("RESET carpool.unavailable_sites");
+            assertThat(queryRows(connection, hidingSql)).containsExactly("250");
+        }
+    }
+
+    @Test
     void hiddenColumnsAndTablesDoNotExistForTheUser() throws SQLException {
         setExtraUsers(
                 createAnalyst("clerk", Map.of(), new Privileges(null, Map.of("items", Set.of("name")))),

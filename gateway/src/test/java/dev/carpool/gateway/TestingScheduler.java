@@ -14,6 +14,7 @@ import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.config.Membership;
 import dev.carpool.core.query.CompiledQuery;
+import dev.carpool.core.query.SiteExclusion;
 import dev.carpool.sql.function.PostgresFunctions;
 import dev.carpool.storage.Database;
 import java.time.Duration;
@@ -57,6 +58,8 @@ final class TestingScheduler implements ResultReader, AutoCloseable {
     volatile long stalenessMs;
 
     private final Database database = Database.openInMemory();
+    volatile IntRanges unavailableSites = IntRanges.EMPTY;
+
     private final ExecutorService executor = Executors.newFixedThreadPool(2);
     private final Map<String, List<List<String>>> rowsByResultId = new ConcurrentHashMap<>();
     private final AtomicLong version = new AtomicLong(1000);
@@ -155,9 +158,11 @@ final class TestingScheduler implements ResultReader, AutoCloseable {
         long snapshotVersion = query.pinnedVersion() != 0
                 ? query.pinnedVersion()
                 : Math.max(query.minVersion(), version.incrementAndGet());
+        IntRanges excludedSites = query.exclusion().isAutomatic()
+                ? unavailableSites
+                : query.exclusion().sites();
         String sql = query.explainMode() == QueryScheduler.ExplainMode.NONE
-                ? query.compiled()
-                        .residualSql()
+                ? SiteExclusion.insertSites(query.compiled().residualSql(), excludedSites)
                         .replace(CompiledQuery.SNAPSHOT_VERSION_TOKEN, Long.toString(snapshotVersion))
                 : "SELECT '" + query.explainMode() + "'";
         List<List<String>> rows = database.query(sql, row -> {
@@ -174,6 +179,7 @@ final class TestingScheduler implements ResultReader, AutoCloseable {
                 snapshotVersion,
                 stalenessMs,
                 IntRanges.of(7),
+                excludedSites,
                 new ResultHandle(resultId, List.of(), rows.size(), pageCount, rows.hashCode()),
                 0);
     }

@@ -36,7 +36,12 @@ public record RunQuery(
      * @param membershipVersion identifies the query log, the catalog and the sites for which the result holds
      * @param ageNanos the snapshot's age at the window's dispatch, from the filters and the key queries
      */
-    public record Handover(long membershipVersion, List<Long> queryIds, long ageNanos, IntRanges laggingSites) {}
+    public record Handover(
+            long membershipVersion,
+            List<Long> queryIds,
+            long ageNanos,
+            IntRanges laggingSites,
+            IntRanges excludedSites) {}
 
     /**
      * The form of the residual to run instead, if the inputs of its steps have at least {@code minAggregateRowCount}

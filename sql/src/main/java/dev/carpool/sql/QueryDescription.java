@@ -11,6 +11,7 @@ import java.util.Map;
  *
  * @param parameterTypes the declared or inferred types of {@code $1..}
  * @param selectsSnapshot whether a column shows the version or time of the answer's snapshot
+ * @param selectsExcludedSites whether a column shows the sites that the answer leaves out
  * @param inputs the tables and views that the query names
  * @param declaredColumns the columns of a table or view that is created from the query
  */
@@ -18,6 +19,7 @@ public record QueryDescription(
         List<ResultColumn> columns,
         List<SqlType> parameterTypes,
         boolean selectsSnapshot,
+        boolean selectsExcludedSites,
         Map<String, View.Input> inputs,
         List<ResultColumn> declaredColumns) {
     public QueryDescription {

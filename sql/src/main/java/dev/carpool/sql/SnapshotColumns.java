@@ -10,19 +10,31 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Finds the columns that show an answer's snapshot: those computed from {@code snapshot_version()} or
- * {@code snapshot_time()}, and from no table data. A total that is filtered by one of them does not show its age.
+ * Finds the columns that show a property of an answer's snapshot: those computed from a function such as
+ * {@code snapshot_time()}, and from no table data. A total that is filtered by that function does not show it.
  */
 final class SnapshotColumns {
-    private static final Set<String> FUNCTION_NAMES = Set.of("snapshot_version", "snapshot_time");
+
     private static final Set<String> VALUE_PRESERVING_AGGREGATES = Set.of("min", "max");
 
     private final Set<Column> columns = new HashSet<>();
 
-    private SnapshotColumns() {}
+    private final Set<String> functionNames;
 
-    static boolean isAnySelected(Relation root) {
-        SnapshotColumns finder = new SnapshotColumns();
+    private SnapshotColumns(Set<String> functionNames) {
+        this.functionNames = functionNames;
+    }
+
+    static boolean selectsSnapshot(Relation root) {
+        return isAnySelected(root, Set.of("snapshot_version", "snapshot_time"));
+    }
+
+    static boolean selectsExcludedSites(Relation root) {
+        return isAnySelected(root, Set.of("excluded_sites"));
+    }
+
+    private static boolean isAnySelected(Relation root, Set<String> functionNames) {
+        SnapshotColumns finder = new SnapshotColumns(functionNames);
         finder.visitRelation(root);
         return root.getOutput().stream().anyMatch(finder.columns::contains);
     }
@@ -58,7 +70,7 @@ final class SnapshotColumns {
     private void visitValue(Column output, Expression value) {
         List<Column> inputs = Expressions.streamColumns(value).toList();
         boolean callsFunction = value.streamNodes()
-                .anyMatch(node -> node instanceof Expression.Call call && FUNCTION_NAMES.contains(call.name()));
+                .anyMatch(node -> node instanceof Expression.Call call && functionNames.contains(call.name()));
         if (columns.containsAll(inputs) && (callsFunction || !inputs.isEmpty())) {
             columns.add(output);
         }

@@ -96,7 +96,8 @@ public final class SqlCompiler {
         QueryDescription description = new QueryDescription(
                 bound.columns(),
                 bound.parameterTypes(),
-                SnapshotColumns.isAnySelected(bound.root()),
+                SnapshotColumns.selectsSnapshot(bound.root()),
+                SnapshotColumns.selectsExcludedSites(bound.root()),
                 bound.inputs().get(),
                 bound.declaredColumns().get());
         if (bound.clockUse() == ClockUse.NONE && !bound.parameterTypes().isEmpty()) {

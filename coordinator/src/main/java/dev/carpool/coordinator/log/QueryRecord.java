@@ -30,7 +30,7 @@ public sealed interface QueryRecord {
                                     queryId(),
                                     requestDigest() == null
                                             ? "which predates the upgrade and cannot be compared. Read that query if this is a retry, or use a new key"
-                                            : "which has another sql or min_version"));
+                                            : "which has another sql, min_version or unavailable_sites"));
         }
     }
 
@@ -43,7 +43,8 @@ public sealed interface QueryRecord {
 
         @Override
         public UUID requestDigest() {
-            return Submission.computeDigest(submission.sql(), submission.explainMode(), submission.minVersion());
+            return Submission.computeDigest(
+                    submission.sql(), submission.explainMode(), submission.minVersion(), submission.exclusion());
         }
     }
 

@@ -163,7 +163,10 @@ final class RatisStateMachine extends BaseStateMachine {
                                     new QueryTable.UserKey(submission.userName(), submission.idempotencyKey()),
                                     _ -> new HashSet<>())
                             .add(Submission.computeDigest(
-                                    submission.sql(), submission.explainMode(), submission.minVersion())));
+                                    submission.sql(),
+                                    submission.explainMode(),
+                                    submission.minVersion(),
+                                    submission.exclusion())));
             table.recoverDigests(digestsByKey);
         }
     }

@@ -3,7 +3,9 @@ package dev.carpool.coordinator.log;
 import dev.carpool.coordinator.schedule.QueryScheduler.ExplainMode;
 import dev.carpool.core.Json;
 import dev.carpool.core.query.QueryContext;
+import dev.carpool.core.query.SiteExclusion;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 
 /**
@@ -21,18 +23,25 @@ public record Submission(
         QueryContext context,
         long minVersion,
         long pinnedVersion,
+        SiteExclusion exclusion,
         long timeoutMs,
         long submittedAtMs) {
     private static final int CHARACTERS_PER_SLOT = 8192;
 
     public Submission {
+        // Submissions before version 3 of the query log have no exclusion.
+        exclusion = Objects.requireNonNullElse(exclusion, SiteExclusion.NONE);
         // Submissions in version 1 of the query log have no submitted_at_ms.
         submittedAtMs = submittedAtMs == 0 ? context.nowMicros() / 1000 : submittedAtMs;
     }
 
     /** Returns a digest of what a retry must repeat: the fields that decide which answers are right. */
-    public static UUID computeDigest(String sql, ExplainMode explainMode, long minVersion) {
-        return Json.computeDigest(List.of(sql, explainMode, minVersion));
+    public static UUID computeDigest(String sql, ExplainMode explainMode, long minVersion, SiteExclusion exclusion) {
+        // The default is left out, so that the stored digests of earlier releases still match.
+        return Json.computeDigest(
+                exclusion.equals(SiteExclusion.NONE)
+                        ? List.of(sql, explainMode, minVersion)
+                        : List.of(sql, explainMode, minVersion, exclusion));
     }
 
     /** Returns the query's weight at admission: 1 for an ordinary query, more for one whose text needs more memory. */

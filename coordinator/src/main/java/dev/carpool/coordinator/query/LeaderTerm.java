@@ -155,6 +155,7 @@ final class LeaderTerm implements AutoCloseable {
                 submission.explainMode(),
                 submission.minVersion(),
                 submission.pinnedVersion(),
+                submission.exclusion(),
                 getRemainingTime(query, watch),
                 Duration.ofMillis(submission.timeoutMs())));
         var _ = watch.completion().thenRun(() -> execution.cancel(false));

@@ -38,6 +38,7 @@ final class NamespaceCompiler {
                 ExplainPrefix.getResultColumns(prefix.mode(), description.columns()),
                 description.parameterTypes(),
                 description.selectsSnapshot(),
+                description.selectsExcludedSites(),
                 description.inputs(),
                 description.declaredColumns());
     }

@@ -3,6 +3,7 @@ package dev.carpool.coordinator.query;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.query.QueryContext;
+import dev.carpool.core.query.SiteExclusion;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +17,8 @@ public record QueryRequest(
         @Nullable String idempotencyKey,
         long timeoutMs,
         long minVersion,
-        long pinnedVersion) {
+        long pinnedVersion,
+        SiteExclusion exclusion) {
     public static final long DEFAULT_TIMEOUT_MS = 300_000;
     public static final long MAX_TIMEOUT_MS = 86_400_000;
     public static final int MAX_SQL_LENGTH = 1 << 20;

@@ -66,7 +66,8 @@ final class QuerySubmitter {
         }
         long queryId = findOrAdmitQuery(requester, request, key);
         ExplainPrefix prefix = ExplainPrefix.parse(request.sql());
-        UUID digest = Submission.computeDigest(prefix.query(), prefix.mode(), request.minVersion());
+        UUID digest =
+                Submission.computeDigest(prefix.query(), prefix.mode(), request.minVersion(), request.exclusion());
         // The check follows the commit, because another coordinator may have admitted the same key meanwhile.
         log.getTable().findQuery(queryId).ifPresent(query -> query.checkRetry(key, digest));
         return queryId;
@@ -123,6 +124,7 @@ final class QuerySubmitter {
                 request.context().withNamespace(namespace),
                 request.minVersion(),
                 request.pinnedVersion(),
+                request.exclusion(),
                 request.timeoutMs(),
                 clock.millis());
         admission.reserveSlots(submission);

@@ -5,10 +5,12 @@ import dev.carpool.coordinator.log.Outcome;
 import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.coordinator.log.QueryRecord;
 import dev.carpool.coordinator.log.Submission;
+import dev.carpool.coordinator.schedule.QueryScheduler;
 import dev.carpool.coordinator.schedule.ResultHandle;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.query.Namespace;
+import dev.carpool.core.query.SiteExclusion;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Optional;
@@ -51,7 +53,7 @@ final class ResultRecomputer {
             query = findQuery(original, key);
         }
         if (query.isEmpty()) {
-            submitter.accept(createSubmission(original, key, lost.answer().snapshotVersion()));
+            submitter.accept(createSubmission(original, key, lost.answer()));
         }
         findQuery(original, key)
                 .flatMap(found -> log.findWatch(found.queryId()))
@@ -81,7 +83,7 @@ final class ResultRecomputer {
     }
 
     /** The namespace holds the views as they were, so the current version of the views does not matter. */
-    private Submission createSubmission(Submission original, String key, long snapshotVersion) {
+    private Submission createSubmission(Submission original, String key, QueryScheduler.QueryOutcome lost) {
         Namespace namespace = original.context().namespace();
         return new Submission(
                 original.userName(),
@@ -92,7 +94,8 @@ final class ResultRecomputer {
                         .withNamespace(new Namespace(
                                 namespace.privileges(), 0, namespace.views(), namespace.temporaryTables())),
                 0,
-                snapshotVersion,
+                lost.snapshotVersion(),
+                SiteExclusion.ofSites(lost.excludedSites()),
                 original.timeoutMs(),
                 clock.millis());
     }

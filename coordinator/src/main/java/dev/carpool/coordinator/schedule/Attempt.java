@@ -65,6 +65,7 @@ final class Attempt {
             ExplainMode explainMode,
             boolean isSizeChecked,
             long version,
+            IntRanges excludedSites,
             boolean allowsRerun) {}
 
     /** Where an attempt runs. */
@@ -128,7 +129,8 @@ final class Attempt {
                                 .mapToLong(query -> getAgeNanos(query, nowNanos))
                                 .max()
                                 .orElseThrow(),
-                        answered.stream().map(this::getLaggingSites).reduce(IntRanges.EMPTY, IntRanges::union));
+                        answered.stream().map(this::getLaggingSites).reduce(IntRanges.EMPTY, IntRanges::union),
+                        key.excludedSites());
     }
 
     /** Returns the age of a query's answer from this attempt, which also depends on its key queries. */

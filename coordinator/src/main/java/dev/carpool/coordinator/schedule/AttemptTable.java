@@ -5,6 +5,7 @@ import dev.carpool.coordinator.schedule.QueryScheduler.ExplainMode;
 import dev.carpool.core.SharingMode;
 import dev.carpool.core.config.Membership;
 import dev.carpool.core.query.CompiledQuery;
+import dev.carpool.core.query.SiteExclusion;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -132,9 +133,11 @@ final class AttemptTable {
         return invalid;
     }
 
-    /** The snapshot version is part of the key, so its token does not make two executions differ. */
+    /** The snapshot version and the excluded sites are part of the key, so their tokens do not make two executions differ. */
     private static boolean isDeterministic(Attempt.Key key) {
-        return !CompiledQuery.isVolatile(
-                key.compiled().residualSql().replace(CompiledQuery.SNAPSHOT_VERSION_TOKEN, ""));
+        return !CompiledQuery.isVolatile(key.compiled()
+                .residualSql()
+                .replace(CompiledQuery.SNAPSHOT_VERSION_TOKEN, "")
+                .replace(SiteExclusion.TOKEN, ""));
     }
 }

@@ -7,6 +7,8 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.SharingMode;
 import dev.carpool.core.query.CompiledQuery;
+import dev.carpool.core.query.PartitionedResidual;
+import dev.carpool.core.query.SiteExclusion;
 import dev.carpool.core.query.WindowPlan.QueryPlan;
 import dev.carpool.protocol.AwaitOutcomes;
 import dev.carpool.protocol.Failure;
@@ -430,7 +432,7 @@ final class DispatchedWindow implements Attempt.Execution {
                 placed.windowId,
                 resultId,
                 run.inputs,
-                compiled.residualSql(),
+                SiteExclusion.insertSites(compiled.residualSql(), attempt.key.excludedSites()),
                 compiled.columns().size(),
                 compiled.referenceColumns(),
                 run.replicaHubs,
@@ -446,7 +448,16 @@ final class DispatchedWindow implements Attempt.Execution {
                         || (!compiled.partitioning().gainsOnOneHub()
                                 && (run.hubs.size() < 2 || run.plan.unsharedBytes() < minAggregateRowCount / 4))
                 ? null
-                : new RunQuery.Partitioning(compiled.partitioning(), minAggregateRowCount);
+                : new RunQuery.Partitioning(
+                        insertExcludedSites(compiled.partitioning(), run.attempt), minAggregateRowCount);
+    }
+
+    /** No step reads {@code excluded_sites()}, since it is volatile. */
+    private static PartitionedResidual insertExcludedSites(PartitionedResidual residual, Attempt attempt) {
+        return new PartitionedResidual(
+                residual.steps(),
+                SiteExclusion.insertSites(residual.finalSql(), attempt.key.excludedSites()),
+                residual.finalFragmentIndexes());
     }
 
     private void failRuns(Predicate<Run> isAffected, Failure failure) {

@@ -22,6 +22,9 @@ final class PendingQuery {
     /** Its share of the bytes that its completed stages caused on site links. */
     long siteLinkBytes;
 
+    /** The sites that its attempts leave out. Like the version, they are fixed while it has the results of earlier stages. */
+    IntRanges excludedSites = IntRanges.EMPTY;
+
     private final UserLoads loads;
     private volatile QueryState state = new QueryState.Submitted();
 

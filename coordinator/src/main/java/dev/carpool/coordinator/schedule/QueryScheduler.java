@@ -4,11 +4,13 @@ import dev.carpool.coordinator.cluster.ZoneStatus;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.config.Membership;
 import dev.carpool.core.query.CompiledQuery;
+import dev.carpool.core.query.SiteExclusion;
 import dev.carpool.protocol.ResultPage;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -86,12 +88,23 @@ public interface QueryScheduler extends AutoCloseable {
             ExplainMode explainMode,
             long minVersion,
             long pinnedVersion,
+            SiteExclusion exclusion,
             Duration timeout,
             Duration requestedTimeout) {}
 
     /** A complete answer. {@code siteLinkBytes} is the query's share of the transfers that it caused. */
     record QueryOutcome(
-            long snapshotVersion, long stalenessMs, IntRanges laggingSites, ResultHandle result, long siteLinkBytes) {}
+            long snapshotVersion,
+            long stalenessMs,
+            IntRanges laggingSites,
+            IntRanges excludedSites,
+            ResultHandle result,
+            long siteLinkBytes) {
+        public QueryOutcome {
+            // Outcomes before version 3 of the query log have no excluded sites.
+            excludedSites = Objects.requireNonNullElse(excludedSites, IntRanges.EMPTY);
+        }
+    }
 
     /**
      * An answer, the Unix time at which its stalenessMs holds, and the membership under which it is right.

@@ -292,6 +292,7 @@ final class QueryTracker {
     }
 
     private void awaitEarlierRun(PendingQuery query, ExecutionRecovery.HubRun found) {
+        query.excludedSites = found.run().handover().excludedSites();
         query.stages.skipDayQueries(found.run().version());
         Attempt attempt = attempts.add(createKey(query, found.run().version()), query.request.queryId(), membership);
         attempt.members.add(query);
@@ -318,6 +319,9 @@ final class QueryTracker {
         List<Attempt> added = new ArrayList<>();
         List<Long> reusedQueryIds = new ArrayList<>();
         for (PendingQuery query : queries) {
+            if (query.stages.getKeyVersion() == 0) {
+                query.excludedSites = query.retries.chooseExcludedSites(cluster.getOutages());
+            }
             applyCachedDays(query, version);
             Attempt attempt = attempts.joinOrAdd(
                     createKey(query, version), kind, query.request.queryId(), membership, added::add);
@@ -353,6 +357,7 @@ final class QueryTracker {
                 .findEntry(
                         query.stages.getCurrent().query(),
                         version,
+                        query.excludedSites,
                         !query.retries.getLaggingSites().isEmpty())
                 .filter(entry -> entry.attempt().isValidUnder(membership));
     }
@@ -389,7 +394,12 @@ final class QueryTracker {
     private static Attempt.Key createKey(PendingQuery query, long version) {
         Stage stage = query.stages.getCurrent();
         return new Attempt.Key(
-                stage.query(), stage.getExplainMode(), stage.isSizeChecked(), version, query.retries.allowsRerun());
+                stage.query(),
+                stage.getExplainMode(),
+                stage.isSizeChecked(),
+                version,
+                query.excludedSites,
+                query.retries.allowsRerun());
     }
 
     /** Starts the query's current stage, unless the query has finished during a wait. */
@@ -453,6 +463,7 @@ final class QueryTracker {
                         stalenessMs,
                         attempt.getLaggingSites(query)
                                 .union(cluster.getClock().getSitesAhead().intersect(attempt.getSites())),
+                        attempt.key.excludedSites(),
                         result,
                         query.siteLinkBytes),
                 completedAtMs,

@@ -6,6 +6,7 @@ import dev.carpool.coordinator.schedule.QueryScheduler.ScheduledQuery;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.MergeIntervals;
 import dev.carpool.core.SharingMode;
+import dev.carpool.core.config.SiteLink;
 import dev.carpool.protocol.Failure;
 import java.time.Duration;
 import java.util.Optional;
@@ -35,6 +36,8 @@ final class RetryPolicy {
     private static final Duration FIRST_DELAY = Duration.ofMillis(50);
     private static final Duration MAX_DELAY = Duration.ofSeconds(2);
 
+    private static final IntRanges REFERENCE_SITE = IntRanges.of(SiteLink.REFERENCE_SITE_ID);
+
     private final ScheduledQuery request;
     private final long deadlineNanos;
 
@@ -48,6 +51,11 @@ final class RetryPolicy {
 
     /** When the query stops waiting for a fresh answer; empty until a site has been unavailable. */
     private OptionalLong fallbackAtNanos = OptionalLong.empty();
+
+    /** The sites that one attempt could not read, and those that two could not, if the query leaves out unavailable sites. */
+    private IntRanges failedSites = IntRanges.EMPTY;
+
+    private IntRanges repeatedlyFailedSites = IntRanges.EMPTY;
 
     private @Nullable Failure lastFailure;
     private int retryCount;
@@ -91,6 +99,13 @@ final class RetryPolicy {
         return fallbackVersion == 0 ? IntRanges.EMPTY : laggingSites;
     }
 
+    /** Returns the sites that the next attempt leaves out. */
+    IntRanges chooseExcludedSites(SiteOutages outages) {
+        return request.exclusion().isAutomatic()
+                ? outages.getUnavailableSites().union(repeatedlyFailedSites).subtract(REFERENCE_SITE)
+                : request.exclusion().sites();
+    }
+
     Optional<Failure> findLastFailure() {
         return Optional.ofNullable(lastFailure);
     }
@@ -114,6 +129,12 @@ final class RetryPolicy {
         lastFailure = failure;
         boolean wasFallback = fallbackVersion != 0;
         fallbackVersion = 0;
+        if (request.exclusion().isAutomatic() && !REFERENCE_SITE.containsAll(failure.unavailableSites())) {
+            // Another hub may reach a site, so one failure does not exclude it unless the heartbeats agree.
+            repeatedlyFailedSites = repeatedlyFailedSites.union(failedSites.intersect(failure.unavailableSites()));
+            failedSites = failedSites.union(failure.unavailableSites());
+            return createRetry();
+        }
         if (!failure.unavailableSites().isEmpty()) {
             return decideUnavailable(version, failure, context);
         }

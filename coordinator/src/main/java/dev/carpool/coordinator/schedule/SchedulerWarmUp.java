@@ -6,6 +6,7 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.config.Membership;
 import dev.carpool.core.query.CompiledQuery;
+import dev.carpool.core.query.SiteExclusion;
 import dev.carpool.planner.ClusterView;
 import dev.carpool.planner.Planner;
 import dev.carpool.planner.WarmUp;
@@ -64,7 +65,15 @@ final class SchedulerWarmUp implements HubCaller {
             for (CompiledQuery query : queries) {
                 outcomes.add(scheduler
                         .execute(new ScheduledQuery(
-                                outcomes.size() + 1L, "", query, ExplainMode.NONE, 0, 0, QUERY_TIMEOUT, QUERY_TIMEOUT))
+                                outcomes.size() + 1L,
+                                "",
+                                query,
+                                ExplainMode.NONE,
+                                0,
+                                0,
+                                SiteExclusion.NONE,
+                                QUERY_TIMEOUT,
+                                QUERY_TIMEOUT))
                         .handle((_, error) -> error == null));
             }
             return (int) outcomes.stream().filter(CompletableFuture::join).count();

@@ -270,7 +270,7 @@ final class SliceResolver {
                 Fragment fragment = attempt.key.compiled().fragments().get(slices.size());
                 slices.add(new Slice(
                         fragment.definition(),
-                        applyFilter(attempt, snapshotSites, filters.sites()),
+                        applyFilter(attempt, snapshotSites.subtract(attempt.key.excludedSites()), filters.sites()),
                         applyFilter(attempt, fragment.dates(), filters.dates())));
             }
             return slices;

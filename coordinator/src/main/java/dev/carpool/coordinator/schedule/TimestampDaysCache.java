@@ -1,6 +1,7 @@
 package dev.carpool.coordinator.schedule;
 
 import dev.carpool.coordinator.loop.EventLoop;
+import dev.carpool.core.IntRanges;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.TimestampDays;
 import java.time.Duration;
@@ -29,7 +30,7 @@ final class TimestampDaysCache {
     private final SequencedMap<Key, Entry> entries = new LinkedHashMap<>();
     private int totalWeight;
 
-    private record Key(CompiledQuery dayQuery, long version) {}
+    private record Key(CompiledQuery dayQuery, long version, IntRanges excludedSites) {}
 
     /** {@code days} is null if the timestamp is unrelated to the date. */
     record Entry(Attempt attempt, @Nullable TimestampDays days, long addedAtNanos) {
@@ -43,17 +44,21 @@ final class TimestampDaysCache {
     }
 
     /** With {@code isFallback}, the query reads an old version because of offline sites, which cannot have changed it. */
-    Optional<Entry> findEntry(CompiledQuery dayQuery, long version, boolean isFallback) {
-        return Optional.ofNullable(entries.get(new Key(dayQuery, version)))
+    Optional<Entry> findEntry(CompiledQuery dayQuery, long version, IntRanges excludedSites, boolean isFallback) {
+        return Optional.ofNullable(entries.get(new Key(dayQuery, version, excludedSites)))
                 .filter(entry -> isFallback || isYoungerThan(entry, MAX_FRESH_AGE))
-                .or(() -> Optional.ofNullable(entries.get(new Key(dayQuery, ANY_VERSION)))
+                .or(() -> Optional.ofNullable(entries.get(new Key(dayQuery, ANY_VERSION, excludedSites)))
                         .filter(entry -> isYoungerThan(entry, UNRELATED_RETRY_INTERVAL)));
     }
 
     Entry addEntry(Attempt attempt, @Nullable TimestampDays days) {
         Entry entry = new Entry(attempt, days, loop.getNanos());
         Entry replaced = entries.putLast(
-                new Key(attempt.key.compiled(), days == null ? ANY_VERSION : attempt.key.version()), entry);
+                new Key(
+                        attempt.key.compiled(),
+                        days == null ? ANY_VERSION : attempt.key.version(),
+                        attempt.key.excludedSites()),
+                entry);
         totalWeight += entry.getWeight() - (replaced == null ? 0 : replaced.getWeight());
         while (totalWeight > MAX_WEIGHT) {
             totalWeight -= entries.pollFirstEntry().getValue().getWeight();

@@ -17,6 +17,7 @@ import dev.carpool.core.config.Topology;
 import dev.carpool.core.config.User;
 import dev.carpool.core.query.QueryContext;
 import dev.carpool.core.query.ResultColumn;
+import dev.carpool.core.query.SiteExclusion;
 import dev.carpool.protocol.CopyOrder;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -32,7 +33,13 @@ class QueryTableTest {
     private static final Outcome SUCCESS = new Outcome.Succeeded(
             5,
             List.of(new ResultColumn("total", SqlType.numeric(10, 2))),
-            new QueryOutcome(77, 61_000, IntRanges.of(3), new ResultHandle("r1", List.of("hub-1"), 1, 1, 9), 0));
+            new QueryOutcome(
+                    77,
+                    61_000,
+                    IntRanges.of(3),
+                    IntRanges.of(4),
+                    new ResultHandle("r1", List.of("hub-1"), 1, 1, 9),
+                    0));
 
     private final QueryTable table = new QueryTable();
 
@@ -213,7 +220,8 @@ class QueryTableTest {
     void keyWithoutADigestIsNeverTakenForARetry() {
         QueryRecord query = new QueryRecord.Finished(7, "ann", "key", null, SUCCESS);
 
-        assertThatThrownBy(() -> query.checkRetry("key", Submission.computeDigest("SELECT 1", ExplainMode.NONE, 0)))
+        assertThatThrownBy(() -> query.checkRetry(
+                        "key", Submission.computeDigest("SELECT 1", ExplainMode.NONE, 0, SiteExclusion.NONE)))
                 .hasMessageContaining("query 7, which predates the upgrade");
     }
 
@@ -232,6 +240,8 @@ class QueryTableTest {
     private static Command createSubmit(String userName, String key) {
         QueryContext context = new QueryContext(1, "UTC", List.of(new QueryContext.Parameter(null, SqlType.DATE)));
         return new Command.Submit(
-                new Submission(userName, key, "SELECT $1", ExplainMode.NONE, context, 0, 0, 1000, 1), 1);
+                new Submission(
+                        userName, key, "SELECT $1", ExplainMode.NONE, context, 0, 0, SiteExclusion.NONE, 1000, 1),
+                1);
     }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.carpool.coordinator.schedule.QueryScheduler.ExplainMode;
 import dev.carpool.core.query.QueryContext;
+import dev.carpool.core.query.SiteExclusion;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -29,8 +30,17 @@ class RecoveredQueriesTest {
     private static Duration computeUsedTimeout(Duration clockOffset) {
         long submittedAtMs = SUBMISSION_TIME_MS + clockOffset.toMillis();
         QueryContext context = new QueryContext(submittedAtMs * 1000, "UTC", List.of());
-        Submission submission =
-                new Submission("ana", "key", "SELECT 1", ExplainMode.NONE, context, 0, 0, TIMEOUT_MS, submittedAtMs);
+        Submission submission = new Submission(
+                "ana",
+                "key",
+                "SELECT 1",
+                ExplainMode.NONE,
+                context,
+                0,
+                0,
+                SiteExclusion.NONE,
+                TIMEOUT_MS,
+                submittedAtMs);
         return RecoveredQueries.getUsedTimeout(submission, SUBMISSION_TIME_MS + DOWNTIME.toMillis());
     }
 }

@@ -90,7 +90,8 @@ class PageReaderTest {
 
     private static Outcome.Succeeded createOutcome(String hub) {
         ResultHandle result = new ResultHandle("result at " + hub, List.of(hub), 1, 1, 0);
-        return new Outcome.Succeeded(0, List.of(), new QueryScheduler.QueryOutcome(1, 0, IntRanges.EMPTY, result, 0));
+        return new Outcome.Succeeded(
+                0, List.of(), new QueryScheduler.QueryOutcome(1, 0, IntRanges.EMPTY, IntRanges.EMPTY, result, 0));
     }
 
     private PageReader createReaderOfHub(String reachableHub) {

@@ -8,6 +8,7 @@ import dev.carpool.coordinator.schedule.TestingSimulation.Submission;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.query.CompiledQuery;
+import dev.carpool.core.query.SiteExclusion;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -110,6 +111,7 @@ class SchedulerSimulationTest {
         ExplainMode mode = random.nextInt(20) == 0 && !sql.equals(TestingHubs.FAILING_SQL)
                 ? List.of(ExplainMode.values()).get(random.nextInt(3))
                 : ExplainMode.NONE;
+        simulation.exclusion = simulation.submissions.size() % 5 == 0 ? SiteExclusion.UNAVAILABLE : SiteExclusion.NONE;
         Submission submission =
                 simulation.submit(compiled, mode, random.nextInt(8) == 0 ? simulation.loop.getTrueEpochMicros() : 0);
         if (submission.query.queryId() % 7 == 0) {

@@ -28,6 +28,7 @@ import dev.carpool.core.expression.Expression.Lookup;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.ResultColumn;
+import dev.carpool.core.query.SiteExclusion;
 import dev.carpool.planner.Planner;
 import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
@@ -78,6 +79,9 @@ final class TestingSimulation {
 
     /** The user of the next submissions. */
     String userName = "analyst";
+
+    /** The exclusion of the next submissions. */
+    SiteExclusion exclusion = SiteExclusion.NONE;
 
     Duration coldPlanningTime = Duration.ofMillis(1);
 
@@ -172,6 +176,7 @@ final class TestingSimulation {
                 mode,
                 minVersion,
                 pinnedVersion,
+                exclusion,
                 TIMEOUT,
                 REQUESTED_TIMEOUT));
         submissions.add(submission);
@@ -281,6 +286,13 @@ final class TestingSimulation {
                 .isEqualTo(answer.version())
                 .isGreaterThanOrEqualTo(submission.query.minVersion());
         assertThat(outcome.result().hubs()).isEqualTo(answer.hubs());
+        if (submission.query.exclusion().isAutomatic()) {
+            assertThat(outcome.excludedSites().contains(SiteLink.REFERENCE_SITE_ID))
+                    .isFalse();
+        } else {
+            assertThat(outcome.excludedSites())
+                    .isEqualTo(submission.query.exclusion().sites());
+        }
         if (submission.query.explainMode() != ExplainMode.NONE
                 || submission.query.compiled().fragments().isEmpty()) {
             return;
@@ -291,10 +303,15 @@ final class TestingSimulation {
                 : hubs.selectSites(answer.version());
         List<Integer> expectedSites = fragment.dates().isEmpty()
                 ? List.of()
-                : sites.intersect(membership.findSites(answer.version()).orElseThrow()).stream()
+                : sites
+                        .intersect(membership.findSites(answer.version()).orElseThrow())
+                        .subtract(outcome.excludedSites())
+                        .stream()
                         .boxed()
                         .toList();
-        assertThat(answer.residualSql()).isEqualTo(submission.query.compiled().residualSql());
+        assertThat(answer.residualSql())
+                .isEqualTo(
+                        SiteExclusion.insertSites(submission.query.compiled().residualSql(), outcome.excludedSites()));
         assertThat(answer.sitesByInput())
                 .as("each site is read once, as of the answer's version")
                 .containsExactly(expectedSites);

@@ -1,5 +1,6 @@
 package dev.carpool.core.query;
 
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Fragment;
 import java.util.List;
 import java.util.Map;
@@ -140,7 +141,7 @@ public record CompiledQuery(
 
     /** Returns whether generated SQL can give another result on the same rows. The current time is a literal in it. */
     public static boolean isVolatile(String sql) {
-        return sql.contains("random()") || sql.contains(SNAPSHOT_VERSION_TOKEN);
+        return sql.contains("random()") || sql.contains(SNAPSHOT_VERSION_TOKEN) || sql.contains(SiteExclusion.TOKEN);
     }
 
     /** Returns the unquoted relation name of a fragment. User tables cannot start with a dollar sign. */

@@ -8,6 +8,7 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.ResultColumn;
+import dev.carpool.core.query.SiteExclusion;
 import dev.carpool.core.syntax.Lexer;
 import dev.carpool.core.syntax.Token;
 import dev.carpool.gateway.types.Field;
@@ -160,7 +161,8 @@ public final class CatalogDatabase implements AutoCloseable {
     public Answer executeQuery(CatalogQuery query, Runnable interruptionCheck) {
         return CancellableCall.await(executor, interruptionCheck, () -> {
             CompiledQuery compiled = compiler.compile(query.sql(), query.toContext());
-            if (compiled.residualSql().contains(CompiledQuery.SNAPSHOT_VERSION_TOKEN)) {
+            if (compiled.residualSql().contains(CompiledQuery.SNAPSHOT_VERSION_TOKEN)
+                    || compiled.residualSql().contains(SiteExclusion.TOKEN)) {
                 throw new CarpoolException(
                         ErrorCode.FEATURE_NOT_SUPPORTED, "a query on the catalog or the session has no snapshot");
             }

@@ -15,6 +15,7 @@ record QueryResponse(
         @Nullable Long stalenessMs,
         @Nullable Boolean stale,
         List<Integer> laggingSites,
+        List<Integer> excludedSites,
         @Nullable List<Column> columns,
         @Nullable List<List<@Nullable String>> rows,
         @Nullable Long rowCount,
@@ -50,6 +51,7 @@ record QueryResponse(
                 answer.stalenessMs(),
                 success.isStale(),
                 success.isStale() ? answer.laggingSites().stream().boxed().toList() : List.of(),
+                answer.excludedSites().stream().boxed().toList(),
                 success.columns().stream()
                         .map(column -> new Column(column.name(), column.type().getPostgresName()))
                         .toList(),
@@ -68,6 +70,7 @@ record QueryResponse(
                 completedAtMs,
                 null,
                 null,
+                List.of(),
                 List.of(),
                 null,
                 null,

@@ -14,6 +14,7 @@ import dev.carpool.coordinator.query.SchedulerReports;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.query.QueryContext;
+import dev.carpool.core.query.SiteExclusion;
 import dev.carpool.core.syntax.SyntaxException;
 import dev.carpool.gateway.catalog.CatalogDatabase;
 import dev.carpool.gateway.session.StatementAudit;
@@ -42,7 +43,8 @@ public final class QueryRoutes {
             @Nullable String sql,
             @Nullable String idempotencyKey,
             @Nullable Long timeoutMs,
-            @Nullable Long minVersion) {}
+            @Nullable Long minVersion,
+            @Nullable String unavailableSites) {}
 
     record SubmitResponse(String queryId) {}
 
@@ -77,7 +79,8 @@ public final class QueryRoutes {
                     body.idempotencyKey(),
                     Objects.requireNonNullElse(body.timeoutMs(), QueryRequest.DEFAULT_TIMEOUT_MS),
                     Objects.requireNonNullElse(body.minVersion(), 0L),
-                    0);
+                    0,
+                    parseExclusion(body.unavailableSites()));
             return HttpResponse.json(
                     202, new SubmitResponse(Long.toString(service.submitQuery(submission.requester(), query))));
         } catch (OverloadException e) {
@@ -94,6 +97,16 @@ public final class QueryRoutes {
             return HttpResponse.error(
                     status, e, SyntaxException.findPosition(e, body.sql()).orElse(null));
         }
+    }
+
+    private static SiteExclusion parseExclusion(@Nullable String unavailableSites) {
+        return switch (Objects.requireNonNullElse(unavailableSites, "wait")) {
+            case "wait" -> SiteExclusion.NONE;
+            case "exclude" -> SiteExclusion.UNAVAILABLE;
+            default ->
+                throw new CarpoolException(
+                        ErrorCode.INVALID_PARAMETER_VALUE, "unavailable_sites must be \"wait\" or \"exclude\"");
+        };
     }
 
     private HttpResponse getQuery(HttpRequest request) {

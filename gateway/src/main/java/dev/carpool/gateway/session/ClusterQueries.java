@@ -48,6 +48,7 @@ final class ClusterQueries {
     private final User user;
     private final SessionSettings settings;
     private final SessionTransaction transaction;
+    private final SnapshotPolicy snapshotPolicy;
     private final BooleanSupplier isClientGone;
     private final PageReservation reservation = new PageReservation();
     private @Nullable PreparedQuery runningStatement;
@@ -65,6 +66,7 @@ final class ClusterQueries {
         this.user = user;
         this.settings = settings;
         this.transaction = transaction;
+        snapshotPolicy = new SnapshotPolicy(settings, transaction);
         this.isClientGone = isClientGone;
     }
 
@@ -94,6 +96,17 @@ final class ClusterQueries {
     }
 
     Result executeQuery(String sql, List<Argument> arguments) {
+        return runQuery(sql, arguments, false);
+    }
+
+    /** Runs a query whose rows a table receives. It leaves out no site. */
+    Result executeSavedQuery(String sql, List<Argument> arguments) {
+        return runQuery(sql, arguments, true);
+    }
+
+    private Result runQuery(String sql, List<Argument> arguments, boolean isSaved) {
+        Supplier<QueryDescription> description =
+                () -> service.describeQuery(transaction.getRequester(), sql, createContext(arguments));
         long queryId = service.submitQuery(
                 transaction.getRequester(),
                 new QueryRequest(
@@ -102,16 +115,12 @@ final class ClusterQueries {
                         null,
                         settings.getTimeoutMs(),
                         Long.parseLong(settings.getValue("carpool.min_version")),
-                        transaction.getPinnedVersion()));
+                        transaction.getPinnedVersion(),
+                        snapshotPolicy.chooseExclusion(isSaved, description)));
         return switch (awaitOutcome(queryId)) {
             case Outcome.Failed failure -> throw new CarpoolException(failure.code(), failure.message());
             case Outcome.Cancelled _ -> throw createCancellation();
-            case Outcome.Succeeded success ->
-                createResult(
-                        queryId,
-                        success,
-                        () -> service.describeQuery(transaction.getRequester(), sql, createContext(arguments))
-                                .selectsSnapshot());
+            case Outcome.Succeeded success -> createResult(queryId, success, description);
         };
     }
 
@@ -222,32 +231,37 @@ final class ClusterQueries {
         }
     }
 
-    private Result createResult(long queryId, Outcome.Succeeded success, BooleanSupplier selectsSnapshot) {
+    private Result createResult(long queryId, Outcome.Succeeded success, Supplier<QueryDescription> description) {
         QueryOutcome answer = success.answer();
         String message = "snapshot version %d, query id %d".formatted(answer.snapshotVersion(), queryId);
-        if (success.isStale()) {
+        boolean isOld = success.isStale() || snapshotPolicy.exceedsMaxStaleness(answer);
+        if (isOld) {
             message = "stale answer: %s, age %d ms, lagging sites %s"
                     .formatted(
                             message,
                             answer.stalenessMs(),
                             answer.laggingSites().stream().boxed().toList());
             message += describeStalls(answer.laggingSites());
-            if (settings.getValue("carpool.on_stale").equals("error") && !selectsSnapshot.getAsBoolean()) {
-                throw new CarpoolException(
-                        ErrorCode.SNAPSHOT_TOO_OLD,
-                        message + ". To accept it, select snapshot_time() too, or SET carpool.on_stale = 'warning'");
-            }
+            snapshotPolicy.checkStaleness(answer, message, description);
         }
-        transaction.recordSnapshotVersion(answer.snapshotVersion());
+        if (!answer.excludedSites().isEmpty()) {
+            message = "%s%s, excluded sites %s"
+                    .formatted(
+                            isOld ? "" : "partial answer: ",
+                            message,
+                            answer.excludedSites().stream().boxed().toList());
+        }
+        transaction.recordSnapshot(answer.snapshotVersion(), answer.excludedSites());
         settings.setReadOnlyValue("carpool.snapshot_version", Long.toString(answer.snapshotVersion()));
         settings.setReadOnlyValue("carpool.query_id", Long.toString(queryId));
-        // No setting hides the warning: a stale answer must say so.
+        // No setting hides the warning: a stale or partial answer must say so.
+        boolean isWarning = isOld || !answer.excludedSites().isEmpty();
         boolean isHidden =
-                !success.isStale() && settings.getValue("client_min_messages").matches("warning|error|fatal|panic");
+                !isWarning && settings.getValue("client_min_messages").matches("warning|error|fatal|panic");
         return Result.ofSelect(
                 Field.fromColumns(success.columns()),
                 new RowIterator(success),
-                isHidden ? List.of() : List.of(new Notice(success.isStale(), message)));
+                isHidden ? List.of() : List.of(new Notice(isWarning, message)));
     }
 
     private String describeStalls(IntRanges siteIds) {

@@ -95,10 +95,8 @@ public final class Session {
         this.service = service;
         this.catalog = catalog;
         this.client = client;
-        Map<String, String> initialSettings =
-                convertStoredDefaults(client.user().settings());
-        initialSettings.putAll(client.startupSettings());
-        settings = new SessionSettings(client.user().name(), initialSettings);
+        settings = new SessionSettings(
+                client.user().name(), convertStoredDefaults(client.user().settings()), client.startupSettings());
         relations = new SessionRelations(client.user(), service.getNamespaces(), client.audit());
         transaction = new SessionTransaction(settings, relations, portals);
         clusterQueries = new ClusterQueries(service, client.user(), settings, transaction, client.isGone());
@@ -119,7 +117,7 @@ public final class Session {
 
     /** Returns the settings of a new session of the user, by display name. */
     public static Map<String, String> getDefaultSettings(User user) {
-        return new SessionSettings(user.name(), convertStoredDefaults(user.settings())).getValues(false);
+        return new SessionSettings(user.name(), convertStoredDefaults(user.settings()), Map.of()).getValues(false);
     }
 
     /** Returns a mutable copy in which the values that only earlier releases accepted have the effect that they had. */

@@ -9,24 +9,30 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The run-time parameters of one session. As in PostgreSQL, changes are transactional. Names are in lower case. */
 final class SessionSettings {
     private static final int MAX_VALUE_COUNT = 200;
     private static final int MAX_TEXT_LENGTH = 4096;
 
-    /** The values that RESET returns to: those of the startup message, and the read-only ones. */
-    private final Map<String, String> baseValues = new HashMap<>();
+    /** The values that RESET returns to: the user's defaults, those of the startup message, and the read-only ones. */
+    private final Map<String, Value> baseValues = new HashMap<>();
 
     private State committed = new State(Map.of(), Map.of());
     private State current = committed;
 
     /** The values from SET, and from SET LOCAL. */
-    record State(Map<String, String> sessionValues, Map<String, String> localValues) {}
+    record State(Map<String, Value> sessionValues, Map<String, Value> localValues) {}
 
-    SessionSettings(String userName, Map<String, String> startupValues) {
-        startupValues.forEach((name, value) -> baseValues.put(name, normalizeValue(name, value)));
-        baseValues.put("session_authorization", userName);
+    record Value(String text, boolean isUserDefault) {}
+
+    SessionSettings(String userName, Map<String, String> userDefaults, Map<String, String> startupValues) {
+        Map<String, String> initialValues = new HashMap<>(userDefaults);
+        initialValues.putAll(startupValues);
+        initialValues.forEach((name, value) ->
+                baseValues.put(name, new Value(normalizeValue(name, value), !startupValues.containsKey(name))));
+        setReadOnlyValue("session_authorization", userName);
     }
 
     /** Returns the name as PostgreSQL spells it. */
@@ -35,16 +41,21 @@ final class SessionSettings {
     }
 
     String getValue(String name) {
-        String value = current.localValues()
-                .getOrDefault(name, current.sessionValues().getOrDefault(name, baseValues.get(name)));
+        Value value = findValue(name);
         if (value != null) {
-            return value;
+            return value.text();
         }
         SettingDefinition definition = SettingDefinition.ALL.get(name);
         if (definition == null) {
             throw createUnknownSettingError(name);
         }
         return name.startsWith("transaction_") ? getValue("default_" + name) : definition.defaultValue();
+    }
+
+    /** Returns whether a setting has its value from the user's defaults, so that the client may not know of it. */
+    boolean isUserDefault(String name) {
+        Value value = findValue(name);
+        return value != null && value.isUserDefault();
     }
 
     /** Returns the values by display name, of all settings or only of those that the protocol reports. */
@@ -59,13 +70,13 @@ final class SessionSettings {
 
     /** Sets a value, or resets it if value is empty. */
     void assignValue(String name, Optional<String> value, boolean isLocal) {
-        Map<String, String> sessionValues = new HashMap<>(current.sessionValues());
-        Map<String, String> localValues = new HashMap<>(current.localValues());
-        String text = value.map(given -> normalizeValue(name, given))
-                .orElseGet(
-                        () -> baseValues.getOrDefault(name, getDefinition(name).defaultValue()));
+        Map<String, Value> sessionValues = new HashMap<>(current.sessionValues());
+        Map<String, Value> localValues = new HashMap<>(current.localValues());
+        Value assigned = value.map(given -> new Value(normalizeValue(name, given), false))
+                .orElseGet(() -> baseValues.getOrDefault(
+                        name, new Value(getDefinition(name).defaultValue(), false)));
         localValues.remove(name);
-        (isLocal ? localValues : sessionValues).put(name, text);
+        (isLocal ? localValues : sessionValues).put(name, assigned);
         if (sessionValues.size() + localValues.size() > MAX_VALUE_COUNT) {
             throw new CarpoolException(
                     ErrorCode.PROGRAM_LIMIT_EXCEEDED,
@@ -76,11 +87,11 @@ final class SessionSettings {
 
     /** Sets a read-only value. It survives a rollback. */
     void setReadOnlyValue(String name, String value) {
-        baseValues.put(name, value);
+        baseValues.put(name, new Value(value, false));
     }
 
     void resetAll() {
-        Map<String, String> transactionModes = new HashMap<>(current.localValues());
+        Map<String, Value> transactionModes = new HashMap<>(current.localValues());
         transactionModes.keySet().removeIf(name -> !name.startsWith("transaction_"));
         current = new State(Map.of(), transactionModes);
     }
@@ -122,6 +133,11 @@ final class SessionSettings {
                         ErrorCode.INVALID_PARAMETER_VALUE,
                         "invalid or unsupported value for parameter \"%s\": \"%s\""
                                 .formatted(definition.name(), value)));
+    }
+
+    private @Nullable Value findValue(String name) {
+        return current.localValues()
+                .getOrDefault(name, current.sessionValues().getOrDefault(name, baseValues.get(name)));
     }
 
     private static SettingDefinition getDefinition(String name) {

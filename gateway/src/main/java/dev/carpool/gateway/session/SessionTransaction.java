@@ -3,6 +3,7 @@ package dev.carpool.gateway.session;
 import dev.carpool.coordinator.access.Requester;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.IntRanges;
 import java.util.Optional;
 
 /** The transaction state of a session. It governs settings, views, temporary tables, portals, now() and the snapshot. */
@@ -15,6 +16,7 @@ final class SessionTransaction {
     private Session.TransactionStatus status = Session.TransactionStatus.IDLE;
     private long startMicros;
     private long firstSnapshotVersion;
+    private IntRanges firstExcludedSites = IntRanges.EMPTY;
 
     SessionTransaction(SessionSettings settings, SessionRelations relations, NamedObjects<Portal> portals) {
         this.portals = portals;
@@ -72,9 +74,15 @@ final class SessionTransaction {
         return settings.getValue("transaction_isolation").startsWith("read ") ? 0 : firstSnapshotVersion;
     }
 
-    void recordSnapshotVersion(long version) {
+    /** Returns the sites that the snapshot of {@link #getPinnedVersion} leaves out. */
+    IntRanges getPinnedExcludedSites() {
+        return getPinnedVersion() == 0 ? IntRanges.EMPTY : firstExcludedSites;
+    }
+
+    void recordSnapshot(long version, IntRanges excludedSites) {
         if (firstSnapshotVersion == 0) {
             firstSnapshotVersion = version;
+            firstExcludedSites = excludedSites;
         }
     }
 

@@ -55,6 +55,14 @@ record SettingDefinition(
             defineChoice("default_transaction_isolation", "read committed", ISOLATION_LEVELS),
             defineChoice("transaction_isolation", "read committed", ISOLATION_LEVELS),
             defineChoice("carpool.on_stale", "error", "warning|error"),
+            new SettingDefinition(
+                    "carpool.max_staleness",
+                    "1min",
+                    false,
+                    value -> DurationText.parseMilliseconds(value)
+                            .filter(milliseconds -> milliseconds > 0)
+                            .map(DurationText::formatMilliseconds)),
+            defineChoice("carpool.unavailable_sites", "wait", "wait|exclude"),
             defineChoice("carpool.min_version", "0", "\\d{1,18}"),
             defineIgnored("search_path", "\"$user\", public"),
             defineIgnored("default_transaction_read_only", "off"),

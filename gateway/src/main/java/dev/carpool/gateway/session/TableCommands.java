@@ -168,7 +168,7 @@ final class TableCommands {
             return Result.ofCommand(tagPrefix + addRows(insert.tableName(), columnIndexes, constantRows.stream()));
         }
         String sourceSql = findSource(insert).orElseThrow().sql();
-        Result source = queries.executeQuery(sourceSql, arguments);
+        Result source = queries.executeSavedQuery(sourceSql, arguments);
         List<WireType> types = Objects.requireNonNull(source.fields()).stream()
                 .map(Field::type)
                 .toList();
@@ -257,7 +257,7 @@ final class TableCommands {
         String casts = table.formatCasts(columnIndexes, valueSqls);
         // The binder leaves a failing cast unfolded, and running it raises its error.
         return ConstantRows.evaluateRow(casts, queries.createContext(arguments))
-                .orElseGet(() -> queries.executeQuery("SELECT " + casts, arguments)
+                .orElseGet(() -> queries.executeSavedQuery("SELECT " + casts, arguments)
                         .rows()
                         .next());
     }

@@ -17,11 +17,13 @@ import static dev.carpool.sql.value.SqlErrors.unsupported;
 import static java.util.Objects.requireNonNull;
 
 import dev.carpool.core.CarpoolException;
+import dev.carpool.core.Node;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.SqlType.Kind;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.core.query.CompiledQuery;
+import dev.carpool.core.query.SiteExclusion;
 import dev.carpool.sql.value.SystemTypes;
 import dev.carpool.sql.value.Types;
 import java.util.ArrayList;
@@ -139,6 +141,13 @@ public final class SpecialFunctions {
             case "snapshot_version" -> new Call(name, SNAPSHOT_VERSION_SQL, List.of(), SqlType.BIGINT, true);
             case "snapshot_time" ->
                 new Call(name, "make_timestamp(" + SNAPSHOT_VERSION_SQL + ")", List.of(), Types.TIMESTAMPTZ, true);
+            case "excluded_sites" ->
+                new Call(
+                        name,
+                        "CAST(" + SiteExclusion.TOKEN + " AS VARCHAR)",
+                        List.of(),
+                        SqlType.INTEGER.toArrayType(),
+                        true);
             case "current_date" -> Literals.of(BindingSession.readCurrentDate(), SqlType.DATE);
             case "current_schema" -> literal("public");
             case "current_catalog", "current_database" -> literal("carpool");

@@ -1,0 +1,84 @@
+package dev.carpool.coordinator.schedule;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.carpool.coordinator.schedule.QueryScheduler.QueryOutcome;
+import dev.carpool.coordinator.schedule.TestingSimulation.Sites;
+import dev.carpool.coordinator.schedule.TestingSimulation.Submission;
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.query.SiteExclusion;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** The simulation checks that each answer has exactly the sites that its outcome does not exclude. */
+class SiteExclusionTest {
+    private static final Duration SECOND = Duration.ofSeconds(1);
+    private static final String SQL = "SELECT " + SiteExclusion.TOKEN;
+
+    private final TestingSimulation simulation = new TestingSimulation(1, 3, Map.of());
+
+    @Test
+    void answersFreshlyWithoutAnOfflineSiteAndSharesNoResultWithAQueryThatWaits() {
+        submit(SiteExclusion.NONE);
+        simulation.runFor(SECOND);
+        simulation.hubs.setSiteOffline(4, true);
+        simulation.runFor(Duration.ofSeconds(90));
+
+        Submission excluding = submit(SiteExclusion.UNAVAILABLE);
+        Submission waiting = submit(SiteExclusion.NONE);
+        simulation.runFor(SECOND);
+
+        QueryOutcome outcome = excluding.outcome.resultNow();
+        assertThat(outcome.excludedSites()).isEqualTo(IntRanges.of(4));
+        assertThat(outcome.stalenessMs()).isLessThan(15_000);
+        assertThat(simulation.getAnswer(excluding).residualSql()).isEqualTo("SELECT '{4}'");
+        assertThat(waiting.outcome.resultNow().laggingSites()).isEqualTo(IntRanges.of(4));
+        assertThat(simulation.getAnswer(waiting).residualSql()).isEqualTo("SELECT '{}'");
+    }
+
+    @Test
+    void excludesASiteThatTheHubsStillReportAsConnected() {
+        simulation.hubs.hubs.values().forEach(hub -> hub.idleSites = IntRanges.of(4));
+        simulation.hubs.setSiteOffline(4, true);
+
+        Submission query = submit(SiteExclusion.UNAVAILABLE);
+        simulation.runFor(SECOND);
+
+        assertThat(query.outcome.resultNow().excludedSites()).isEqualTo(IntRanges.of(4));
+    }
+
+    @Test
+    void waitsForTheReferenceSite() {
+        simulation.hubs.setSiteOffline(0, true);
+        simulation.exclusion = SiteExclusion.UNAVAILABLE;
+        Submission query = simulation.submit(SQL, Sites.FILTERED);
+        simulation.runFor(Duration.ofSeconds(30));
+        assertThat(query.outcome).isNotDone();
+
+        simulation.hubs.setSiteOffline(0, false);
+        simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(query.outcome.resultNow().excludedSites()).isEqualTo(IntRanges.EMPTY);
+    }
+
+    @Test
+    void newLeaderReportsTheSitesThatAnInheritedRunHasLeftOut() {
+        simulation.hubs.transferTime = Duration.ofSeconds(10);
+        simulation.hubs.setSiteOffline(4, true);
+        simulation.runFor(SECOND);
+        Submission query = submit(SiteExclusion.UNAVAILABLE);
+        simulation.runFor(SECOND);
+        simulation.hubs.setSiteOffline(4, false);
+        simulation.replaceLeader();
+        simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(query.outcome.resultNow().excludedSites()).isEqualTo(IntRanges.of(4));
+        assertThat(simulation.hubs.runCount).isEqualTo(1);
+    }
+
+    private Submission submit(SiteExclusion exclusion) {
+        simulation.exclusion = exclusion;
+        return simulation.submit(SQL, Sites.ALL);
+    }
+}

@@ -1,0 +1,69 @@
+package dev.carpool.gateway.session;
+
+import dev.carpool.coordinator.schedule.QueryScheduler.QueryOutcome;
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.query.SiteExclusion;
+import dev.carpool.sql.QueryDescription;
+import java.util.function.Supplier;
+
+/**
+ * Applies a session's settings on incomplete and old answers. BI tools hide warnings, so the client gets such an answer only if it
+ * has asked for it, or if a column shows it. A query's description is computed only where that matters.
+ */
+record SnapshotPolicy(SessionSettings settings, SessionTransaction transaction) {
+    private static final String UNAVAILABLE_SITES = "carpool.unavailable_sites";
+
+    /** Throws if the transaction's snapshot leaves out sites, and the query may not. {@code isSaved} is true if a table receives its rows. */
+    SiteExclusion chooseExclusion(boolean isSaved, Supplier<QueryDescription> description) {
+        if (transaction.getPinnedVersion() == 0) {
+            return !isSaved && allowsExclusion(description) ? SiteExclusion.UNAVAILABLE : SiteExclusion.NONE;
+        }
+        IntRanges sites = transaction.getPinnedExcludedSites();
+        if (!sites.isEmpty()
+                && (isSaved || !allowsExclusion(description))
+                && !description.get().inputs().isEmpty()) {
+            throw new CarpoolException(
+                    ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "the transaction's snapshot excludes sites %s. %s"
+                            .formatted(
+                                    sites.stream().boxed().toList(),
+                                    isSaved
+                                            ? "Its answers cannot be saved in a table"
+                                            : "SET carpool.unavailable_sites = 'exclude', or start a new transaction"));
+        }
+        return SiteExclusion.ofSites(sites);
+    }
+
+    boolean exceedsMaxStaleness(QueryOutcome answer) {
+        return answer.stalenessMs()
+                > DurationText.parseMilliseconds(settings.getValue("carpool.max_staleness"))
+                        .orElseThrow();
+    }
+
+    /** Throws SNAPSHOT_TOO_OLD with {@code message} unless the session accepts the answer's age. */
+    void checkStaleness(QueryOutcome answer, String message, Supplier<QueryDescription> description) {
+        if (exceedsMaxStaleness(answer)
+                && settings.getValue("carpool.on_stale").equals("error")
+                && !description.get().selectsSnapshot()) {
+            throw new CarpoolException(
+                    ErrorCode.SNAPSHOT_TOO_OLD,
+                    message
+                            + ". To accept it, select snapshot_time() too, raise carpool.max_staleness, or SET carpool.on_stale = 'warning'."
+                            + " To leave offline sites out, SET carpool.unavailable_sites = 'exclude' and select excluded_sites()");
+        }
+    }
+
+    /** A query that names no table loses no rows, and must not keep its transaction from leaving out sites. */
+    private boolean allowsExclusion(Supplier<QueryDescription> description) {
+        if (!settings.getValue(UNAVAILABLE_SITES).equals("exclude")) {
+            return false;
+        }
+        if (!settings.isUserDefault(UNAVAILABLE_SITES)) {
+            return true;
+        }
+        QueryDescription query = description.get();
+        return query.selectsExcludedSites() || query.inputs().isEmpty();
+    }
+}
