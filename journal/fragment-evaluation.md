@@ -1,5 +1,7 @@
 # Answering fragments from column segments
 
+[Materialized aggregates](materialized-aggregates.md) have replaced the summaries of this entry. Their last commit is the parent of c901d2c0.
+
 ## Problem
 
 Once hubs hold columns, nearly every query is hub work. The fragments of one burst read 30 billion rows at a hub with 32

@@ -134,6 +134,6 @@ final class CachedBlock implements Block {
     @Override
     public ValueRanges getValueRanges(String name) {
         return ComputeCaches.getOrCompute(
-                caches.summaries, new RangesKey(id, name), ValueRanges.class, () -> ValueRanges.compute(this, name));
+                caches.smallResults, new RangesKey(id, name), ValueRanges.class, () -> ValueRanges.compute(this, name));
     }
 }

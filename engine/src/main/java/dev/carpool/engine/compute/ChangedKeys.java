@@ -76,7 +76,7 @@ record ChangedKeys(Column column, Set<String> values) implements Sized {
             if (!key.earlier().equals(key.later())) {
                 Lookup innermost = findInnermostLookup(lookup, table.date());
                 ChangedKeys keys = ComputeCaches.getOrCompute(
-                        table.context().caches().summaries,
+                        table.context().caches().smallResults,
                         key,
                         ChangedKeys.class,
                         () -> compareLookup(inputs, lookup, innermost, earlier, later));
@@ -181,7 +181,7 @@ record ChangedKeys(Column column, Set<String> values) implements Sized {
                 primaryKey,
                 ReferenceVersions.of(
                         Stream.of(tables.hasColumn(lookup.table(), keyName) ? primaryKey : lookup), tables));
-        return ComputeCaches.getOrCompute(context.caches().summaries, key, ColumnBlock.class, () -> {
+        return ComputeCaches.getOrCompute(context.caches().smallResults, key, ColumnBlock.class, () -> {
             String sql = "FROM (SELECT TRY_CAST(%s AS %s) AS k FROM %s AS r) WHERE k IS NOT NULL"
                     .formatted(
                             SqlText.quoteIdentifier(keyName),

@@ -31,7 +31,7 @@ final class ComputeCaches implements ColumnAggregator.CacheFactory {
     final Cache<Object, Sized> columns;
 
     /** Small results that are expensive to compute. */
-    final Cache<Object, Sized> summaries;
+    final Cache<Object, Sized> smallResults;
 
     /** Large results of single blocks. */
     final Cache<Object, Sized> chunks;
@@ -65,7 +65,7 @@ final class ComputeCaches implements ColumnAggregator.CacheFactory {
                         (_, value) -> ENTRY_BYTES + value.getByteCount())
                 : temporary;
         columns = isRetaining ? createExpiringCache(memory, 10, IDLE_TIMEOUT) : temporary;
-        summaries = isRetaining ? createExpiringCache(memory, 1, IDLE_TIMEOUT) : temporary;
+        smallResults = isRetaining ? createExpiringCache(memory, 1, IDLE_TIMEOUT) : temporary;
         chunks = isRetaining ? createExpiringCache(memory, 2, IDLE_TIMEOUT) : temporary;
     }
 
@@ -87,7 +87,7 @@ final class ComputeCaches implements ColumnAggregator.CacheFactory {
 
     @Override
     public void onDictionaryEvicted() {
-        Thread.startVirtualThread(() -> List.of(columns, summaries, chunks, keyRows, temporary)
+        Thread.startVirtualThread(() -> List.of(columns, smallResults, chunks, keyRows, temporary)
                 .forEach(cache -> cache.asMap().values().removeIf(Sized::hasEvictedDictionary)));
     }
 
@@ -109,7 +109,7 @@ final class ComputeCaches implements ColumnAggregator.CacheFactory {
 
     void clear() {
         shardRows.invalidateAll();
-        List.of(columns, summaries, chunks, keyRows, temporary).forEach(Cache::invalidateAll);
+        List.of(columns, smallResults, chunks, keyRows, temporary).forEach(Cache::invalidateAll);
     }
 
     private static Cache<Object, Sized> createExpiringCache(MemoryPool memory, double share, Duration idleTimeout) {

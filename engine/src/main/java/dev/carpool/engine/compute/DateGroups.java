@@ -63,7 +63,7 @@ final class DateGroups {
                 periodLength,
                 tested);
         return ComputeCaches.getOrCompute(
-                        table.context().caches().summaries,
+                        table.context().caches().smallResults,
                         key,
                         UniformDates.class,
                         () -> new UniformDates(findUniformDates(tested, periodLength)))

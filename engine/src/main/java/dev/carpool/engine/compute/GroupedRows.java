@@ -135,8 +135,6 @@ final class GroupedRows implements ScanSource {
                     ComputeMetrics.SCANNED_ROWS.increment(block.getDateRuns().countRows(split.dates()));
                     return groupsPlan.aggregateBlock(block, split.dates()).finishBlock(1);
                 }),
-                split.dates(),
-                split.dates(),
                 split.dates());
     }
 

@@ -119,8 +119,7 @@ final class SiteBlocks {
                     patchRows(id, dateBases, changeSegment, run, aggregator)
                             .forEach(block -> splits.add(Split.of(block, date, IntRanges.EMPTY)));
                 } else {
-                    splits.add(new Split(
-                            id, () -> patchAggregateRows(id, dateBases, date, aggregateRowMerge), date, date, date));
+                    splits.add(new Split(id, () -> patchAggregateRows(id, dateBases, date, aggregateRowMerge), date));
                 }
                 patchedDates = patchedDates.union(date);
             }
@@ -155,7 +154,7 @@ final class SiteBlocks {
             ColumnAggregator aggregator) {
         CachedBlock dateChanges = CachedBlock.gatherRows(
                 id.changesDigest(), changes, RowRanges.selectRun(changeSegment.getDateRuns(0), changeRun));
-        DatePatch.Result patched = ComputeCaches.getOrCompute(caches.summaries, id, DatePatch.Result.class, () -> {
+        DatePatch.Result patched = ComputeCaches.getOrCompute(caches.smallResults, id, DatePatch.Result.class, () -> {
             Segment base = dateBases.isEmpty()
                     ? changeSegment
                     : Objects.requireNonNull(segmentsByBlockId.get(dateBases.getFirst().id));

@@ -13,25 +13,17 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of one block on some dates: the unit that is scanned and summarized.
+ * The rows of one block on some dates.
  *
  * @param blockId equal for blocks with the same multiset of rows
- * @param block is not called if a summary is cached
- * @param dates the dates to read
- * @param summaryDates the dates for which to cache a summary by date. They also include those that have been patched, so that a
- *     change on one date leaves the summary of the others usable.
- * @param span the dates from the block's first to its last
+ * @param block may compute the block when it is called
  */
-record Split(Object blockId, Supplier<Block> block, IntRanges dates, IntRanges summaryDates, IntRanges span) {
+record Split(Object blockId, Supplier<Block> block, IntRanges dates) {
     static Split of(CachedBlock block, IntRanges dates, IntRanges patchedDates) {
-        IntRanges span = block.getDateRuns().getSpan();
-        IntRanges summaryDates = dates.containsAll(span) ? span : span.intersect(dates);
         return new Split(
                 block.id,
                 () -> block,
-                patchedDates.isEmpty() ? summaryDates : summaryDates.subtract(patchedDates),
-                summaryDates,
-                span);
+                block.getDateRuns().getSpan().intersect(dates).subtract(patchedDates));
     }
 
     /**

@@ -25,11 +25,6 @@ abstract class CodeMap {
         return entries;
     }
 
-    /** Returns the number of codes whose entries have been computed. */
-    final int size() {
-        return size;
-    }
-
     /** Returns the entries of the codes from start, inclusive, to end. Calls do not overlap. */
     abstract int[] computeEntries(int start, int end, @Nullable LookupTables tables);
 

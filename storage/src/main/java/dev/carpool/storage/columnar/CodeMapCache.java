@@ -10,11 +10,9 @@ import dev.carpool.core.expression.Expression.Lookup;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.storage.Database;
 import java.time.Duration;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -77,35 +75,6 @@ final class CodeMapCache {
     /** Returns the dictionary that all columns with one name and type share. After an eviction it is a new one. */
     ValueDictionary getDictionary(Column column) {
         return getOutput(booleans, column);
-    }
-
-    /**
-     * Returns the codes for which an expression over one column may differ between two snapshots. It evaluates nothing at
-     * the earlier one: a code that has not been evaluated there counts as changed.
-     */
-    BitSet findChangedCodes(
-            Column column, ValueDictionary input, Expression expression, LookupTables earlier, LookupTables later) {
-        int codeCount = input.size();
-        long[] laterCodes = LongStream.range(0, codeCount).toArray();
-        long[] earlierCodes = laterCodes.clone();
-        CodedExpression laterMaps = getCodedExpression(column, input, expression, later);
-        CodedExpression earlierMaps = getCodedExpression(column, input, expression, earlier);
-        laterMaps.mapCodes(laterCodes, codeCount, codeCount, later);
-        for (ExpressionMap map : earlierMaps.maps()) {
-            int size = map.size();
-            int[] entries = map.getEntries(size, earlier);
-            for (int code = 0; code < codeCount; code++) {
-                earlierCodes[code] = earlierCodes[code] < size ? entries[(int) earlierCodes[code]] : Integer.MAX_VALUE;
-            }
-        }
-        boolean isComparable = earlierMaps.values().equals(laterMaps.values());
-        BitSet changed = new BitSet();
-        for (int code = 0; code < codeCount; code++) {
-            if (!isComparable || earlierCodes[code] != laterCodes[code]) {
-                changed.set(code);
-            }
-        }
-        return changed;
     }
 
     /** Returns the map of conjuncts and keys that read no other column than {@code column}. */

@@ -10,11 +10,8 @@ import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
-import dev.carpool.core.expression.Expression.Lookup;
-import dev.carpool.core.expression.Expressions;
 import dev.carpool.storage.Database;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -85,27 +82,6 @@ public final class ColumnAggregator {
             }
         }
         return new BlockLayout(columns, keyNames, dateName, column -> maps.getDictionary(dictionaryKey.apply(column)));
-    }
-
-    /**
-     * Returns the codes of a lookup's column for which its result may differ between two snapshots. The earlier snapshot
-     * need not be readable.
-     *
-     * @throws UnsupportedAggregationException unless the lookup reads one column that varies within a date, and few codes differ
-     */
-    public ChangedCodes findChangedCodes(Lookup lookup, BlockLayout layout, LookupTables earlier, LookupTables later) {
-        Column column = PlanCompiler.findOnlyColumn(lookup);
-        if (column == null || layout.isConstant(column.name()) || column.type().kind() == SqlType.Kind.TIMESTAMP) {
-            throw new UnsupportedAggregationException("Not a lookup by one coded column: " + Expressions.toSql(lookup));
-        }
-        ValueDictionary dictionary = layout.getDictionary(column.name());
-        int codeCount = dictionary.size();
-        BitSet codes = maps.findChangedCodes(column, dictionary, lookup, earlier, later);
-        if (!ChangedCodes.isSmall(codes, codeCount)) {
-            throw new UnsupportedAggregationException(
-                    "Too many values have changed: valueCount=" + codes.cardinality());
-        }
-        return new ChangedCodes(new ColumnForm(column.name(), null, dictionary), codes, codeCount);
     }
 
     /**
