@@ -39,3 +39,13 @@ draws conclusions from them, and taking them out would save at most 0.25 s of CP
 A query that reads only `current_date` is now cached by its text until the session's midnight.
 
 The shapes take at most a quarter as many characters as the cache of texts.
+
+## Later changes
+
+| Change | One-store query, ms |
+| --- | --- |
+| Loops instead of one-step streams in the binder and the normalizer | 0.24 to 0.20, with the coordinator's inlining limits |
+| Look the shape up before normalization too, if the conditions compare the date or site column with literals | 0.14 to 0.09, with the default limits |
+
+The second cache holds at most a sixteenth as many characters as the cache of texts, and so does a cache of the descriptions of statements
+with parameters. A `Parse` of such a statement took 0.2 ms.

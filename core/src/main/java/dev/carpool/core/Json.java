@@ -5,6 +5,9 @@ import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.util.BufferRecycler;
+import com.fasterxml.jackson.core.util.JsonRecyclerPools;
+import com.fasterxml.jackson.core.util.RecyclerPool;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
@@ -25,6 +28,8 @@ import java.util.UUID;
 
 /** The Jackson configuration of every format: records, with their components in snake case and nothing else. */
 public final class Json {
+    private static final RecyclerPool<BufferRecycler> BUFFERS = JsonRecyclerPools.newBoundedPool(16);
+
     public static final ObjectMapper MAPPER = configure(new ObjectMapper());
 
     private Json() {}
@@ -44,6 +49,8 @@ public final class Json {
      */
     public static ObjectMapper configure(ObjectMapper mapper) {
         JsonFactory factory = mapper.getFactory();
+        // The default pool is thread-local, so each request's virtual thread would allocate new buffers.
+        factory.setRecyclerPool(BUFFERS);
         factory.setStreamReadConstraints(StreamReadConstraints.builder()
                 .maxStringLength(Integer.MAX_VALUE)
                 .maxNameLength(

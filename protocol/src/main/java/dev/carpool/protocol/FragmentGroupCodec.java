@@ -11,10 +11,10 @@ import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.dataformat.cbor.CBORFactory;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
-import com.github.luben.zstd.Zstd;
 import dev.carpool.core.Json;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.HeapSize;
+import dev.carpool.transport.codec.ZstdFrames;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -53,7 +53,8 @@ public final class FragmentGroupCodec {
 
     public static byte[] encode(List<FragmentGroup> groups) {
         try {
-            return Zstd.compress(MAPPER.writeValueAsBytes(groups.toArray(FragmentGroup[]::new)), COMPRESSION_LEVEL);
+            return ZstdFrames.compress(
+                    MAPPER.writeValueAsBytes(groups.toArray(FragmentGroup[]::new)), COMPRESSION_LEVEL);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -64,7 +65,7 @@ public final class FragmentGroupCodec {
         List<FragmentGroup> groups = new ArrayList<>();
         try {
             for (byte[] bytes : encoded) {
-                byte[] cbor = Zstd.decompress(bytes, Math.toIntExact(Zstd.getFrameContentSize(bytes)));
+                byte[] cbor = ZstdFrames.decompress(bytes);
                 Collections.addAll(groups, MAPPER.readValue(cbor, FragmentGroup[].class));
             }
         } catch (IOException e) {

@@ -9,6 +9,7 @@ import com.github.luben.zstd.Zstd;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
+import dev.carpool.transport.codec.ZstdFrames;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -51,7 +52,7 @@ public record ResultPage(Key key, int checksum, byte[] payload) {
 
     public static byte[] encodeRows(List<List<@Nullable String>> rows) {
         try {
-            return Zstd.compress(Json.MAPPER.writeValueAsBytes(rows), COMPRESSION_LEVEL);
+            return ZstdFrames.compress(Json.MAPPER.writeValueAsBytes(rows), COMPRESSION_LEVEL);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -114,7 +115,7 @@ public record ResultPage(Key key, int checksum, byte[] payload) {
         }
 
         private byte[] decompressPayload() {
-            return Zstd.decompress(payload, Math.toIntExact(getJsonLength()));
+            return ZstdFrames.decompress(payload);
         }
 
         private List<List<@Nullable String>> getDecoded() {

@@ -1,6 +1,5 @@
 package dev.carpool.transport.codec;
 
-import com.github.luben.zstd.Zstd;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -39,7 +38,7 @@ final class PlaneFormat {
 
     /** Writes a block with zstd, or unchanged if that is shorter. The lowest bit of the length says which. */
     static void writeCompressed(ByteArrayOutputStream output, byte[] bytes, int level) {
-        byte[] compressed = bytes.length < MIN_COMPRESSED_BYTES ? bytes : Zstd.compress(bytes, level);
+        byte[] compressed = bytes.length < MIN_COMPRESSED_BYTES ? bytes : ZstdFrames.compress(bytes, level);
         boolean isCompressed = compressed.length < bytes.length;
         byte[] stored = isCompressed ? compressed : bytes;
         Varints.write(output, 2L * stored.length + (isCompressed ? 1 : 0));
@@ -50,8 +49,7 @@ final class PlaneFormat {
         long header = Varints.read(input);
         byte[] stored = new byte[Math.toIntExact(header / 2)];
         input.get(stored);
-        return ByteBuffer.wrap(
-                header % 2 == 0 ? stored : Zstd.decompress(stored, Math.toIntExact(Zstd.getFrameContentSize(stored))));
+        return ByteBuffer.wrap(header % 2 == 0 ? stored : ZstdFrames.decompress(stored));
     }
 
     private static void writeColumn(ByteArrayOutputStream output, IntegerColumn column) {

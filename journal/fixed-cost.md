@@ -1,0 +1,59 @@
+# The fixed cost of a query at the coordinator
+
+## Problem
+
+A coordinator of 4 cores should serve 5,000 distinct one-store queries a second, which leaves 0.8 ms for each.
+[compile-cache.md](compile-cache.md) and [residual-interpreter.md](residual-interpreter.md) have the two largest parts. This entry has the rest.
+
+All figures are CPU time, from single runs. The whole cluster and its client shared 4 cores of a machine with a load average of 30 to 70,
+so ignore differences under 15%. The data had 3 small stores, and the hub held all columns.
+
+## The JIT
+
+A query runs through much code once, so C2 was a third of the coordinator's time until about 50,000 queries had passed.
+Milliseconds for each query, in four bursts of 2,000 `dashboards` queries and then three times 10 s of one-store queries:
+
+| Options | Bursts | One-store |
+| --- | --- | --- |
+| Default | 17.4, 4.9, 4.2, 3.2 | 2.4, 1.7, 1.0 |
+| `InlineSmallCode=600`, `FreqInlineSize=70`, `MaxInlineLevel=5` (chosen) | 14.0, 4.3, 3.0, 2.1 | 1.3, 1.1, 1.2 |
+| C1 only | 10.0, 4.2, 3.4, 2.8 | 3.0, 3.0, 2.5 |
+
+Less inlining costs about a tenth once everything is compiled. The hub keeps the defaults, since its scans need inlining.
+
+A wrong guess: that C2 drops its queue between bursts, and would finish in the gaps if it kept it. With no timeout for compile tasks and no
+feedback from the queue's length, the third burst took 2.4 ms against 2.3, and with lower thresholds too, 3.0.
+
+On a later build:
+
+| Options | Bursts | One-store | Collector |
+| --- | --- | --- | --- |
+| The chosen ones | 16.9, 3.8, 3.3, 1.6 | 1.5, 0.98, 0.97 | 0.05 to 0.06 |
+| With the AOT cache of `carpool train` | 12.5, 4.5, 3.6, 2.4 | 1.6, 1.1, 0.99 | 0.05 to 0.06 |
+| With `MaxTenuringThreshold=1` and `-Xms2g` | 15.9, 3.7, 3.1, 2.1 | 1.3, 1.0, 0.95 | 0.02 to 0.03 |
+
+The AOT cache saves a quarter of the first burst, and nothing later: JDK 25 stores classes and profiles, but no code. It also exists only after
+`carpool train`, and for one JDK build. So the warm-up classes stay. The tenuring threshold was kept, and not measured without `-Xms`.
+
+## Other changes
+
+| Change | What it removes |
+| --- | --- |
+| A read barrier is Raft's ReadIndex | A log entry and its fsyncs for each `Parse`. Ratis's own read path was not used: only this code knows which peers have caught up, and a peer with an old disk may have forgotten its term. A node that has not caught up still appends a barrier. |
+| The first page comes with the hub's reply | One call and one file read for each answer that is read at the leader. Up to 16 MiB of pages wait 10 s for their first read. |
+| HTTP copies a page's JSON | Parsing and writing the rows again |
+| Admission counts slots | Two copies of the map of users under its lock, below the capacity |
+| Followers do not compile in advance (`Precompiler`, last in 3a8544f4) | Two of three compilations. A new leader now compiles the active queries, about 0.5 s on 4 cores for 2,000 with new shapes. |
+| Pooled zstd contexts and JSON buffers | About 3% of the profile |
+| The replay's HTTP client uses blocking sockets | 0.63 ms of client time for each query became 0.28 ms. |
+
+## Not done
+
+- **Executing while the submission commits.** It saves one commit of a lone query's wait and no CPU time. The query has no id before that
+  commit, and a new leader finds the hubs' runs by their ids.
+- **The hub's result log** takes 0.03 ms for each query, and the history and the submission archive 0.04 ms together.
+
+## What remains
+
+The profile of 0.97 ms is flat: binding 0.24, request threads 0.19, Netty 0.13, the scheduler 0.10, Ratis 0.08 and the collector 0.05.
+The next step is a cache by the statement's tokens, which would skip the binder.
