@@ -194,7 +194,11 @@ public final class Materializer implements PolicySite {
      */
     Set<String> prepareEstimates() {
         SiteState state = site.getState();
-        if (isSuspended() || isReadByOtherHub || state.headVersion() == 0 || !pendingPartitions.isEmpty()) {
+        if (isSuspended()
+                || isReadByOtherHub
+                || !site.isConnected()
+                || state.headVersion() == 0
+                || !pendingPartitions.isEmpty()) {
             return Set.of();
         }
         site.misses.retainColumns(catalog::isCurrent);

@@ -107,6 +107,10 @@ public final class SiteStore {
         return subscriptions;
     }
 
+    boolean isConnected() {
+        return gateway.getConnectedSites().contains(siteId);
+    }
+
     LinkAccount getAccount() {
         return Objects.requireNonNull(account.get());
     }
@@ -275,7 +279,7 @@ public final class SiteStore {
         try {
             return update(_ -> {
                 // Otherwise queued requests would each wait for the same unreachable site in turn.
-                if (isQueued && !gateway.getConnectedSites().contains(siteId)) {
+                if (isQueued && !isConnected()) {
                     throw new CarpoolException(ErrorCode.CONNECTION_FAILURE, "Site is unreachable: site_id=" + siteId);
                 }
                 return request.get();

@@ -4,6 +4,7 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.hub.store.policy.ColumnRanking.Step;
 import dev.carpool.hub.store.policy.MissHistory.TableTotal;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -51,6 +52,9 @@ public final class MaterializationPolicy {
 
     /** A site takes part in a table's copies if its misses cost this share of those of the most missed site. */
     private static final double MIN_SITE_SHARE = 0.125;
+
+    /** Sites with over this many times the median's rows of a table are pooled apart from the others. */
+    private static final int MAX_SIZE_RATIO = 8;
 
     /** A query waits for columns only if they are at most this many times its aggregate. */
     private static final int MAX_FOREGROUND_RATIO = 4;
@@ -127,7 +131,9 @@ public final class MaterializationPolicy {
                 .computeIfAbsent(table, _ -> new LinkedHashMap<>())
                 .put(site, site.getMisses().getTotal(table))));
         List<TableDemand> tables = new ArrayList<>();
-        for (Map<PolicySite, TableTotal> totals : totalsByTable.values()) {
+        List<Map<PolicySite, TableTotal>> groups = new ArrayList<>();
+        totalsByTable.forEach((table, totals) -> groups.addAll(splitBySize(table, totals)));
+        for (Map<PolicySite, TableTotal> totals : groups) {
             double maxBytes = totals.values().stream()
                     .mapToDouble(total -> total.cost().getTotalBytes())
                     .max()
@@ -141,6 +147,23 @@ public final class MaterializationPolicy {
         tables.sort(Comparator.comparingDouble(
                 table -> (double) table.missingBytes() / table.total().cost().getTotalBytes()));
         return tables;
+    }
+
+    /** Separates the sites at which a table is far larger than at most others, which would keep those from being copied. */
+    private static Collection<Map<PolicySite, TableTotal>> splitBySize(
+            String table, Map<PolicySite, TableTotal> totals) {
+        ToLongFunction<PolicySite> countRows = site -> site.getHistogram(table).countRows(IntRanges.ALL);
+        long[] rowCounts = totals.keySet().stream()
+                .mapToLong(countRows)
+                .filter(count -> count > 0)
+                .sorted()
+                .toArray();
+        long maxRowCount = rowCounts.length == 0 ? 0 : MAX_SIZE_RATIO * rowCounts[(rowCounts.length - 1) / 2];
+        Map<Boolean, Map<PolicySite, TableTotal>> groups = new TreeMap<>();
+        totals.forEach((site, total) -> groups.computeIfAbsent(
+                        countRows.applyAsLong(site) > maxRowCount, _ -> new LinkedHashMap<>())
+                .put(site, total));
+        return groups.values();
     }
 
     private static boolean isDemandBroad(List<? extends PolicySite> sites) {

@@ -107,6 +107,18 @@ class MaterializationPolicyTest {
     }
 
     @Test
+    void oneLargeSiteDoesNotKeepSmallOnesFromBeingCopied() {
+        sites = createSites(25_000, 25_000, 25_000, 3_000_000);
+        for (int step = 0; step < 30; step++) {
+            readVersion(sites, 40, 100, 1_000);
+        }
+
+        assertThat(sites.getFirst().getHeldDates(TABLE, ALL_COLUMNS).containsAll(DATES))
+                .isTrue();
+        assertThat(sites.getLast().heldDates).isEmpty();
+    }
+
+    @Test
     void rarelyReadSiteIsNotCopiedWithABusyOne() {
         readVersion(sites, 1, 1_000, 1);
         for (int step = 0; step < 20; step++) {
