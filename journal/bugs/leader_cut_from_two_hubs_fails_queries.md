@@ -13,3 +13,5 @@
 **Cost:** Followers probe the hubs 10 times a second too.
 
 **Test:** `CoordinatorFailureTest.leaderThatReachesFewerHubsThanAPeerStepsDown`.
+
+The outside reproduction now reads the site's hubs from the topology's `shards`. Its trigger and expected values are unchanged.

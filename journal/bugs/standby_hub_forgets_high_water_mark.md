@@ -14,3 +14,5 @@ to its standby itself.
 **Cost:** `high-water-marks.json` has format 2, and is about twice as large.
 
 **Test:** `HighWaterMarkTest.aHubWithAnEmptyDiskGetsTheMarksOfItsPeer`.
+
+The outside reproduction now reads the site's hubs from the topology's `shards`. Its trigger and expected values are unchanged.
