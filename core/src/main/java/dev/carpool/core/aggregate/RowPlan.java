@@ -15,7 +15,16 @@ import java.util.stream.Stream;
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "@")
 public sealed interface RowPlan {
     /** {@code SELECT outputs FROM plan}. */
-    record Query(RowPlan plan, List<Expression> outputs) {}
+    record Query(RowPlan plan, List<Expression> outputs) {
+        public Stream<Expression> streamExpressions() {
+            return Stream.concat(outputs.stream(), plan.streamNodes().flatMap(node -> switch (node) {
+                case Input _ -> Stream.empty();
+                case Filter filter -> filter.conjuncts().stream();
+                case Join join -> join.conjuncts().stream();
+                case Aggregate aggregate -> aggregate.definition().streamExpressions();
+            }));
+        }
+    }
 
     /** Some columns of a site table or a fragment. */
     record Input(String table, List<String> storedNames, List<Column> outputs) implements RowPlan {}

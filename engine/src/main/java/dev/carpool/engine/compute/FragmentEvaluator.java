@@ -187,7 +187,19 @@ public final class FragmentEvaluator implements AutoCloseable {
         } catch (UnsupportedAggregationException e) {
             LOG.debug("A fragment runs in DuckDB: {}", e.getMessage());
             tasks.restart();
-            chunks = evaluateInSql(request, request.rows(), request.aggregateRows(), tasks);
+            // What only DuckDB can compute from rows, the engine can often compute from a site's aggregate rows.
+            chunks = (request.rows().isEmpty() || request.aggregateRows().isEmpty())
+                    ? evaluateInSql(request, request.rows(), request.aggregateRows(), tasks)
+                    : AggregateRowMerge.concatenateLists(
+                            evaluateInSql(request, request.rows(), List.of(), tasks),
+                            evaluate(
+                                    new Request(
+                                            request.fragment(),
+                                            List.of(),
+                                            request.sharedAggregate(),
+                                            request.aggregateRows(),
+                                            request.references()),
+                                    isCancelled));
         }
         if (LOG.isDebugEnabled()) {
             LOG.debug(

@@ -6,7 +6,8 @@ import dev.carpool.storage.columnar.AggregationPlan;
 import dev.carpool.storage.columnar.Block;
 import dev.carpool.storage.columnar.Sized;
 import dev.carpool.transport.codec.ChunkCodec;
-import dev.carpool.transport.codec.ColumnBatch;
+import dev.carpool.transport.codec.Compression;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 
@@ -53,7 +54,8 @@ final class ProjectedChunks {
     private List<byte[]> encodeSplit(Split split) {
         Block block = split.block().get();
         ComputeMetrics.SCANNED_ROWS.increment(block.getDateRuns().countRows(split.dates()));
-        ColumnBatch aggregateRows = plan.projectRows(block, split.dates());
-        return aggregateRows.rowCount() == 0 ? List.of() : ChunkCodec.encodeFast(List.of(aggregateRows));
+        List<byte[]> chunks = new ArrayList<>();
+        plan.projectBatches(block, split.dates(), batch -> chunks.add(ChunkCodec.encode(batch, Compression.FAST)));
+        return chunks;
     }
 }

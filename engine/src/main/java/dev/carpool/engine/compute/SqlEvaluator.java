@@ -48,6 +48,7 @@ final class SqlEvaluator {
     private final ComputeContext context;
     private final Runnable cancellationCheck;
     private final Map<AggregateDefinition, Optional<SiteQueryScan>> queryScans = new ConcurrentHashMap<>();
+    private final Map<Preaggregation, SiteLookupJoin> lookupJoins = new ConcurrentHashMap<>();
 
     /** {@code cancellationCheck} runs before each block, and stops the statement by throwing. */
     SqlEvaluator(Database database, ComputeContext context, Runnable cancellationCheck) {
@@ -60,7 +61,7 @@ final class SqlEvaluator {
         return context;
     }
 
-    /** Aggregates one site's rows. It needs no statement if the engine can run the plan of their derived source. */
+    /** Aggregates one site's rows. It runs no statement if the engine can run their subquery or join their lookups. */
     void aggregateRows(
             AggregateDefinition fragment,
             RowInput input,
@@ -89,6 +90,13 @@ final class SqlEvaluator {
             Consumer<ColumnBatch> output) {
         List<ColumnBatch> aggregateRows =
                 preaggregation == null ? null : preaggregation.findAggregateRows(input, cancellationCheck);
+        List<ColumnBatch> joinedRows = (preaggregation == null || aggregateRows == null)
+                ? null
+                : findJoinedRows(preaggregation, input, aggregateRows);
+        if (joinedRows != null) {
+            joinedRows.forEach(output);
+            return;
+        }
         try (OpenScans scans = new OpenScans(cancellationCheck)) {
             Map<String, String> siteTables = new HashMap<>();
             fragment.getReadColumns().forEach((name, columns) -> {
@@ -134,6 +142,19 @@ final class SqlEvaluator {
             String inputSql = "(SELECT *, CAST(%d AS INTEGER) AS %s FROM %s AS r)"
                     .formatted(input.siteId(), quoteIdentifier(AggregateRows.SITE.name()), sourceSql);
             exportAggregateRows(Rollup.fromRows(fragment, null), inputSql, siteTables, output);
+        }
+    }
+
+    /** Returns null unless the engine can compute a fragment once it has joined the site tables that it looks up. */
+    private @Nullable List<ColumnBatch> findJoinedRows(
+            Preaggregation preaggregation, RowInput input, List<ColumnBatch> aggregateRows) {
+        try {
+            return lookupJoins
+                    .computeIfAbsent(preaggregation, _ -> new SiteLookupJoin(context, preaggregation))
+                    .aggregateSite(input, aggregateRows);
+        } catch (UnsupportedAggregationException e) {
+            LOG.debug("A fragment's groups are rolled up in DuckDB: {}", e.getMessage());
+            return null;
         }
     }
 

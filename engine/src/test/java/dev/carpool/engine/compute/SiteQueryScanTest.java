@@ -30,6 +30,8 @@ class SiteQueryScanTest {
             "SELECT b.lines, sum(a.amount) FROM sales a JOIN (SELECT site_id, receipt, count(*) AS lines FROM sales GROUP BY 1, 2) b ON %s WHERE a.? GROUP BY 1",
             "SELECT lines, count(*), max(total) FROM (SELECT count(*) AS lines, sum(discount) AS total FROM sales a WHERE a.? GROUP BY site_id, receipt) b GROUP BY 1",
             "SELECT visits, count(*) FROM (SELECT count(DISTINCT receipt) AS visits FROM sales a WHERE a.? GROUP BY site_id, customer) b GROUP BY 1",
+            "SELECT product, sum(amount), min(quantity) FROM sales s JOIN stock k USING (site_id, product) WHERE on_hand <= 1 AND s.? GROUP BY 1",
+            "SELECT k.aisle, count(k.site_id), sum(s.amount), max(k.on_hand) FROM sales s LEFT JOIN stock k USING (site_id, product) WHERE s.? GROUP BY 1",
             "SELECT count(*) FROM stock k WHERE NOT EXISTS (SELECT FROM sales s WHERE s.site_id = k.site_id AND s.product = k.product AND s.?)");
 
     private static final List<String> CONDITIONS = List.of(

@@ -35,6 +35,7 @@ final class PartitionedMerge {
     private final ReferenceStore references;
     private final InputLoader loader;
     private final ResidualRunner runner;
+    private final JoinResultCache joinResults;
 
     PartitionedMerge(
             String hubName, HubCaller peers, ReferenceStore references, InputLoader loader, ResidualRunner runner) {
@@ -43,6 +44,7 @@ final class PartitionedMerge {
         this.references = references;
         this.loader = loader;
         this.runner = runner;
+        joinResults = new JoinResultCache(loader.memory());
     }
 
     /** Returns the step's rows from all partitions. They stop when {@code query} completes. */
@@ -133,11 +135,15 @@ final class PartitionedMerge {
                 ReferenceSnapshot snapshot =
                         request.referenceTables().isEmpty() ? null : task.await(references.open(version));
                 return new RunPartition.Reply(
-                        loader.runOnChunks(
-                                window,
-                                task,
+                        joinResults.getRows(
+                                request.step(),
                                 inputs,
-                                chunks -> runner.runStep(request, version, chunks, snapshot, task.result)),
+                                snapshot,
+                                () -> loader.runOnChunks(
+                                        window,
+                                        task,
+                                        inputs,
+                                        chunks -> runner.runStep(request, version, chunks, snapshot, task.result))),
                         null);
             } catch (RuntimeException e) {
                 return new RunPartition.Reply(List.of(), task.toFailure(e));

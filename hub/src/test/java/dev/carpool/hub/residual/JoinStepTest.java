@@ -54,6 +54,7 @@ class JoinStepTest {
             "min(s.quantity)",
             "count(r.item)",
             "max(r.day)",
+            "sum(r.day - s.day)",
             "sum(r.quantity)",
             "sum(s.quantity - coalesce(r.quantity, 0))",
             "count(*) FILTER (WHERE r.quantity < s.quantity)");

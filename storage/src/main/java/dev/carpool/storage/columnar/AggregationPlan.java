@@ -12,10 +12,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A roll-up compiled for one layout and one snapshot of the looked-up tables. It is thread-safe and reusable. */
 public final class AggregationPlan {
+    private static final int PROJECTED_BATCH_ROWS = 8192;
+
     final Rollup rollup;
     final BlockLayout layout;
     final @Nullable LookupTables tables;
@@ -90,9 +94,16 @@ public final class AggregationPlan {
 
     /** Returns the aggregate rows of rows whose keys are all different, without a hash table. */
     public ColumnBatch projectRows(Block block, IntRanges dates) {
-        Projection projection = new Projection(this);
+        Projection projection = new Projection(this, Integer.MAX_VALUE, _ -> {});
         projection.scanBlock(block, dates);
         return projection.toBatch();
+    }
+
+    /** Like {@link #projectRows}, in non-empty batches that stay in a core's cache. */
+    public void projectBatches(Block block, IntRanges dates, Consumer<ColumnBatch> output) {
+        Projection projection = new Projection(this, PROJECTED_BATCH_ROWS, output);
+        projection.scanBlock(block, dates);
+        Stream.of(projection.toBatch()).filter(last -> last.rowCount() > 0).forEach(output);
     }
 
     /** Aggregates one block. It counts the distinct values of a clustered column without a hash table. */

@@ -96,7 +96,10 @@ record FunctionCompiler(
                 type.isExactNumber() ? combineAs(type, arguments, values -> Binary.reduce(Operator.ADD, values)) : null;
             case "-/2" ->
                 type.isExactNumber()
-                        ? combineAs(type, arguments, values -> Binary.reduce(Operator.SUBTRACT, values))
+                        ? combineAs(
+                                arguments.getFirst().type().equals(SqlType.DATE) ? SqlType.DATE : type,
+                                arguments,
+                                values -> Binary.reduce(Operator.SUBTRACT, values))
                         : null;
             case "add_partials/2" ->
                 type.isExactNumber()

@@ -7,11 +7,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Undated rows whose columns are those of other blocks, under new names. It gathers a column when that is first read. */
 final class JoinedBlock implements Block {
+    private static final int RANGE_ROWS = 4096;
+
     private final int siteId;
     private final DateRuns dateRuns;
     private final List<Side> sides;
@@ -104,10 +107,31 @@ final class JoinedBlock implements Block {
             ColumnForm stored = new ColumnForm(
                     Objects.requireNonNull(side.storedNames().get(form.name())), form.bucket(), form.dictionary());
             int[] rows = side.rows().rows;
-            return rows == null
-                    ? side.block().getColumn(stored)
-                    : PackedColumn.pack(readNullableRows(side.block(), stored, rows), form.dictionary(), null);
+            return rows == null ? side.block().getColumn(stored) : gatherColumn(side.block(), stored, rows);
         });
+    }
+
+    /** Many rows are gathered in ranges, since an array of all their integers would not fit a core's cache. */
+    private static PackedColumn gatherColumn(Block block, ColumnForm form, int[] rows) {
+        int[] sizes = IntStream.iterate(0, start -> start < rows.length, start -> start + RANGE_ROWS)
+                .map(start -> Math.min(RANGE_ROWS, rows.length - start))
+                .toArray();
+        if (sizes.length <= 1 || !block.isDecoded(form)) {
+            return PackedColumn.pack(readNullableRows(block, form, rows), form.dictionary(), null);
+        }
+        return PackedColumn.concatenate(
+                IntStream.range(0, sizes.length)
+                        .mapToObj(range -> PackedColumn.pack(
+                                readNullableRows(
+                                        block,
+                                        form,
+                                        Arrays.copyOfRange(
+                                                rows, range * RANGE_ROWS, range * RANGE_ROWS + sizes[range])),
+                                form.dictionary(),
+                                null))
+                        .toList(),
+                sizes,
+                form.dictionary());
     }
 
     private static long[] readNullableRows(Block block, ColumnForm form, int[] rows) {

@@ -129,12 +129,13 @@ public final class PackedColumn implements Sized {
         if (!(vector instanceof ColumnVector.Longs longs)) {
             return null;
         }
-        long[] values = new long[longs.size()];
-        for (int row = 0; row < values.length; row++) {
-            values[row] = longs.get(row);
-            if (values[row] == NULL) {
-                return null;
-            }
+        long[] values = longs.getValues().clone();
+        long lowest = 0;
+        for (long value : values) {
+            lowest = Math.min(lowest, value);
+        }
+        if (lowest == NULL) {
+            return null;
         }
         for (int row = longs.findNextNull(0); row >= 0; row = longs.findNextNull(row + 1)) {
             values[row] = NULL;

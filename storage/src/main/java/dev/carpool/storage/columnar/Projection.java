@@ -8,18 +8,25 @@ import dev.carpool.transport.codec.ColumnVector;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Makes an aggregate row of each row of one block that passes a plan's filters. It is not thread-safe. */
 final class Projection extends BlockScan {
 
     private final long[][] columns;
+    private final int batchRowCount;
+    private final Consumer<ColumnBatch> consumer;
     private int aggregateRowCount;
 
-    Projection(AggregationPlan plan) {
+    /** Passes on a batch whenever it has batchRowCount rows. */
+    Projection(AggregationPlan plan, int batchRowCount, Consumer<ColumnBatch> consumer) {
         super(plan, 1);
+        this.batchRowCount = batchRowCount;
+        this.consumer = consumer;
         columns = new long[plan.outputNames.size()][0];
     }
 
+    /** Returns the rows that have not been passed on. */
     ColumnBatch toBatch() {
         List<ColumnVector> vectors = new ArrayList<>();
         for (int index = 0; index < columns.length; index++) {
@@ -38,14 +45,19 @@ final class Projection extends BlockScan {
                 .flatMap(term -> term.arguments().stream())
                 .allMatch(argument -> Double.isFinite(argument.getMagnitude(cursor))));
         if (Arrays.stream(partScans).noneMatch(scan -> scan.isFiltering)) {
-            resizeColumns(rowCount);
+            resizeColumns(Math.min(rowCount, batchRowCount));
         }
     }
 
     @Override
     void addSelection(long[] values, long[] scratch) {
+        if (aggregateRowCount + cursor.count > batchRowCount) {
+            consumer.accept(toBatch());
+            aggregateRowCount = 0;
+            Arrays.setAll(columns, _ -> new long[batchRowCount]);
+        }
         if (aggregateRowCount + cursor.count > columns[0].length) {
-            resizeColumns(2 * aggregateRowCount + cursor.count);
+            resizeColumns(Math.min(2 * aggregateRowCount + cursor.count, batchRowCount));
         }
         int columnIndex = 0;
         for (KeySource key : plan.steps.keys()) {
