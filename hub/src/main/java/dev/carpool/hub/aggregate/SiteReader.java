@@ -39,6 +39,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,6 +76,14 @@ final class SiteReader {
             Freshness freshness,
             boolean neededSite) {}
 
+    /**
+     * An attempt whose updates have started.
+     *
+     * @param isReady whether {@code input} waits for nothing, and has a value
+     * @param input waits for the updates. It returns nothing if the site's state has changed so that the read must be planned again.
+     */
+    private record PendingRead(boolean isReady, Supplier<Optional<SiteInput>> input) {}
+
     private record SharedAggregateAccess(AggregateUpdater updater, List<FragmentDemand> fragments) {}
 
     private record FragmentDemand(ColumnDemand demand, IntRanges sites, IntRanges dates) {}
@@ -107,7 +116,7 @@ final class SiteReader {
         this.context = context;
     }
 
-    /** A site whose columns have reached the version is read at once, without a thread or a request. */
+    /** A site whose columns or aggregates have reached the version is read at once, without a thread or a request. */
     CompletableFuture<SiteInput> readSite(
             RetainedSite site, ColumnDemand demand, IntRanges dates, boolean isConnected) {
         site.store().observeIncarnation(gateway.getIncarnation(site.store().siteId));
@@ -122,15 +131,17 @@ final class SiteReader {
             return CompletableFuture.completedFuture(new SiteInput(
                     readRows(site.store().siteId, state, demand, dates), Optional.empty(), freshness.get(), false));
         }
-        return BlockingTasks.startTask(() -> {
-            for (int attempt = 0; ; attempt++) {
-                Optional<SiteInput> input = tryRead(site, demand, dates, attempt);
-                if (input.isPresent()) {
-                    sharedAggregateReads.addSite(site.store().siteId);
-                    return input.get();
-                }
-            }
-        });
+        try {
+            boolean isCurrent = freshness.isPresent()
+                    && demand.tables().stream().noneMatch(table -> hasLaterColumns(state, table, dates));
+            PendingRead first = isCurrent ? startRead(site, state, demand, dates, 0) : null;
+            Supplier<SiteInput> finisher = () -> finishRead(site, demand, dates, first);
+            return first != null && first.isReady()
+                    ? CompletableFuture.completedFuture(finisher.get())
+                    : BlockingTasks.startTask(finisher);
+        } catch (CarpoolException e) {
+            return CompletableFuture.failedFuture(e);
+        }
     }
 
     /** Returns the newest version before the context's at which a fragment needs none of some sites, or 0. */
@@ -163,16 +174,37 @@ final class SiteReader {
                                 catalog, state, updater.inputs, missingDates, version, updater.referenceVersion));
     }
 
-    /** Returns nothing if the site's state has changed so that the read must be planned again. */
-    private Optional<SiteInput> tryRead(RetainedSite site, ColumnDemand demand, IntRanges dates, int attempt) {
+    /** Blocks until an attempt has a result. {@code first} is the first attempt, if it has started. */
+    private SiteInput finishRead(RetainedSite site, ColumnDemand demand, IntRanges dates, @Nullable PendingRead first) {
+        for (int attempt = 0; ; attempt++) {
+            PendingRead read = attempt == 0 && first != null
+                    ? first
+                    : startRead(
+                            site,
+                            extendLogs(site.store(), confirmVersion(site.store()), demand, dates),
+                            demand,
+                            dates,
+                            attempt);
+            Optional<SiteInput> input = read.input().get();
+            if (input.isPresent()) {
+                sharedAggregateReads.addSite(site.store().siteId);
+                return input.get();
+            }
+        }
+    }
+
+    /** Waits for no site other than site 0, whose reference tables all reads of the shared aggregate need. */
+    private PendingRead startRead(
+            RetainedSite site, SiteState state, ColumnDemand demand, IntRanges dates, int attempt) {
         int siteId = site.store().siteId;
-        SiteState state = extendLogs(site.store(), confirmVersion(site.store()), demand, dates);
         state.merges().checkReadable(siteId, context.version());
         Optional<Freshness> freshness = state.findFreshness(context.version(), false);
         IntRanges missingDates = state.findMissingDates(demand, dates, context.version());
         if (freshness.isEmpty() || missingDates.isEmpty()) {
-            return freshness.map(found ->
-                    new SiteInput(readRows(siteId, state, demand, dates), Optional.empty(), found, attempt > 0));
+            return new PendingRead(
+                    freshness.isPresent(),
+                    () -> freshness.map(found -> new SiteInput(
+                            readRows(siteId, state, demand, dates), Optional.empty(), found, attempt > 0)));
         }
         SharedAggregateAccess access = context.await(openSharedAggregate());
         DefinitionInputs inputs = access.updater().inputs;
@@ -207,18 +239,22 @@ final class SiteReader {
                                         site, update, attempt < MAX_MATERIALIZING_ATTEMPTS ? fragments : List.of()));
             }
         }
-        return awaitRevisions(updates).map(revisions -> {
-            IntRanges aggregateRowDates = request.hasDateKey() ? missingDates : updates.getFirst().dates;
-            if (retainsAggregateRows) {
-                sharedAggregateReads.addRevisions(siteId, aggregates, revisions, aggregateRowDates);
-            }
-            return new SiteInput(
-                    readRows(siteId, state, demand, dates.subtract(aggregateRowDates)),
-                    Optional.of(new AggregateRowInput(
-                            siteId, access.updater().combineRevisions(revisions, aggregateRowDates))),
-                    freshness.get(),
-                    attempt > 0 || updates.stream().anyMatch(update -> update.strategy.isRemote()));
-        });
+        // The changes of several partitions are merged on a worker.
+        boolean isReady = updates.size() == 1 && updates.getFirst().strategy instanceof RefreshStrategy.UpToDate;
+        return new PendingRead(
+                isReady,
+                () -> awaitRevisions(updates).map(revisions -> {
+                    IntRanges aggregateRowDates = request.hasDateKey() ? missingDates : updates.getFirst().dates;
+                    if (retainsAggregateRows) {
+                        sharedAggregateReads.addRevisions(siteId, aggregates, revisions, aggregateRowDates);
+                    }
+                    return new SiteInput(
+                            readRows(siteId, state, demand, dates.subtract(aggregateRowDates)),
+                            Optional.of(new AggregateRowInput(
+                                    siteId, access.updater().combineRevisions(revisions, aggregateRowDates))),
+                            freshness.get(),
+                            attempt > 0 || updates.stream().anyMatch(update -> update.strategy.isRemote()));
+                }));
     }
 
     /** Returns a state that has reached the version. An unreachable site's last one does, if it is recent enough. */
@@ -242,15 +278,15 @@ final class SiteReader {
     private SiteState extendLogs(SiteStore site, SiteState confirmed, ColumnDemand demand, IntRanges dates) {
         SiteState state = confirmed;
         for (TableDemand table : demand.tables()) {
-            TableReplica replica = state.getTable(table.table());
-            IntRanges laterDates =
-                    replica.getHeldDates(Set.of()).subtract(replica.getReadableDates(Set.of(), context.version()));
-            if (laterDates.intersects(table.selectDates(dates))
+            if (hasLaterColumns(state, table, dates)
                     && gateway.getConnectedSites().contains(site.siteId)) {
                 try {
                     state = site.extendLog(
                             table.table(),
-                            replica.getLog().startVersions().keySet(),
+                            state.getTable(table.table())
+                                    .getLog()
+                                    .startVersions()
+                                    .keySet(),
                             context.version(),
                             context.getQueryIds(site.siteId));
                 } catch (CarpoolException e) {
@@ -262,6 +298,13 @@ final class SiteReader {
             }
         }
         return state;
+    }
+
+    private boolean hasLaterColumns(SiteState state, TableDemand table, IntRanges dates) {
+        TableReplica replica = state.getTable(table.table());
+        return replica.getHeldDates(Set.of())
+                .subtract(replica.getReadableDates(Set.of(), context.version()))
+                .intersects(table.selectDates(dates));
     }
 
     /** Adds the dates that the window's other fragments lack at the site. */
