@@ -74,12 +74,17 @@ final class LookupVersions {
         };
     }
 
-    /** Records a range, unless it is empty. A version outside all known ranges identifies its content by itself. */
+    /** Records a range, and joins it with those that it overlaps. A version outside all known ranges identifies its content by itself. */
     private long findRangeStart(ColumnKey key, long firstVersion, long lastVersion, long version) {
         NavigableMap<Long, Long> known = ranges.get(key, _ -> new TreeMap<>());
         synchronized (known) {
             if (firstVersion <= lastVersion) {
-                known.merge(firstVersion, lastVersion, Math::max);
+                Map.Entry<Long, Long> previous = known.floorEntry(firstVersion);
+                long start = previous != null && previous.getValue() >= firstVersion ? previous.getKey() : firstVersion;
+                NavigableMap<Long, Long> overlapped = known.subMap(start, true, lastVersion, true);
+                long end = overlapped.values().stream().reduce(lastVersion, Math::max);
+                overlapped.clear();
+                known.put(start, end);
             }
             if (known.size() > MAX_RANGE_COUNT) {
                 known.pollFirstEntry();

@@ -10,6 +10,7 @@ import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.statistics.TableStatistics;
+import dev.carpool.core.statistics.TableStatistics.ColumnStatistics;
 import dev.carpool.site.reference.ReferenceView;
 import dev.carpool.site.segment.SegmentedTable;
 import dev.carpool.site.segment.SiteSegments;
@@ -34,6 +35,7 @@ public final class ScanWarmUp {
 
     private static final int BATCH_COUNT = 8;
     private static final int BATCH_SIZE = 40;
+    private static final int MAX_VALUE_COUNT = 50_000;
     private static final int MAX_SCANNED_ROW_COUNT = 400_000;
 
     private final Database database;
@@ -120,8 +122,9 @@ public final class ScanWarmUp {
     private AggregateDefinition createDefinition(AggregateDefinition aggregate, TableStatistics statistics) {
         List<Expression> predicate = new ArrayList<>();
         List<Expression> keys = new ArrayList<>();
-        for (Expression key :
-                aggregate.keys().stream().filter(Column.class::isInstance).toList()) {
+        for (Expression key : aggregate.keys().stream()
+                .filter(candidate -> candidate instanceof Column column && hasFewValues(column, statistics))
+                .toList()) {
             switch (random.nextInt(8)) {
                 case 0 -> keys.add(key);
                 case 1, 2 -> keys.add(createHash(key, "CAST(hash({0}) % 30 AS VARCHAR)", SqlType.TEXT));
@@ -143,6 +146,12 @@ public final class ScanWarmUp {
                     new Column(name, table.getColumn(name).type())));
         }
         return new AggregateDefinition(aggregate.source(), predicate, keys, measures);
+    }
+
+    /** A function of a column gives it a dictionary, which would slow the later scans of one with many values. */
+    private static boolean hasFewValues(Column column, TableStatistics statistics) {
+        ColumnStatistics known = statistics.columns().get(column.name());
+        return known == null || known.distinctCount() <= MAX_VALUE_COUNT;
     }
 
     /** Like a lookup, a function of a key's hash is evaluated by DuckDB once for each value. */

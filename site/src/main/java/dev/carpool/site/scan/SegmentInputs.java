@@ -21,10 +21,15 @@ import java.util.Set;
 record SegmentInputs(SiteSegments segments, DependencyVerifier verifier, LookupVersions lookupVersions) {
     /** Returns false for a site-local query that DuckDB computes faster from its own tables, or with {@link DerivedRows}. */
     static boolean suitsEngine(Source source) {
-        return !(source instanceof Source.Derived derived)
-                || (derived.datedInput() != null
-                        && !derived.datedInput().transactionKey().isEmpty()
-                        && !derived.structure().equals(Source.Structure.UNKNOWN));
+        if (!(source instanceof Source.Derived derived)) {
+            return true;
+        }
+        Source.DatedInput input = derived.datedInput();
+        Source.Structure structure = derived.structure();
+        return input != null
+                && (structure.grouping() != null
+                        ? !input.transactionKey().isEmpty()
+                        : structure.query() != null && input.summedColumns().isEmpty());
     }
 
     /** Returns whether a definition's aggregate rows merge across dates, whatever a site's rows are. */

@@ -10,6 +10,7 @@ import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.core.expression.Expressions;
 import dev.carpool.core.statistics.TableStatistics;
 import dev.carpool.core.statistics.TableStatistics.ColumnStatistics;
 import java.util.ArrayList;
@@ -213,7 +214,8 @@ final class BaseAggregateSelector {
         List<Expression> keys = Stream.concat(Stream.of(dateColumn), members.flatMap(member -> member.keys().stream()))
                 .toList();
         return keys.stream()
-                .filter(key -> key instanceof Column || !keys.containsAll(key.getChildren()))
+                .filter(key ->
+                        key instanceof Column || !Expressions.streamColumns(key).allMatch(keys::contains))
                 .collect(Collectors.toCollection(LinkedHashSet::new));
     }
 

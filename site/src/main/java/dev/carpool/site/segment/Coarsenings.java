@@ -7,6 +7,7 @@ import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expression.Literal;
+import dev.carpool.core.expression.Expressions;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -19,6 +20,7 @@ public final class Coarsenings {
     private static final Set<String> COMPARISONS = Set.of("=", "<>", "<", "<=", ">", ">=");
     private static final Pattern HOUR_OR_COARSER =
             Pattern.compile("(extract|date_trunc)_(hour|day|dow|isodow|doy|week|month|quarter|year|isoyear)");
+    private static final Pattern WHOLE_HOUR = Pattern.compile("\\d{4}-\\d\\d-\\d\\d( \\d\\d:00:00(\\.0*)?)?");
     private static final Pattern ZERO = Pattern.compile("0+(\\.0*)?");
 
     private Coarsenings() {}
@@ -41,7 +43,14 @@ public final class Coarsenings {
         return column.type().kind() == SqlType.Kind.NUMERIC && hasSign(column.type())
                 ? createSign(column)
                 : new Call(
-                        "case", "(CASE WHEN {0} IS NOT NULL THEN true END)", List.of(column), SqlType.BOOLEAN, false);
+                        "case",
+                        "(CASE WHEN {0} THEN {1} ELSE {2} END)",
+                        List.of(
+                                Expressions.isNotNull(column),
+                                new Literal("true", SqlType.BOOLEAN),
+                                new Literal(null, SqlType.BOOLEAN)),
+                        SqlType.BOOLEAN,
+                        false);
     }
 
     /** Returns an equivalent expression in which coarsenings replace columns wherever they can. */
@@ -53,9 +62,13 @@ public final class Coarsenings {
                     return call.mapChildren(_ -> createNullIndicator(column));
                 }
                 if (column.type().equals(SqlType.TIMESTAMP)
-                        && HOUR_OR_COARSER.matcher(call.name()).matches()) {
+                        && (HOUR_OR_COARSER.matcher(call.name()).matches()
+                                || call.template().equals("CAST({0} AS DATE)"))) {
                     return call.mapChildren(_ -> createHour(column));
                 }
+            }
+            if (isHourBound(call)) {
+                return call.mapChildren(argument -> argument instanceof Column column ? createHour(column) : argument);
             }
             if (COMPARISONS.contains(call.name()) && arguments.stream().anyMatch(Coarsenings::isZero)) {
                 return call.mapChildren(argument -> argument instanceof Column column && hasSign(column.type())
@@ -81,6 +94,21 @@ public final class Coarsenings {
 
     private static List<Expression> rewrite(List<Expression> expressions) {
         return expressions.stream().map(Coarsenings::rewrite).toList();
+    }
+
+    /** Returns whether a call tests that a timestamp column is before a whole hour, or is not. */
+    private static boolean isHourBound(Call call) {
+        List<Expression> operands = switch (call.name()) {
+            case "<", ">=" -> call.arguments();
+            case ">", "<=" -> call.arguments().reversed();
+            default -> List.of();
+        };
+        return operands.size() == 2
+                && operands.stream().allMatch(operand -> operand.type().equals(SqlType.TIMESTAMP))
+                && operands.getFirst() instanceof Column
+                && operands.getLast() instanceof Literal(String text, SqlType _)
+                && text != null
+                && WHOLE_HOUR.matcher(text).matches();
     }
 
     private static boolean isZero(Expression expression) {

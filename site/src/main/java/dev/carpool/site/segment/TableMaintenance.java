@@ -40,6 +40,9 @@ final class TableMaintenance {
     /** While the log is small, a compaction rewrites at most this many rows for each change that it folds in. */
     private static final int MAX_ROWS_PER_CHANGE = 1024;
 
+    /** The blocks that a build leaves in the database's cache would displace the segments from the page cache. */
+    private static final long RELEASE_INTERVAL_ROWS = 4_000_000;
+
     final TableIdentity identity;
 
     private final Context context;
@@ -57,6 +60,7 @@ final class TableMaintenance {
     private IntRanges outdatedDates = IntRanges.EMPTY;
 
     private long partitionRows;
+    private long streamedRowCount;
     private boolean hasSelected;
     private @Nullable SegmentedTable saved;
 
@@ -106,6 +110,11 @@ final class TableMaintenance {
         }
         holder.updateTable(identity, current -> trimLog(installPartitions(current, table, built)));
         saveTable();
+        streamedRowCount += built.stream().mapToLong(Partition::getRowCount).sum();
+        if (streamedRowCount >= RELEASE_INTERVAL_ROWS) {
+            streamedRowCount = 0;
+            context.database().releaseCachedMemory();
+        }
         return !ranges.isEmpty();
     }
 

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares scans of segments and base aggregates with one SQL statement over the rows, for random definitions. */
@@ -274,6 +275,30 @@ class SiteScannerTest {
         diffs.forEach(site::verifyAggregateRows);
         assertThat(diffs).allMatch(diff -> diff.isShared && !diff.chunks.isEmpty());
         assertThat(registry.get("carpool.site.scan.rows").counter().count()).isBetween(1.0, 1000.0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        ">=, 01:00:00, true",
+        "<, 01:00:00, true",
+        ">, 01:00:00, false",
+        "<=, 01:00:00, false",
+        ">=, 01:30:00, false"
+    })
+    void hourlyAggregateServesOnlyBoundsAtWholeHours(String operator, String time, boolean isServed) {
+        site.runMaintenance();
+        Column soldAt = new Column("sold_at", SqlType.TIMESTAMP);
+        AggregateDefinition definition = new AggregateDefinition(
+                TestingScanSite.SALES,
+                List.of(TestingScanSite.compare(soldAt, operator, "1970-01-02 " + time)),
+                List.of(new Call("cast", "CAST({0} AS DATE)", List.of(soldAt), SqlType.DATE, false)),
+                List.of());
+        Task task = site.createTask(definition, IntRanges.ALL, 0, site.commitChanges(50));
+
+        site.runTasks(List.of(task));
+
+        site.verifyAggregateRows(task);
+        assertThat(task.route.batch().aggregateIndex() != Batch.ROWS).isEqualTo(isServed);
     }
 
     @Test

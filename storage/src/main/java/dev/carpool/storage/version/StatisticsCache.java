@@ -28,6 +28,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Estimates each table's statistics from a sample, and again once a tenth of its rows may have changed. */
 final class StatisticsCache {
@@ -40,6 +41,8 @@ final class StatisticsCache {
     private static final int MAX_PAIR_COLUMN_COUNT = 24;
     private static final long MIN_REFRESH_NANOS = TimeUnit.MINUTES.toNanos(1);
     private static final long MAX_REFRESH_NANOS = TimeUnit.HOURS.toNanos(6);
+    private static final long START_REFRESH_NANOS = TimeUnit.MINUTES.toNanos(10);
+    private static final long MIN_STORED_ROW_COUNT = 1_000_000;
 
     /** Longer gaps, such as those between the months of yyyymmdd keys, do not count as dates in estimates. */
     private static final int MAX_DATE_GAP = 31;
@@ -73,13 +76,18 @@ final class StatisticsCache {
             VersionedTable table = removeUnfilledColumns(storedTable.getSchema());
             String name = table.getSchema().name();
             long changeCount = tables.getChangeCount(name);
-            Entry entry = entries.get(name);
+            Entry entry = entries.computeIfAbsent(name, _ -> loadEntry(table, incarnation));
             if (entry == null
                     || entry.isOutdated(incarnation, changeCount)
                     || !entry.schema().equals(table.getSchema())) {
                 entry = new Entry(
                         table.getSchema(), computeStatistics(table), incarnation, changeCount, System.nanoTime());
                 entries.put(name, entry);
+                if (entry.statistics().rowCount() >= MIN_STORED_ROW_COUNT) {
+                    new StoredStatistics(incarnation, entry.schema(), System.currentTimeMillis(), entry.statistics())
+                            .save(database);
+                    database.releaseCachedMemory();
+                }
             }
             current.put(name, entry.statistics());
         }
@@ -89,7 +97,26 @@ final class StatisticsCache {
         return statistics;
     }
 
-    /** A column without statistics gets no pre-aggregate, which its backfill would make wrong. */
+    /** The changes since the stored sample are estimated from the row count. An old sample still serves for a while. */
+    private @Nullable Entry loadEntry(VersionedTable table, long incarnation) {
+        return StoredStatistics.load(database, incarnation, table.getSchema())
+                .map(stored -> {
+                    long rowCount = database.queryLong("SELECT count(*) FROM " + table.getLiveSql());
+                    long changeCount = Math.abs(rowCount - stored.statistics().rowCount())
+                            + (tables.getState().hasCommits(table.getSchema().name()) ? 1 : 0);
+                    long ageNanos =
+                            TimeUnit.MILLISECONDS.toNanos(System.currentTimeMillis() - stored.sampledAtEpochMs());
+                    return new Entry(
+                            stored.schema(),
+                            stored.statistics(),
+                            incarnation,
+                            -changeCount,
+                            System.nanoTime() - Math.clamp(ageNanos, 0, MAX_REFRESH_NANOS - START_REFRESH_NANOS));
+                })
+                .orElse(null);
+    }
+
+    /** A column without statistics gets no base aggregate, which its backfill would make wrong. */
     private VersionedTable removeUnfilledColumns(TableSchema table) {
         ColumnStates states = tables.getState().columnStates();
         return selectColumns(

@@ -12,6 +12,7 @@ import dev.carpool.storage.Database;
 import java.sql.SQLException;
 import java.time.LocalDate;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -139,36 +140,36 @@ final class TableWriter {
         }
         boolean isDate = leadingKey.type().equals(SqlType.DATE);
         String keySql = "t." + quoteIdentifier(leadingKey.name());
+        int columnIndex = table.getSchema().columns().indexOf(leadingKey);
+        TreeMap<Long, String> keys = new TreeMap<>();
+        for (VersionedChange entry : changes) {
+            String text = Objects.requireNonNull(entry.change().values().get(columnIndex));
+            keys.putIfAbsent(isDate ? LocalDate.parse(text).toEpochDay() : Long.parseLong(text), text);
+        }
         if (maxLeadingKey == null) {
-            String maxSql = "max(" + keySql + ")";
-            // An empty table gives 0, which is an upper bound too.
+            // Zone maps prune the smaller keys. Without a greater one, the batch's first key is an upper bound too.
             maxLeadingKey = Database.query(
                             connection,
-                            "SELECT %s FROM %s t"
-                                    .formatted(DateRanges.toNumberSql(maxSql, leadingKey.type()), table.getLiveSql()),
+                            "SELECT coalesce(%s, %d) FROM %s t WHERE %s >= %s"
+                                    .formatted(
+                                            DateRanges.toNumberSql("max(" + keySql + ")", leadingKey.type()),
+                                            keys.firstKey(),
+                                            table.getLiveSql(),
+                                            keySql,
+                                            SqlText.quoteLiteral(
+                                                    keys.firstEntry().getValue())),
                             row -> row.getLong(1))
                     .getFirst();
         }
-        int columnIndex = table.getSchema().columns().indexOf(leadingKey);
-        long previousMax = maxLeadingKey;
-        long newMax = previousMax;
-        TreeMap<Long, String> existingKeys = new TreeMap<>();
-        for (VersionedChange entry : changes) {
-            String text = Objects.requireNonNull(entry.change().values().get(columnIndex));
-            long key = isDate ? LocalDate.parse(text).toEpochDay() : Long.parseLong(text);
-            newMax = Math.max(newMax, key);
-            if (key <= previousMax) {
-                existingKeys.putIfAbsent(key, SqlText.quoteLiteral(text));
-            }
-        }
-        maxLeadingKey = newMax;
+        NavigableMap<Long, String> existingKeys = keys.headMap(maxLeadingKey, true);
+        maxLeadingKey = Math.max(maxLeadingKey, keys.lastKey());
         if (existingKeys.isEmpty()) {
             return Optional.empty();
         }
         return Optional.of("%s BETWEEN %s AND %s"
                 .formatted(
                         keySql,
-                        existingKeys.firstEntry().getValue(),
-                        existingKeys.lastEntry().getValue()));
+                        SqlText.quoteLiteral(existingKeys.firstEntry().getValue()),
+                        SqlText.quoteLiteral(existingKeys.lastEntry().getValue())));
     }
 }
