@@ -16,7 +16,7 @@ is the least, and keys are clamped to the rest. The mapping is total and ordered
 | Extreme keys | The two clamped dates stand for many keys. The Java engine leaves a scan that needs their value to DuckDB. A filter that resolves to one makes the leader compile the query again without date keys. | 64-bit ranges touch every message and still have no room for NULL. Refusing such rows would let a guess about names reject data, and 2147483647 is a plausible sentinel. |
 | `yyyymmdd` | The key is the date. Statistics list the ranges that have rows, with gaps up to 31 filled, and estimates count only those. | Converting to days needs the format, and fails on keys such as -1. |
 | Which column | Chosen from names and foreign keys, stored in the table, and part of the catalog's digest. | Choosing at each start would change the meaning of retained segments whenever the rule changes. |
-| Timestamps | Not done. | The engines, covers and pre-aggregates treat the date column as constant within a date. A timestamp needs a derived column, and a bound within a day must also stay a predicate. |
+| Timestamps | Later: a [hidden date](time-conditions.md#the-hidden-date). | The engines, covers and pre-aggregates treat the date column as constant within a date. A timestamp needs a derived column, and a bound within a day must also stay a predicate. |
 
 ## Measurements
 
