@@ -1,5 +1,7 @@
 # One execution model for bursts
 
+The exchange has since changed: see [one-round-dispatch.md](one-round-dispatch.md).
+
 ## Problem
 
 At 640 sites, later bursts had a p99 of 29 s, and 31 s with a hub losing power. A review of the code added these causes:

@@ -1,0 +1,45 @@
+# Warm windows
+
+## Problem
+
+Every query waited for a window, and one thread planned all windows in turn. A query whose data the hubs held therefore waited at
+least 3 ms alone, 0.1 to 1 s in a burst, and up to 700 ms more behind another window's search. At each version the leader also sent
+its 2,048 most recent filters to a hub again, and hashed each filter's expressions four times for each query.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Remember each fragment's last plan, and reuse it | Not built. It misses the new queries of a burst, which held columns can answer too, and it needs its own invalidation. |
+| Test on the scheduler's thread, with a lock on the planner | Not built. A search holds the planner for up to 700 ms. |
+| **A second `Planner` on its own thread, which plans only what has no missing bytes** | Chosen. It needs no second notion of what the hubs hold. It costs a second copy of the planner's memos, so each now gets half of the earlier limit. |
+
+A query that needs a transfer ends its first attempt with a decision, like one that needs a key query, and is gathered again.
+
+Filters are cached under the last changes of the reference columns that they read, as at the hub. A version costs one small
+request, and a second one only for the filters whose columns have changed. Comparing a last change with the cached version, instead
+of testing equality, would keep a selection with rows that a restored site 0 has lost.
+
+## What went wrong on the way
+
+| Fault | Change |
+| --- | --- |
+| The share of queries with a transfer was taken from the plans. Warm plans come first, so it fell to nothing, and a burst's cold queries were cut into a window every 100 ms. | It is taken from the warm planner's decisions. |
+| While identical queries keep arriving, a cold window's query could always join a warm attempt, and be sent back. This was found by reasoning. | A cold window joins no attempt that the warm planner has not accepted. |
+| A warm window whose attempts all moved on lost its reused queries from the report. | It is recorded without a plan. |
+| Warm windows would always take free capacity first, or never. | The two kinds alternate. |
+
+`WindowSchedulerTest` expected a query to be under 1 s old at a certain instant, which depended on the 3 ms by which the first version
+had been delayed. It now requires the newest version.
+
+## Result
+
+[The dispatch](one-round-dispatch.md#result) has the test bed and the figures of both changes together. They were not timed apart.
+By the order of events, this one removes the 3 ms of gathering from a lone query's 9 ms gain.
+
+The planner's CPU time for a known burst of 2,000 at 640 sites did not change: 36 to 69 ms before, and 36 to 66 ms after. The guess
+that the index of held columns would need a redesign was wrong once hubs reported columns by shard.
+
+`planning_ms` includes the wait for new filters. A burst now has 10 to 20 warm windows, which wait at the same time, so the sum of their
+`planning_ms` counts that wait several times: 4.7 to 5.2 s for a burst of new filters whose longest window took 0.5 to 0.8 s. The next
+step is to evaluate new filters faster. One hub runs a DuckDB statement for each.
