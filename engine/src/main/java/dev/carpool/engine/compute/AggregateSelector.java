@@ -110,8 +110,10 @@ final class AggregateSelector {
             Inputs inputs = Objects.requireNonNull(unexaminedInputs.remove(key));
             Demand demand = Objects.requireNonNull(histories.get(key));
 
-            while (buildNext(
-                    key, inputs, demand, limits.expectedRepeatCount(), Integer.MAX_VALUE, workerCount, isStopped)) {
+            boolean hasBuilt = true;
+            while (hasBuilt) {
+                hasBuilt = buildNext(
+                        key, inputs, demand, limits.expectedRepeatCount(), Integer.MAX_VALUE, workerCount, isStopped);
                 if (isStopped.getAsBoolean()) {
                     unexaminedInputs.put(key, inputs);
                     return;
@@ -276,7 +278,7 @@ final class AggregateSelector {
             int workerCount,
             BooleanSupplier isStopped) {
         Inputs inputs = seen.moveTo(aggregates.getLatestVersion(seen.version()));
-        Choice choice = callOnWorker(() -> chooseAggregate(key, inputs, demand, repeatCount, maxSeedCount))
+        Choice choice = chooseAggregate(key, inputs, demand, repeatCount, maxSeedCount, isStopped)
                 .orElse(null);
         if (choice == null) {
             return false;
@@ -320,12 +322,21 @@ final class AggregateSelector {
     }
 
     private Optional<Choice> chooseAggregate(
-            ShardTable key, Inputs inputs, Demand demand, double repeatCount, int maxSeedCount) {
+            ShardTable key,
+            Inputs inputs,
+            Demand demand,
+            double repeatCount,
+            int maxSeedCount,
+            BooleanSupplier isStopped) {
         List<Shape> shapes = demand.listShapes();
         for (Shape seed :
                 shapes.stream().filter(demand::isDue).limit(maxSeedCount).toList()) {
+            if (isStopped.getAsBoolean()) {
+                break;
+            }
             try {
-                Optional<Choice> choice = chooseForSeed(key, inputs, demand, shapes, seed, repeatCount);
+                Optional<Choice> choice =
+                        callOnWorker(() -> chooseForSeed(key, inputs, demand, shapes, seed, repeatCount));
                 if (choice.isPresent()) {
                     return choice;
                 }
