@@ -48,7 +48,7 @@ final class Accumulators {
             } else if (term.countedName() != null && isClustered.test(term.countedName())) {
                 lastValueOffsets[index] = valueCount++;
             } else if (term.kind() == Measure.Kind.COUNT_DISTINCT) {
-                distinctSets.put(index, new DistinctValues(term.arguments().size()));
+                distinctSets.put(index, new DistinctValues(term.arguments()));
             }
         }
         sumTerms = Arrays.copyOf(sums, sumCount);
@@ -67,7 +67,7 @@ final class Accumulators {
 
     void clearDistinctSets() {
         distinctSets.replaceAll(
-                (index, _) -> new DistinctValues(terms.get(index).arguments().size()));
+                (index, _) -> new DistinctValues(terms.get(index).arguments()));
     }
 
     DistinctValues getDistinctValues(int termIndex) {
@@ -121,15 +121,16 @@ final class Accumulators {
      * Adds the cursor's rows.
      *
      * @param runs null unless each row stands for its run
-     * @param scope the values of different scopes are distinct
      * @param onlyPosition the position of every row whose position is not 0; otherwise 0
      */
-    void addRows(ScanCursor cursor, @Nullable RunSelection runs, int scope, long[] positions, int onlyPosition) {
+    void addRows(ScanCursor cursor, @Nullable RunSelection runs, int siteId, long[] positions, int onlyPosition) {
         long[] vector = ScanCursor.borrowVector();
         for (int index = 0; index < terms.size(); index++) {
             Term term = terms.get(index);
             if (term.kind() == Measure.Kind.COUNT_DISTINCT && lastValueOffsets[index] == 0) {
-                addToDistinctSet(cursor, scope, index, positions);
+                System.arraycopy(positions, 0, vector, 0, cursor.count);
+                addDistinctValues(cursor, siteId, index, vector);
+                ScatteredSums.add(values, positions, cursor.count, new long[][] {vector}, new int[] {index});
             } else if (term.kind() != Measure.Kind.SUM || onlyPosition > 0) {
                 evaluateTerm(cursor, runs, index, vector);
                 switch (term.kind()) {
@@ -197,25 +198,18 @@ final class Accumulators {
         }
     }
 
-    private void addToDistinctSet(ScanCursor cursor, int scope, int termIndex, long[] positions) {
-        List<RowFunction> arguments = terms.get(termIndex).arguments();
-        long[][] vectors = new long[arguments.size()][];
-        for (int index = 0; index < vectors.length; index++) {
-            vectors[index] = ScanCursor.borrowVector();
-            arguments.get(index).evaluate(cursor, vectors[index]);
-        }
-        long[] groups = ScanCursor.borrowVector();
+    /** Adds the cursor's rows to the values of one distinct count, and replaces their positions by 1 where a value is new. */
+    void addDistinctValues(ScanCursor cursor, int scope, int termIndex, long[] positions) {
         // A position is a multiple of the stride, so this product is its exact quotient.
         long reciprocal = Math.ceilDiv(1L << Integer.SIZE, stride);
         for (int row = 0; row < cursor.count; row++) {
-            groups[row] = (positions[row] * reciprocal) >>> Integer.SIZE;
+            positions[row] = (positions[row] * reciprocal) >>> Integer.SIZE;
         }
-        getDistinctValues(termIndex).addRows(scope, vectors, cursor.count, groups, usedGroupCount);
-        ScatteredSums.add(values, positions, cursor.count, new long[][] {groups}, new int[] {termIndex});
-        ScanCursor.returnVector(groups);
-        for (long[] vector : vectors) {
-            ScanCursor.returnVector(vector);
-        }
+        getDistinctValues(termIndex).addRows(cursor, scope, positions, usedGroupCount);
+    }
+
+    int getGroupCount() {
+        return usedGroupCount;
     }
 
     private static long sumAccepted(long[] vector, long[] positions, int count) {

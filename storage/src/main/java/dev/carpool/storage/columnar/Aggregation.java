@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * One run of a plan, for one thread at a time. Dictionaries may grow between blocks. After an {@link
@@ -22,18 +23,18 @@ public final class Aggregation extends BlockScan {
     private final GroupTable groups;
     private final boolean hasDateKey;
 
-    /** Whether a distinct count takes equal values of different sites for one. */
-    private final boolean unitesSites;
+    /** Whether it only collects the values of its one distinct count, from all sites, and adds to no term. */
+    private final boolean collectsValues;
 
     private long constantTuples;
 
     /** The outer part of every key of the current range, or -1 if the plan has number keys. */
     private long constantKey = -1;
 
-    Aggregation(AggregationPlan plan, Predicate<String> isClustered, boolean unitesSites) {
+    Aggregation(AggregationPlan plan, Predicate<String> isClustered, boolean collectsValues) {
         // Hashing a rejected row costs more than removing it from the selection.
         super(plan, plan.hashesKeys() ? 1 : 0.5);
-        this.unitesSites = unitesSites;
+        this.collectsValues = collectsValues;
         hasDateKey = plan.findDateKey() >= 0;
 
         accumulators = new Accumulators(plan.steps.terms(), isClustered);
@@ -82,7 +83,7 @@ public final class Aggregation extends BlockScan {
     /** Returns the values of each group, after {@link AggregationPlan#startGroupedValues}. */
     public GroupedValues finishGroupedValues() {
         // Such an aggregation numbers its groups from 1, and each has a row.
-        int[] groupNumbers = accumulators.findNonEmptyGroups();
+        int[] groupNumbers = IntStream.range(1, accumulators.getGroupCount()).toArray();
         int keyCount = plan.steps.keys().size();
         return new GroupedValues(
                 new ColumnBatch(
@@ -127,8 +128,11 @@ public final class Aggregation extends BlockScan {
             }
         }
         groups.findGroups(keys, count);
-        accumulators.addRows(
-                cursor, runSelection, unitesSites ? 0 : siteId, keys, isOneGroup ? findMaximum(keys, count) : 0);
+        if (collectsValues) {
+            accumulators.addDistinctValues(cursor, 0, 1, keys);
+        } else {
+            accumulators.addRows(cursor, runSelection, siteId, keys, isOneGroup ? findMaximum(keys, count) : 0);
+        }
     }
 
     private static int findMaximum(long[] positions, int count) {

@@ -23,7 +23,7 @@ final class RunSelection {
     private final BitSet constantTerms;
 
     /** A bit for the first row of each run, and one after the last run. Bit 0 stands for the row origin. */
-    private BitSet starts = new BitSet();
+    private long[] starts = {};
 
     /** The row after each selected run. */
     private final int[] ends = new int[ScanCursor.VECTOR_SIZE];
@@ -31,6 +31,7 @@ final class RunSelection {
     private int origin;
     private int nextRow;
     private int endRow;
+    private int selectedCount;
 
     private RunSelection(ScanCursor cursor, List<RunBitmap> bitmaps, List<Term> terms, BitSet constantTerms) {
         this.cursor = cursor;
@@ -70,26 +71,35 @@ final class RunSelection {
         origin = start - start % ScanCursor.VECTOR_SIZE;
         nextRow = start;
         endRow = end;
-        long[] words = new long[Math.ceilDiv(end - origin, Long.SIZE)];
+        int wordCount = Math.ceilDiv(end - origin, Long.SIZE);
+        long[] words = new long[wordCount + 1];
         for (RunBitmap bitmap : bitmaps) {
-            for (int index = 0; index < words.length; index++) {
+            for (int index = 0; index < wordCount; index++) {
                 words[index] |= bitmap.getWords()[origin / Long.SIZE + index];
             }
         }
         for (int index = 0; index < words.length; index += ScanCursor.VECTOR_SIZE / Long.SIZE) {
             words[index] |= 1;
         }
-        starts = BitSet.valueOf(words);
-        starts.set(end - origin);
+        words[(end - origin) >>> 6] |= 1L << (end - origin);
+        starts = words;
     }
 
     /** Moves the cursor to the next vector of runs. Returns false if the range has none left. */
     boolean selectNextRuns() {
         int[] rows = cursor.getRowList();
         int count = 0;
-        for (; count < rows.length && nextRow < endRow; nextRow = getRunEnd(nextRow)) {
+        int word = (nextRow - origin) >>> 6;
+        long bits = starts[word] & (-2L << (nextRow - origin));
+        while (count < rows.length && nextRow < endRow) {
             rows[count++] = nextRow;
+            while (bits == 0) {
+                bits = starts[++word];
+            }
+            nextRow = origin + word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+            bits &= bits - 1;
         }
+        selectedCount = count;
         cursor.selectListedRows(count);
         return count > 0;
     }
@@ -97,6 +107,11 @@ final class RunSelection {
     /** Prepares {@link #evaluateTerm}, after the filters have narrowed the cursor. */
     void findRunEnds() {
         int[] rows = cursor.getRowList();
+        if (cursor.count == selectedCount) {
+            System.arraycopy(rows, 1, ends, 0, selectedCount - 1);
+            ends[selectedCount - 1] = nextRow;
+            return;
+        }
         for (int index = 0; index < cursor.count; index++) {
             ends[index] = getRunEnd(rows[index]);
         }
@@ -144,7 +159,12 @@ final class RunSelection {
     }
 
     private int getRunEnd(int row) {
-        return origin + starts.nextSetBit(row - origin + 1);
+        int word = (row - origin) >>> 6;
+        long bits = starts[word] & (-2L << (row - origin));
+        while (bits == 0) {
+            bits = starts[++word];
+        }
+        return origin + word * Long.SIZE + Long.numberOfTrailingZeros(bits);
     }
 
     /** Adds the runs of a function's inputs. Returns false if one is stored by row. */

@@ -60,6 +60,11 @@ final class ScanCursor {
         return rows;
     }
 
+    /** Returns the first selected row if the selection is a range, and otherwise -1. */
+    int findRangeStart() {
+        return isRange ? start : -1;
+    }
+
     void selectListedRows(int rowCount) {
         count = rowCount;
         isRange = false;

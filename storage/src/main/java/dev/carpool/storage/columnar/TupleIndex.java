@@ -23,6 +23,9 @@ final class TupleIndex {
     private final int width;
     private final List<HashTable> tables = new ArrayList<>();
     private LongIndex prefixes = new LongIndex();
+    /** A single value whose offset from this one has NARROW_BITS is identified by its hash. It is chosen near the first value other than NULL. */
+    private long origin = PackedColumn.NULL;
+
     private long tableBytes;
 
     /** The index of each tuple's table. It is 0 for the tuples beyond the end. */
@@ -143,6 +146,13 @@ final class TupleIndex {
     private void addRows(long[] slots, long[][] vectors, long[] rows, int count) {
         long[] hashes = ScanCursor.borrowVector();
         long[] firstEntries = ScanCursor.borrowVector();
+        for (int index = 0; origin == PackedColumn.NULL && index < count; index++) {
+            long value = vectors[0][(int) rows[index]];
+
+            origin = value == PackedColumn.NULL
+                    ? origin
+                    : (value >>> NARROW_BITS == 0 || value < 0) ? 0 : value - (1L << (NARROW_BITS - 1));
+        }
         computeHashes(vectors, rows, count, hashes);
         int shift = Long.numberOfLeadingZeros(slots.length - 1);
         for (int index = 0; index < count; index++) {
@@ -158,16 +168,26 @@ final class TupleIndex {
         ScanCursor.returnVector(hashes);
     }
 
-    private static void computeHashes(long[][] vectors, long[] rows, int count, long[] hashes) {
+    private void computeHashes(long[][] vectors, long[] rows, int count, long[] hashes) {
+        if (vectors.length == 1) {
+            long[] vector = vectors[0];
+            long lowest = origin == PackedColumn.NULL ? 0 : origin;
+            for (int index = 0; index < count; index++) {
+                hashes[index] = vector[(int) rows[index]];
+            }
+            for (int index = 0; index < count; index++) {
+                long offset = hashes[index] - lowest;
+                hashes[index] = Flags.select(
+                        Flags.isNonZero(offset >>> NARROW_BITS) | (1 - Flags.isNotNull(hashes[index])),
+                        hashWideValue(hashes[index]),
+                        hashNarrowValue(offset));
+            }
+            return;
+        }
         Arrays.fill(hashes, 0, count, 0);
-        long hasSeveralValues = vectors.length > 1 ? 1 : 0;
         for (long[] vector : vectors) {
             for (int index = 0; index < count; index++) {
-                long value = vector[(int) rows[index]];
-                hashes[index] = Flags.select(
-                        Flags.isNonZero(value >>> NARROW_BITS) | hasSeveralValues,
-                        hashWideValue(hashes[index] + value),
-                        hashNarrowValue(value));
+                hashes[index] = hashWideValue(hashes[index] + vector[(int) rows[index]]);
             }
         }
     }
