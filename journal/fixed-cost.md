@@ -8,6 +8,19 @@ A coordinator of 4 cores should serve 5,000 distinct one-store queries a second,
 All figures are CPU time, from single runs. The whole cluster and its client shared 4 cores of a machine with a load average of 30 to 70,
 so ignore differences under 15%. The data had 3 small stores, and the hub held all columns.
 
+## Result
+
+Milliseconds of CPU time for each query, at ee364944 and at 209a4d61. The second includes the one-round dispatch and the hubs' aggregates.
+
+| Load, in this order | Coordinator | Hub |
+| --- | --- | --- |
+| Third and fourth bursts of 2,000, drawn from 5,135 `dashboards` texts | 6.6, 5.0 to 2.8, 2.1 | 6.5, 3.8 to 3.4, 3.2 |
+| One-store over HTTP, 256 connections, after 20 s of it | 3.0 to 0.74 | 2.5 to 0.38 |
+| The PostgreSQL protocol, simple, 128 connections | 3.1 to 0.90 | 2.0 to 0.30 |
+| The same, extended, with a `Parse` for each query | 3.4 to 0.94 | 1.6 to 0.27 |
+
+A lone query over the extended protocol waited 13.4 ms before, and 5.6 ms after. Residuals are now 5% of the hub's time in a third burst.
+
 ## The JIT
 
 A query runs through much code once, so C2 was a third of the coordinator's time until about 50,000 queries had passed.
@@ -55,5 +68,6 @@ The AOT cache saves a quarter of the first burst, and nothing later: JDK 25 stor
 
 ## What remains
 
-The profile of 0.97 ms is flat: binding 0.24, request threads 0.19, Netty 0.13, the scheduler 0.10, Ratis 0.08 and the collector 0.05.
+The last full profile, of 0.97 ms, was flat: binding 0.24, request threads 0.19, Netty 0.13, the scheduler 0.10, Ratis 0.08 and the collector 0.05.
+In a third burst, the JIT is still a quarter of the samples, and nearly half of the Java samples are in C1's code or the interpreter.
 The next step is a cache by the statement's tokens, which would skip the binder.

@@ -55,7 +55,7 @@ Sites are the bottleneck: in the fourth burst they take three quarters of the CP
 
 - `one-store` uses HTTP, with two requests and a history entry for each query, so that its answers are checked. The earlier figure of
   1,163 a second used the PostgreSQL protocol. The client took 0.9 ms of CPU time for each query with only the C1 compiler, which would limit its four
-  cores to about 4,400 a second. Each step prints the client's CPU time.
+  cores to about 4,400 a second. Each step prints the client's CPU time. The client has since become [cheaper](fixed-cost.md).
 - A class of 12 or 23 queries takes about a second, in which the hub's maintenance is counted too. Its ratio is noisy.
 - Work that a hub does before or after a burst is in the period's CPU time, and not in the burst's.
 - Analysts' sessions and viewers start with the trace, so the first gap has fewer queries: 331 in 120 s, against about 525 later.
