@@ -2,6 +2,8 @@ package dev.carpool.coordinator.query;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.carpool.coordinator.CoordinatorPeers;
 import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.coordinator.schedule.QueryScheduler;
@@ -13,7 +15,9 @@ import dev.carpool.transport.rpc.Priority;
 import dev.carpool.transport.rpc.RpcMethod;
 import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 
@@ -25,6 +29,8 @@ public final class SchedulerReports {
     /** The plan of a large window has several megabytes. */
     private static final Duration WINDOW_PLAN_TIMEOUT = Duration.ofSeconds(15);
 
+    private final Cache<Topic, Map<Integer, String>> stallCauses =
+            Caffeine.newBuilder().expireAfterWrite(Duration.ofSeconds(1)).build();
     private final String nodeName;
     private final QueryLog log;
     private final QueryRunner runner;
@@ -79,6 +85,24 @@ public final class SchedulerReports {
                             .formatted(leader, CarpoolException.from(e).getMessage()),
                     e);
         }
+    }
+
+    /**
+     * Returns the cause of each stalled site, by site id, as of at most a second ago. Every stale answer names these, and the
+     * status is as large as the cluster.
+     */
+    public Map<Integer, String> getStallCauses() {
+        return stallCauses.get(Topic.STATUS, topic -> {
+            Map<Integer, String> causes = new TreeMap<>();
+            for (JsonNode site : getReport(topic, 0).path("sites")) {
+                if (site.hasNonNull("stall_cause")) {
+                    causes.put(
+                            site.path("site_id").asInt(),
+                            site.path("stall_cause").asText());
+                }
+            }
+            return causes;
+        });
     }
 
     private Report createReport(Request request) {

@@ -15,6 +15,9 @@ final class VersionSequence {
     private static final int MAX_REMEMBERED_VERSIONS = 16_384;
     private static final Duration MAX_ANNOUNCEMENT_WAIT = Duration.ofSeconds(4);
 
+    /** An announcement that takes up to this fraction of the interval does not make versions more frequent. */
+    private static final int TOLERATED_DELAY_DIVISOR = 5;
+
     private final EventLoop loop;
     private final ClusterClock clock;
     private final long intervalNanos;
@@ -24,6 +27,10 @@ final class VersionSequence {
     private long commitObservedAtNanos;
     private long announcedVersion;
     private long expiredVersion;
+
+    /** The time from the last completed announcement until queries moved to its version. */
+    private long announcementNanos;
+
     private volatile long currentVersion;
 
     /** The version that the next window takes whatever its age, if one of its queries requests it; or 0. */
@@ -102,13 +109,17 @@ final class VersionSequence {
         return currentVersion;
     }
 
-    /** Announces a version if the newest has reached the interval, and returns whether it did. After a pause, no usable version is left to wait on. */
+    /**
+     * Announces a version if the newest has reached the interval, and returns whether it did. Slow announcements start earlier, so that a
+     * version is in use for at most 1.2 intervals after its choice. After a pause, no usable version is left to wait on.
+     */
     boolean announceIfDue() {
         if (chosenAtNanos.isEmpty()) {
             return false;
         }
         long overdueNanos = getAgeNanos(chosenAtNanos.lastKey()) - intervalNanos;
-        if (overdueNanos < 0 || overdueNanos > announcementWaitNanos) {
+        long leadNanos = Math.max(0, announcementNanos - intervalNanos / TOLERATED_DELAY_DIVISOR);
+        if (overdueNanos < -leadNanos || overdueNanos > announcementWaitNanos) {
             return false;
         }
         useAnnouncedVersion();
@@ -124,6 +135,7 @@ final class VersionSequence {
     void useAnnouncedVersion() {
         if (isAnnouncing()) {
             currentVersion = announcedVersion;
+            announcementNanos = Math.min(getAgeNanos(announcedVersion), announcementWaitNanos);
         }
     }
 

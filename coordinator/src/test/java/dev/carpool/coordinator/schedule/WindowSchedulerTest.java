@@ -674,7 +674,8 @@ class WindowSchedulerTest {
     void slowSiteDoesNotHoldTheVersionBack() {
         simulation.hubs.confirmationDelays.put(4, Duration.ofMinutes(5));
         for (int index = 0; index < 60; index++) {
-            assertThat(runQuery(0).stalenessMs()).isLessThan(15_000);
+            // The first slow announcement is not foreseen.
+            assertThat(runQuery(0).stalenessMs()).isLessThan(index < 15 ? 15_000 : 12_300);
         }
     }
 

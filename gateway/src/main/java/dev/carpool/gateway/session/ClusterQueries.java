@@ -6,7 +6,6 @@ import dev.carpool.coordinator.query.PageCache;
 import dev.carpool.coordinator.query.PageReservation;
 import dev.carpool.coordinator.query.QueryRequest;
 import dev.carpool.coordinator.query.QueryService;
-import dev.carpool.coordinator.query.SchedulerReports;
 import dev.carpool.coordinator.schedule.QueryScheduler.QueryOutcome;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
@@ -266,17 +265,10 @@ final class ClusterQueries {
 
     private String describeStalls(IntRanges siteIds) {
         try {
-            return service.getReports()
-                    .getReport(SchedulerReports.Topic.STATUS, 0)
-                    .path("sites")
-                    .valueStream()
-                    .filter(site -> site.hasNonNull("stall_cause")
-                            && siteIds.contains(site.path("site_id").asInt()))
+            return service.getReports().getStallCauses().entrySet().stream()
+                    .filter(cause -> siteIds.contains(cause.getKey()))
                     .limit(MAX_DESCRIBED_STALL_COUNT)
-                    .map(site -> " (site %s is stalled: %s)"
-                            .formatted(
-                                    site.path("site_id"),
-                                    site.path("stall_cause").asText()))
+                    .map(cause -> " (site %d is stalled: %s)".formatted(cause.getKey(), cause.getValue()))
                     .collect(Collectors.joining());
         } catch (CarpoolException e) {
             // Without a leader the causes are unknown, and the message still names the sites.
