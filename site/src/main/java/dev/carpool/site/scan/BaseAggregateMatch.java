@@ -1,5 +1,7 @@
 package dev.carpool.site.scan;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.aggregate.Rollup;
@@ -24,6 +26,10 @@ import java.util.stream.Stream;
  */
 record BaseAggregateMatch(
         int index, AggregateDefinition aggregate, AggregateDefinition definition, AggregateDefinition rewritten) {
+    /** It compares its keys by identity. */
+    private static final LoadingCache<AggregateDefinition, AggregateDefinition> SUMS_BY_AGGREGATE =
+            Caffeine.newBuilder().weakKeys().executor(Runnable::run).build(BaseAggregateMatch::selectSums);
+
     /** Returns the smallest match. A stored extreme serves only if the rows of the changed dates can be read apart. */
     static Optional<BaseAggregateMatch> find(SegmentedTable table, AggregateDefinition definition, Catalog catalog) {
         if (table.getBaseAggregates().isEmpty() || !(definition.source() instanceof Source.Table)) {
@@ -37,7 +43,7 @@ record BaseAggregateMatch(
                 .flatMap(index -> {
                     AggregateDefinition stored = table.getBaseAggregates().get(index);
                     return Stream.concat(
-                                    Stream.of(selectSums(stored)),
+                                    Stream.of(SUMS_BY_AGGREGATE.get(stored)),
                                     Stream.of(stored).filter(_ -> readsExtremes))
                             .filter(aggregate -> Rollup.fromAggregateRows(aggregate, rewritten, catalog)
                                     .isPresent())

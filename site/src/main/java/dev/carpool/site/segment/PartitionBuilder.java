@@ -114,6 +114,9 @@ final class PartitionBuilder {
     }
 
     private void addRows(ColumnBatch batch, int blockRows) {
+        if (Thread.currentThread().isInterrupted()) {
+            throw new CarpoolException(ErrorCode.QUERY_CANCELED, "The build of a partition was interrupted");
+        }
         STREAMED_ROWS.increment(batch.rowCount());
         partitionBytes += (long) BYTES_PER_VALUE * columns.size() * batch.rowCount() + batch.getTextLength();
         if (partitionBytes > limits.partitionBytes()) {

@@ -21,6 +21,7 @@ public final class SegmentScheduler implements AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(SegmentScheduler.class);
     private static final long MAX_INTERVAL_SECONDS = 60;
+    private static final long CLOSE_TIMEOUT_SECONDS = 3;
     private static final long CONFIRMATION_POLL_MS = 100;
 
     private final VersionedStore store;
@@ -56,7 +57,9 @@ public final class SegmentScheduler implements AutoCloseable {
     public void start(Duration historyRetention, Runnable beforeRound, Runnable afterRound) {
         round = () -> {
             for (Runnable step : List.of(beforeRound, segments::runMaintenance, afterRound)) {
-                runLogged(step);
+                if (!timer.isShutdown()) {
+                    runLogged(step);
+                }
             }
         };
         isAwaitingImport = store.getLatestCommitVersion() == VersionedStore.IMPORT_VERSION;
@@ -68,10 +71,17 @@ public final class SegmentScheduler implements AutoCloseable {
         return isAwaitingImport ? Optional.of(BUILDING_REASON) : Optional.empty();
     }
 
-    /** Closing the database then interrupts a running round. */
+    /** Waits for a round to stop writing files. Closing the database then interrupts one that is in a long statement. */
     @Override
-    public synchronized void close() {
-        timer.shutdownNow();
+    public void close() {
+        synchronized (this) {
+            timer.shutdownNow();
+        }
+        try {
+            var _ = timer.awaitTermination(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
     }
 
     private void scheduleRounds(long intervalSeconds) {

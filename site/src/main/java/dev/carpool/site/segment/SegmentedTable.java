@@ -194,7 +194,7 @@ public final class SegmentedTable {
         return trimmed.chunks().equals(getLog().chunks()) ? this : copyWith(headVersion, partitions, trimmed);
     }
 
-    /** Adds partitions, after whose versions the log must be complete, and removes those that they overlap. */
+    /** Adds partitions, whose later changes must all be in the log, and removes those that they overlap. */
     SegmentedTable putPartitions(List<Partition> added) {
         return copyWith(
                 headVersion,

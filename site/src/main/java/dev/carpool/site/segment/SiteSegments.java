@@ -82,15 +82,7 @@ public final class SiteSegments {
     /** Discards what a read has found damaged, or all partitions if they and the log contradict each other. */
     public void discardDamaged(SegmentedTable damaged) {
         LOG.warn("Building the damaged segments of table={} again", damaged.identity.table());
-        boolean hasChecksumError = damaged.streamSegments().anyMatch(Segment::isCorrupt);
-        getHolder(damaged.identity.table())
-                .updateTable(
-                        damaged.identity,
-                        current -> hasChecksumError
-                                        && current.getLog().chunks().stream().noneMatch(Segment::isCorrupt)
-                                ? current.removePartitions(
-                                        partition -> partition.streamSegments().anyMatch(Segment::isCorrupt))
-                                : current.clear());
+        getHolder(damaged.identity.table()).discardDamaged(damaged);
         maintenanceTrigger.run();
     }
 
@@ -111,6 +103,7 @@ public final class SiteSegments {
         } catch (IOException e) {
             throw DurableFiles.translate(e, directory);
         }
+        maintenances.values().forEach(TableMaintenance::startRound);
         Set<String> failed = new HashSet<>();
         while (!Thread.currentThread().isInterrupted()) {
             boolean hasBuilt = false;
@@ -118,6 +111,9 @@ public final class SiteSegments {
                 try {
                     hasBuilt |= !failed.contains(name) && runStep(name);
                 } catch (IOException | CarpoolException e) {
+                    if (Thread.currentThread().isInterrupted()) {
+                        return;
+                    }
                     LOG.warn("Cannot maintain the segments of table={}: {}", name, e.toString());
                     failed.add(name);
                     findTable(name)

@@ -6,6 +6,7 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.SqlText;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.engine.table.DateHistogram;
 import dev.carpool.storage.ChunkIo;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.replica.HistoryTable;
@@ -15,7 +16,9 @@ import dev.carpool.storage.version.VersionedStore;
 import dev.carpool.transport.codec.ColumnBatch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
@@ -36,6 +39,9 @@ final class TableHolder {
     private final SegmentLimits limits;
     private final AtomicBoolean needsMaintenance = new AtomicBoolean();
     private volatile @Nullable SegmentedTable current;
+
+    /** The dates whose changes up to a version the log has lost, for a partition that is being built from before it. */
+    private final NavigableMap<Long, IntRanges> lostDatesByVersion = new TreeMap<>();
 
     /** The changes after any earlier version are known to exceed the log. */
     private long minLogStartVersion;
@@ -96,6 +102,34 @@ final class TableHolder {
         }
     }
 
+    /** Adds partitions at the head version of a source, except those whose later changes the log has lost. */
+    synchronized void installPartitions(SegmentedTable source, List<Partition> built) {
+        lostDatesByVersion.headMap(source.headVersion, true).clear();
+        IntRanges lostDates = lostDatesByVersion.values().stream().reduce(IntRanges.EMPTY, IntRanges::union);
+        if (!built.isEmpty()) {
+            updateTable(source.identity, table -> {
+                DateHistogram changes = table.countChangesAfter(source.headVersion);
+                return table.putPartitions(built.stream()
+                        .filter(partition -> !partition.getDates().intersects(lostDates))
+                        .map(partition -> partition.addChanges(changes.countRows(partition.getDates())))
+                        .toList());
+            });
+        }
+    }
+
+    /** Removes the partitions with a checksum error, or everything if a read of {@code damaged} has found none in them. */
+    synchronized void discardDamaged(SegmentedTable damaged) {
+        updateTable(damaged.identity, table -> {
+            if (damaged.streamSegments().anyMatch(Segment::isCorrupt)
+                    && table.getLog().chunks().stream().noneMatch(Segment::isCorrupt)) {
+                return table.removePartitions(
+                        partition -> partition.streamSegments().anyMatch(Segment::isCorrupt));
+            }
+            lostDatesByVersion.put(table.headVersion, IntRanges.ALL);
+            return table.clear();
+        });
+    }
+
     /** The first call reads the files. A later one starts from nothing if the identity has changed. */
     private SegmentedTable loadTable(StoreReader reader, TableIdentity identity, TableSchema schema) {
         SegmentedTable table =
@@ -104,6 +138,8 @@ final class TableHolder {
             return table;
         }
         minLogStartVersion = 0;
+        // A build may still be running for an earlier table with this identity.
+        lostDatesByVersion.put(reader.getAppliedVersion(), IntRanges.ALL);
         return SegmentedTable.createEmpty(identity, schema, reader.getAppliedVersion());
     }
 
@@ -118,8 +154,8 @@ final class TableHolder {
             if (rows.isPresent()) {
                 return table.appendChanges(version, rows.get());
             }
-            minLogStartVersion = version;
-            return table.skipChanges(
+            return skipChanges(
+                    table,
                     version,
                     history.findChangedDates(table.headVersion, version).getOrDefault(name, IntRanges.ALL));
         } catch (CarpoolException e) {
@@ -127,8 +163,14 @@ final class TableHolder {
                 throw e;
             }
             LOG.info("Discarding the segments of table={}, which the history no longer reaches", name);
-            return table.skipChanges(version, IntRanges.ALL);
+            return skipChanges(table, version, IntRanges.ALL);
         }
+    }
+
+    private SegmentedTable skipChanges(SegmentedTable table, long version, IntRanges changedDates) {
+        minLogStartVersion = version;
+        lostDatesByVersion.put(version, changedDates);
+        return table.skipChanges(version, changedDates);
     }
 
     private SegmentedTable extendLog(StoreReader reader, SegmentedTable table, long version) {

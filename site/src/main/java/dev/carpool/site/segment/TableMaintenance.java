@@ -43,6 +43,9 @@ final class TableMaintenance {
     /** The blocks that a build leaves in the database's cache would displace the segments from the page cache. */
     private static final long RELEASE_INTERVAL_ROWS = 4_000_000;
 
+    /** A long round builds the same dates again after this time. */
+    private static final long MAX_DEFERRAL_NANOS = TimeUnit.MINUTES.toNanos(2);
+
     final TableIdentity identity;
 
     private final Context context;
@@ -59,6 +62,10 @@ final class TableMaintenance {
     /** The dates whose partitions were built before the base aggregates were selected. */
     private IntRanges outdatedDates = IntRanges.EMPTY;
 
+    /** The dates that this round has built. Under steady writes they would otherwise starve the others, and the round never end. */
+    private IntRanges deferredDates = IntRanges.EMPTY;
+
+    private long deferredAtNanos = System.nanoTime();
     private long partitionRows;
     private long streamedRowCount;
     private boolean hasSelected;
@@ -85,6 +92,11 @@ final class TableMaintenance {
         return table.getLog().getDecodedBytes() > limits.logBytes() / 4;
     }
 
+    void startRound() {
+        deferredDates = IntRanges.EMPTY;
+        deferredAtNanos = System.nanoTime();
+    }
+
     /**
      * Builds the most urgent partition, if there is one, and saves the table. Returns whether it has built one.
      *
@@ -94,6 +106,9 @@ final class TableMaintenance {
             throws IOException {
         String rowsSql = reader.getSnapshotSql(identity.table(), opened.headVersion);
         SegmentedTable table = statistics == null ? opened : selectBaseAggregates(opened, rowsSql, statistics);
+        if (System.nanoTime() - deferredAtNanos > MAX_DEFERRAL_NANOS) {
+            startRound();
+        }
         List<IntRanges> ranges = planCompaction(table, rowsSql).orElseGet(() -> planBuild(table, rowsSql));
         List<Partition> built = new ArrayList<>();
         for (IntRanges dates : ranges) {
@@ -107,8 +122,10 @@ final class TableMaintenance {
             }
             holder.files.writePartition(partition.get());
             built.add(partition.get());
+            deferredDates = deferredDates.union(dates);
         }
-        holder.updateTable(identity, current -> trimLog(installPartitions(current, table, built)));
+        holder.installPartitions(table, built);
+        holder.updateTable(identity, this::trimLog);
         saveTable();
         streamedRowCount += built.stream().mapToLong(Partition::getRowCount).sum();
         if (streamedRowCount >= RELEASE_INTERVAL_ROWS) {
@@ -116,18 +133,6 @@ final class TableMaintenance {
             context.database().releaseCachedMemory();
         }
         return !ranges.isEmpty();
-    }
-
-    /** The changes since a partition's version stay in the log, unless they were too many. */
-    private static SegmentedTable installPartitions(
-            SegmentedTable current, SegmentedTable source, List<Partition> built) {
-        if (built.isEmpty() || current.getLogStartVersion() > source.headVersion) {
-            return current;
-        }
-        DateHistogram changes = current.countChangesAfter(source.headVersion);
-        return current.putPartitions(built.stream()
-                .map(partition -> partition.addChanges(changes.countRows(partition.getDates())))
-                .toList());
     }
 
     private SegmentedTable trimLog(SegmentedTable table) {
@@ -149,9 +154,15 @@ final class TableMaintenance {
 
     private SegmentedTable selectBaseAggregates(SegmentedTable table, String rowsSql, TableStatistics statistics) {
         ColumnSchema date = table.getSchema().findDateColumn().orElse(null);
+        if (!hasSelected && !table.getBaseAggregates().isEmpty()) {
+            hasSelected = true;
+            outdatedDates = table.getPartitions().stream()
+                    .filter(partition -> partition.aggregates().isEmpty())
+                    .map(Partition::getDates)
+                    .reduce(IntRanges.EMPTY, IntRanges::union);
+        }
         if (hasSelected
                 || date == null
-                || !table.getBaseAggregates().isEmpty()
                 || statistics.rowCount() < Math.max(1, context.limits().minAggregatedRows())) {
             return table;
         }
@@ -187,6 +198,7 @@ final class TableMaintenance {
         boolean isUrgent = isLogLarge(table, context.limits());
         return table.getPartitions().stream()
                 .filter(partition -> partition.changeCount() > 0
+                        && !partition.getDates().intersects(deferredDates)
                         && (isUrgent
                                 || (changeCount > context.limits().compactionRows()
                                         && MAX_ROWS_PER_CHANGE * partition.changeCount() > partition.getRowCount())))
@@ -203,7 +215,8 @@ final class TableMaintenance {
 
     /** Returns the latest range that has no partition, or none. */
     private List<IntRanges> planBuild(SegmentedTable table, String rowsSql) {
-        IntRanges missingDates = IntRanges.ALL.subtract(table.getDates()).subtract(excludedDates);
+        IntRanges missingDates =
+                IntRanges.ALL.subtract(table.getDates()).subtract(excludedDates).subtract(deferredDates);
         if (missingDates.isEmpty()) {
             return List.of();
         }
