@@ -27,6 +27,9 @@ final class PartitionedMerge {
 
     private static final int MAX_PARTITIONS_PER_HUB = 8;
 
+    /** A step in Java cannot spill, so its partitions must stay small. */
+    private static final int MAX_HEAP_PARTITIONS_PER_HUB = 64;
+
     /** A row of a distinct count's input stands for several pairs of a value and a group. */
     private static final int DISTINCT_ROW_WEIGHT = 4;
 
@@ -94,7 +97,9 @@ final class PartitionedMerge {
                 * Math.clamp(
                         Math.ceilDiv(aggregateRowCount, hubs.size() * PARTITION_AGGREGATE_ROWS),
                         1,
-                        MAX_PARTITIONS_PER_HUB);
+                        step.operator() instanceof PartitionedResidual.Operator.Sql
+                                ? MAX_PARTITIONS_PER_HUB
+                                : MAX_HEAP_PARTITIONS_PER_HUB);
         return Replies.concatenateAll(IntStream.range(0, partitionCount)
                 .mapToObj(index -> {
                     List<List<PartialResult>> partialResults = step.inputs().stream()

@@ -171,13 +171,16 @@ public final class ResidualRunner {
                 consumer.accept(DistinctCounter.of(input.keyIndexes(), input.readIndexes(), inputTypes)
                         .countValues(chunks.getFirst()));
             case PartitionedResidual.Operator.RankSelection(List<Double> fractions) -> {
-                if (!chunks.getFirst().isEmpty()) {
-                    consumer.accept(RankSelector.selectRows(
-                            ColumnBatches.concatenate(ChunkCodec.decodeAll(chunks.getFirst())),
-                            inputTypes,
-                            input.keyIndexes().getFirst(),
-                            fractions));
-                }
+                long rowCount = ChunkCodec.getRowCount(chunks.getFirst());
+                // The residual reads a larger input as it is, and can spill. The output is no larger than the input, so
+                // it has no limit.
+                return (rowCount == 0 || rowCount > new RowPlanExecutor(aggregator, null).getMaxRowCount())
+                        ? chunks.getFirst()
+                        : ChunkCodec.encodeFast(List.of(RankSelector.selectRows(
+                                ColumnBatches.concatenate(ChunkCodec.decodeAll(chunks.getFirst())),
+                                inputTypes,
+                                input.keyIndexes().getFirst(),
+                                fractions)));
             }
             case PartitionedResidual.Operator.Join join ->
                 findJoinedRows(join.query(), request.inputs(), chunks, references)

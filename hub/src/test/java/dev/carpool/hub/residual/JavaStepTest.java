@@ -33,8 +33,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Compares the columnar engine with a step's SQL, on joins between the fragments of two tables. */
-class JoinStepTest {
+/** Compares the steps that run in Java with their SQL. */
+class JavaStepTest {
     private static final String SCHEMA = """
             CREATE TABLE sites (site_id integer PRIMARY KEY);
             CREATE TABLE items (item integer PRIMARY KEY, family text, price numeric(8, 2));
@@ -61,8 +61,7 @@ class JoinStepTest {
 
     private final Database database = Database.openInMemory();
     private final Random random = new Random(Long.getLong("carpool.seed", 1));
-    private final ResidualRunner runner = new ResidualRunner(
-            CATALOG, database, database, () -> false, 1 << 24, new MemoryPool(1 << 30), NativeMemoryGuard.create(1024));
+    private ResidualRunner runner = createRunner(1 << 30);
 
     private record Snapshot() implements ReferenceSnapshot {
         @Override
@@ -116,6 +115,32 @@ class JoinStepTest {
             }
         }
         assertThat(joinCount).isGreaterThan(70);
+    }
+
+    @Test
+    void percentileInputShrinksUnlessItExceedsTheMemory() {
+        CompiledQuery query = new SqlCompiler(CATALOG)
+                .compile(
+                        "SELECT code, percentile_disc(0.5) WITHIN GROUP (ORDER BY parcel) FROM sent GROUP BY 1",
+                        new QueryContext(0, "UTC", List.of()));
+        Step step = query.partitioning().steps().getFirst();
+        int selectedCount = runStep(query, step).size();
+        runner = createRunner(1 << 12);
+
+        assertThat(runStep(query, step))
+                .hasSizeGreaterThan(10 * selectedCount)
+                .isEqualTo(runStep(query, new Step(step.inputs(), step.sql(), step.columns(), new Operator.Sql())));
+    }
+
+    private ResidualRunner createRunner(long poolBytes) {
+        return new ResidualRunner(
+                CATALOG,
+                database,
+                database,
+                () -> false,
+                1 << 24,
+                new MemoryPool(poolBytes),
+                NativeMemoryGuard.create(1024));
     }
 
     private String createQuery() {
