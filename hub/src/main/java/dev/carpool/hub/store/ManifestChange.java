@@ -62,8 +62,8 @@ record ManifestChange(
                 later.headVersion(),
                 later.createdAtMs(),
                 elapsedNanos,
-                subtract(later.confirmations(), confirmations).toList(),
-                subtract(confirmations, later.confirmations())
+                subtract(later.confirmations(), new HashSet<>(confirmations)).toList(),
+                subtract(confirmations, new HashSet<>(later.confirmations()))
                         .map(ConfirmationEntry::version)
                         .collect(Collectors.toSet()),
                 later.merges(),
@@ -74,10 +74,20 @@ record ManifestChange(
                         .map(List::getFirst)
                         .collect(Collectors.toSet()),
                 later.account());
-        return Optional.of(change).filter(_ -> change.applyTo(earlier).equals(later));
+        // The difference of the aggregates is exact, and they are most of a manifest.
+        return Optional.of(change).filter(_ -> change.applyTo(earlier, later.aggregates()).equals(later));
     }
 
     SiteManifest applyTo(SiteManifest earlier) {
+        return applyTo(
+                earlier,
+                Stream.concat(
+                                earlier.aggregates().stream().filter(ids -> !removedAggregates.contains(ids.getFirst())),
+                                addedAggregates.stream())
+                        .collect(Collectors.toSet()));
+    }
+
+    private SiteManifest applyTo(SiteManifest earlier, Set<List<Long>> aggregates) {
         Map<String, TableEntry> tables = new HashMap<>(earlier.tables());
         logs.forEach((name, log) ->
                 tables.compute(name, (_, table) -> table == null ? log : log.withSegments(table.segments())));
@@ -105,11 +115,7 @@ record ManifestChange(
                 merges,
                 tables,
                 dates,
-                Stream.concat(
-                                earlier.aggregates().stream()
-                                        .filter(ids -> !removedAggregates.contains(ids.getFirst())),
-                                addedAggregates.stream())
-                        .collect(Collectors.toSet()),
+                aggregates,
                 account);
     }
 
@@ -119,8 +125,7 @@ record ManifestChange(
                         entry.version(), entry.ageNanos() + elapsedNanos, entry.latestCommitVersion()));
     }
 
-    private static <T> Stream<T> subtract(Collection<T> values, Collection<T> removed) {
-        Set<T> removedSet = new HashSet<>(removed);
-        return values.stream().filter(value -> !removedSet.contains(value));
+    private static <T> Stream<T> subtract(Collection<T> values, Set<T> removed) {
+        return values.stream().filter(value -> !removed.contains(value));
     }
 }
