@@ -21,6 +21,18 @@ are in effect for ten years of a dense one. Multiply by 12 for 300,000 lines a d
 
 So the columns are what shares the sets: 150 days, of this year and the same weeks of last year, serve nine tenths of the reads. Nothing older is copied.
 
+## On a cluster
+
+One store of 300,000 lines on each of 430 days, a warehouse, and the first 40 minutes of the trace at three times its speed, on four cores. One run, answers not checked.
+
+| MB after | Aggregates | Columns | Diffs | Change log | Requests and reference columns |
+| --- | --- | --- | --- | --- | --- |
+| 25 minutes | 32.5 | 38.9 | 0.7 | 0.08 | 0.4 |
+| 40 minutes | 37.9 | 112.3 | 0.7 | 0.12 | 0.4 |
+
+Templates about customers caused 85% of the bytes that were charged to queries. After about half an hour the misses had cost more than the rest of this short history, so
+it counted as a small table. Ten years would not.
+
 ## A shared dictionary, not built
 
 Both ends would keep the sorted values of a key that have crossed the link, and a transfer would send ranks and the new values. The first hour's

@@ -24,6 +24,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -132,6 +133,8 @@ public final class TableReplica {
     public Segment applyChanges(TableSchema table, ColumnSegment segment, long version) {
         Segment base = segment.getRows();
         return findChanges(table, version)
+                .filter(changes -> IntStream.range(0, changes.getBlockCount())
+                        .anyMatch(block -> changes.getDateRuns(block).countRows(segment.getDates()) > 0))
                 .map(changes -> {
                     SegmentWriter writer = new SegmentWriter(base.getColumns(), table);
                     FragmentEvaluator.applyChanges(base, changes, segment.getDates(), writer::add);

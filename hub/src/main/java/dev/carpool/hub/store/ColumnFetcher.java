@@ -30,7 +30,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -53,14 +52,11 @@ final class ColumnFetcher {
      */
     private static final int MAX_BACKGROUND_TRANSFERS = 2;
 
-    /** Decoding a range holds a worker for about 0.3 s, so transfers that no query awaits leave half of the cores free. */
-    private static final Semaphore BACKGROUND_PERMITS =
-            new Semaphore(Math.max(1, Runtime.getRuntime().availableProcessors() / 2), true);
-
     private final Catalog catalog;
     private final Database database;
     private final SiteGateway gateway;
     private final WorkerPool workers;
+    private final BackgroundGate backgroundGate;
     private final StoreClock clock;
     private final ColumnEstimator estimator;
     private final SiteStore site;
@@ -90,6 +86,7 @@ final class ColumnFetcher {
             Database database,
             SiteGateway gateway,
             WorkerPool workers,
+            BackgroundGate backgroundGate,
             StoreClock clock,
             ColumnEstimator estimator,
             SiteStore site) {
@@ -97,6 +94,7 @@ final class ColumnFetcher {
         this.database = database;
         this.gateway = gateway;
         this.workers = workers;
+        this.backgroundGate = backgroundGate;
         this.clock = clock;
         this.estimator = estimator;
         this.site = site;
@@ -321,12 +319,10 @@ final class ColumnFetcher {
         long rowCount = 0;
         for (RequestedDates range : ranges) {
             try {
-                Segment rows = callDecoder(
-                        isAwaited.getAsBoolean(),
-                        range.estimatedBytes(),
-                        () -> decoder.decodeRange(range.given()
-                                .map(given -> replica.applyChanges(table, given, request.version()))
-                                .orElse(null)));
+                Supplier<Segment> decodeRange = () -> decoder.decodeRange(range.given()
+                        .map(given -> replica.applyChanges(table, given, request.version()))
+                        .orElse(null));
+                Segment rows = backgroundGate.call(isAwaited, () -> workers.call(range.estimatedBytes(), decodeRange));
                 ColumnSegment segment = new ColumnSegment(range.dates(), request.version(), rows);
                 segment.markRead(clock.getNanos());
                 site.addSegment(state.incarnation(), request.table(), segment);
@@ -346,17 +342,5 @@ final class ColumnFetcher {
             }
         }
         return rowCount;
-    }
-
-    private Segment callDecoder(boolean isAwaited, long byteCount, Supplier<Segment> decoder) {
-        if (isAwaited) {
-            return workers.call(byteCount, decoder);
-        }
-        BACKGROUND_PERMITS.acquireUninterruptibly();
-        try {
-            return workers.call(byteCount, decoder);
-        } finally {
-            BACKGROUND_PERMITS.release();
-        }
     }
 }

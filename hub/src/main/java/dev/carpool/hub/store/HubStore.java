@@ -34,7 +34,6 @@ import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -61,9 +60,6 @@ public final class HubStore implements AggregateStore, AutoCloseable {
     private static final long BYTES_PER_MEGABIT = 125_000;
     private static final int STANDBY_PAGE_BYTES = 8 << 20;
 
-    /** A longer burst is a sustained load, which the columns would relieve. */
-    private static final Duration MAX_MATERIALIZATION_DELAY = Duration.ofSeconds(60);
-
     private final StoreServices services;
     private final DiskBudget diskBudget;
     private final SiteRegistry sites;
@@ -76,7 +72,6 @@ public final class HubStore implements AggregateStore, AutoCloseable {
 
     private @Nullable ShardReplicator replicator;
     private volatile SiteRoles roles = new SiteRoles(IntRanges.ALL, IntRanges.ALL);
-    private volatile OptionalLong burstStartNanos = OptionalLong.empty();
     private volatile IntRanges clusterSites = IntRanges.ALL;
     private volatile boolean isClosed;
 
@@ -201,9 +196,7 @@ public final class HubStore implements AggregateStore, AutoCloseable {
 
     @Override
     public void setBurstRunning(boolean isRunning) {
-        burstStartNanos = isRunning
-                ? OptionalLong.of(burstStartNanos.orElse(services.clock().getNanos()))
-                : OptionalLong.empty();
+        sites.getBackgroundGate().setBurstRunning(isRunning);
     }
 
     @Override
@@ -264,7 +257,7 @@ public final class HubStore implements AggregateStore, AutoCloseable {
     }
 
     void materializeDueColumns(RetainedSite site) {
-        if (burstStartNanos.stream().allMatch(nanos -> services.clock().hasElapsed(nanos, MAX_MATERIALIZATION_DELAY))) {
+        if (sites.getBackgroundGate().isOpen()) {
             site.materializer().materializeDueColumns();
         }
     }

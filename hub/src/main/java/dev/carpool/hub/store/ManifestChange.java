@@ -75,14 +75,16 @@ record ManifestChange(
                         .collect(Collectors.toSet()),
                 later.account());
         // The difference of the aggregates is exact, and they are most of a manifest.
-        return Optional.of(change).filter(_ -> change.applyTo(earlier, later.aggregates()).equals(later));
+        return Optional.of(change)
+                .filter(_ -> change.applyTo(earlier, later.aggregates()).equals(later));
     }
 
     SiteManifest applyTo(SiteManifest earlier) {
         return applyTo(
                 earlier,
                 Stream.concat(
-                                earlier.aggregates().stream().filter(ids -> !removedAggregates.contains(ids.getFirst())),
+                                earlier.aggregates().stream()
+                                        .filter(ids -> !removedAggregates.contains(ids.getFirst())),
                                 addedAggregates.stream())
                         .collect(Collectors.toSet()));
     }

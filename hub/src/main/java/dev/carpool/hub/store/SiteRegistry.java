@@ -26,6 +26,7 @@ public final class SiteRegistry {
     private final DiskBudget diskBudget;
     private final ColumnEstimator estimator;
     private final ShardPolicies policies;
+    private final BackgroundGate backgroundGate;
     private final Map<Integer, RetainedSite> sites = new ConcurrentHashMap<>();
     private final HubReplicas replicas;
 
@@ -35,6 +36,7 @@ public final class SiteRegistry {
         this.diskBudget = diskBudget;
         this.replicas = new HubReplicas(sites, services.references());
         this.policies = new ShardPolicies(services.settings(), services.clock(), diskBudget);
+        this.backgroundGate = new BackgroundGate(services.clock());
         this.estimator = new ColumnEstimator(
                 services.catalog(),
                 services.settings(),
@@ -66,6 +68,10 @@ public final class SiteRegistry {
     void setShards(List<IntRanges> shards) {
         policies.setShards(shards);
         replicas.setShards(shards);
+    }
+
+    BackgroundGate getBackgroundGate() {
+        return backgroundGate;
     }
 
     public ShardPolicies getPolicies() {
@@ -133,6 +139,7 @@ public final class SiteRegistry {
                 services.database(),
                 services.gateway(),
                 services.workers(),
+                backgroundGate,
                 services.clock(),
                 estimator,
                 store);

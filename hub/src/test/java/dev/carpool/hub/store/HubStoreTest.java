@@ -217,6 +217,30 @@ class HubStoreTest {
         assertThat(hub.gateway.columnRequests).hasSize(1);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    @Timeout(60)
+    void decodesNoBackgroundTransferDuringABurstUnlessAQueryNeedsIt(boolean isNeeded) throws InterruptedException {
+        startHub(TestingHub.ADAPTIVE);
+        hub.verifyRead(new Slice(TestingDefinitions.TOTAL, SITES, IntRanges.ALL), 1);
+        selectColumns();
+        hub.store.setBurstRunning(true);
+        Thread background =
+                Thread.startVirtualThread(hub.store.getSites().getSite(1).materializer()::materializeDueColumns);
+        var _ = hub.gateway.firstColumnTransfer.join().join();
+
+        assertThat(background.join(Duration.ofMillis(300))).isFalse();
+        assertThat(hub.store.getHeldColumns()).isEmpty();
+        if (isNeeded) {
+            createMiss().materializeColumns(new CompletableFuture<>());
+        } else {
+            hub.store.setBurstRunning(false);
+        }
+        background.join();
+
+        assertThat(hub.store.getHeldColumns()).isNotEmpty();
+    }
+
     @Test
     @Timeout(60)
     void queryWaitsForABackgroundTransferOnlyIfItsAggregateIsLarger() throws InterruptedException {
@@ -271,6 +295,7 @@ class HubStoreTest {
                 hub.services.database(),
                 hub.services.gateway(),
                 hub.services.workers(),
+                hub.store.getSites().getBackgroundGate(),
                 hub.services.clock(),
                 new ColumnEstimator(
                         hub.services.catalog(),

@@ -27,6 +27,7 @@ final class ColumnRanking {
     /** A tier ends where more columns would add this share to its size, so that there are few transfers. */
     private static final double MIN_TIER_GROWTH = 0.5;
 
+    private static final double MAX_CHEAP_COLUMN_SHARE = 0.3;
     private static final double MIN_TIER_BITS = 2;
 
     /** A range has at least this share of the newer rows, so that a long history has few ranges. */
@@ -189,12 +190,23 @@ final class ColumnRanking {
                     .orElseThrow()
                     .getKey();
             if (bits >= MIN_TIER_BITS && estimateRowBits(tier) > (1 + MIN_TIER_GROWTH) * bits) {
-                tiers.add(current);
+                tiers.add(addCheapColumns(current));
+                tier = unite(tier, tiers.getLast());
             }
             remainingGains.keySet().removeIf(tier::containsAll);
         }
         tiers.add(missedRange.columnNames());
         return tiers;
+    }
+
+    /** Adding a column later rewrites its segments, so a tier includes the missed columns that cost little beside it. */
+    private Set<String> addCheapColumns(Set<String> tier) {
+        return unite(
+                tier,
+                missedRange.columnNames().stream()
+                        .filter(name -> estimateRowBits(unite(tier, Set.of(name)))
+                                <= (1 + MAX_CHEAP_COLUMN_SHARE) * estimateRowBits(tier))
+                        .collect(Collectors.toSet()));
     }
 
     /** Returns the missing partitions by range, and then by site. */
