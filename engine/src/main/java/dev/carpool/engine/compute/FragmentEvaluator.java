@@ -359,8 +359,11 @@ public final class FragmentEvaluator implements AutoCloseable {
         AggregateDefinition fragment = request.fragment();
         List<byte[]> chunks = new ArrayList<>();
         if (!request.aggregateRows().isEmpty()) {
-            ScanSource source = new ScanSource.SharedAggregateRows(context, request.sharedAggregate());
-            chunks.addAll(createEvaluation(context, tasks, tasks::encodeChunk)
+            if (caches.isRetaining) {
+materialization.deferRead(context, request);
+}
+ScanSource source = new ScanSource.SharedAggregateRows(context, request.sharedAggregate());
+chunks.addAll(createEvaluation(context, tasks, tasks::encodeChunk)
                     .run(() -> ScanPlan.ofSites(
                             source,
                             fragment,

@@ -1,5 +1,8 @@
 package dev.carpool.engine.compute;
 
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Source;
@@ -19,7 +22,8 @@ final class Materialization {
     final MaterializedAggregates aggregates;
     final AggregateSelector selector;
 
-    private final Database database;
+    private final DeferredReads deferredReads = new DeferredReads();
+private final Database database;
     private final AggregateBuilder builder;
 
     Materialization(Catalog catalog, Database database, MemoryPool memory, AggregateBuilder builder) {
@@ -65,11 +69,27 @@ final class Materialization {
                 rowsBySite);
     }
 
-    void advance(ComputeContext context, ReplicaSource replicas, long version) {
+    /** Records a request that has read aggregate rows because some columns are not held. */
+void deferRead(ComputeContext context, FragmentEvaluator.Request request) {
+ReplicaSource replicas = request.replicas();
+AggregateDefinition fragment = request.fragment();
+if (replicas == null || replicas.getShards().isEmpty() || !(fragment.source() instanceof Source.Table source)) {
+return;
+}
+ScanSource.StoredRows table = new ScanSource.StoredRows(context, source);
+if (AggregateFormat.isMaintainable(table, fragment.measures()) && !table.hasUniqueKeys(fragment) && table.looksUpOnlyReferences(fragment)) {
+IntRanges siteIds = IntRanges.from(IntStream.concat(request.rows().stream().mapToInt(FragmentEvaluator.RowInput::siteId), request.aggregateRows().stream().mapToInt(FragmentEvaluator.AggregateRowInput::siteId)));
+IntRanges dates = Stream.concat(request.rows().stream().map(input -> input.getRows(source.name())), request.aggregateRows().stream().map(FragmentEvaluator.AggregateRowInput::aggregateRows))
+.map(SiteRows::dates).reduce(IntRanges.EMPTY, IntRanges::union);
+deferredReads.addRead(new Inputs(table, database, 0, Map.of(), replicas), fragment, new ReadPlan.Region(siteIds, table.date() == null ? Periods.UNDATED : dates));
+}
+}
+
+void advance(ComputeContext context, ReplicaSource replicas, long version) {
         aggregates.advance(
                 version,
-                table -> createInputs(new ScanSource.StoredRows(context, new Source.Table(table)), replicas, version),
-                builder.workers());
+                table -> createInputs(new ScanSource.StoredRows(context, new Source.Table(table)), replicas, version), builder.workers());
+deferredReads.takeReadable(version).forEach(selector::addPastRead);
     }
 
     List<AggregateDescription> describeAggregates(IntRanges siteIds) {

@@ -166,17 +166,10 @@ final class ShardRows {
     /** Returns signed rows whose sum is the rows, on some dates, that have one of some changed keys. */
     GatheredBlock selectKeys(List<ChangedKeys> keys, IntRanges selectedDates) {
         return getSelection(List.of(keys, selectedDates), () -> {
-            BlockIds blockIds = getBlockIds(selectedDates);
-            ChangedKeys first = keys.getFirst();
-            List<KeyRowsId> ids = first.values().stream()
-                    .map(value -> new KeyRowsId(first.column(), value, selectedDates, blockIds))
-                    .toList();
-            // A row may have changed keys in two columns.
+            List<KeyRowsId> ids = listKeyRowsIds(keys.getFirst(), selectedDates);
+// A row may have changed keys in two columns.
             if (keys.size() > 1
-                    || ids.stream()
-                                    .filter(key -> !caches.keyRows.asMap().containsKey(key))
-                                    .count()
-                            > MAX_SEPARATE_KEY_COUNT) {
+                    || countUncached(ids) > MAX_SEPARATE_KEY_COUNT) {
                 return findKeys(keys, selectedDates, _ -> true);
             }
             List<GatheredBlock> found = new ArrayList<>(List.of(findKeys(keys, selectedDates, StoredBlock::isChanges)));
@@ -195,7 +188,12 @@ final class ShardRows {
         });
     }
 
-    /** Returns the rows of some sites among a result of another object. */
+    /** Returns whether {@link #selectKeys} would search no segment. */
+boolean hasSelectedKeys(List<ChangedKeys> keys, IntRanges selectedDates) {
+return keys.size() == 1 && countUncached(listKeyRowsIds(keys.getFirst(), selectedDates)) == 0;
+}
+
+/** Returns the rows of some sites among a result of another object. */
     GatheredBlock selectOwnSites(GatheredBlock rows) {
         return getSelection(rows, () -> rows.selectSites(siteIds));
     }
@@ -233,7 +231,16 @@ final class ShardRows {
                         .orElse(new int[0]));
     }
 
-    private BlockIds getBlockIds(IntRanges selectedDates) {
+    private List<KeyRowsId> listKeyRowsIds(ChangedKeys keys, IntRanges selectedDates) {
+BlockIds blockIds = getBlockIds(selectedDates);
+return keys.values().stream().map(value -> new KeyRowsId(keys.column(), value, selectedDates, blockIds)).toList();
+}
+
+private long countUncached(List<KeyRowsId> ids) {
+return ids.stream().filter(key -> !caches.keyRows.asMap().containsKey(key)).count();
+}
+
+private BlockIds getBlockIds(IntRanges selectedDates) {
         List<Object> ids = getBlocks().stream()
                 .filter(stored -> !stored.isChanges()
                         && stored.block().getDateRuns().getSpan().intersects(selectedDates))
