@@ -2,13 +2,12 @@ package dev.carpool.engine.compute;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import dev.carpool.engine.table.SiteSnapshot;
-
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expressions;
+import dev.carpool.engine.table.SiteSnapshot;
 import dev.carpool.storage.columnar.UnsupportedAggregationException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -44,9 +43,9 @@ final class AggregateSelector {
     private static final Duration MAX_HISTORY_DELAY = Duration.ofSeconds(30);
 
     /** Columns arrive site by site, so an aggregate of only some sites waits this long for the others. */
-private static final Duration PARTIAL_COPY_DELAY = Duration.ofSeconds(90);
+    private static final Duration PARTIAL_COPY_DELAY = Duration.ofSeconds(90);
 
-private static final int MAX_UNPROCESSED_READS = 20_000;
+    private static final int MAX_UNPROCESSED_READS = 20_000;
     private static final int MAX_REQUEST_COUNT = 256;
     private static final int MAX_QUEUED_SEED_COUNT = 6;
 
@@ -67,9 +66,10 @@ private static final int MAX_UNPROCESSED_READS = 20_000;
     private volatile boolean isClosed;
 
     /** When each partial copy was first seen. */
-private final Cache<PartialCopy, Long> partialCopies = Caffeine.newBuilder().maximumSize(MAX_UNPROCESSED_READS).build();
+    private final Cache<PartialCopy, Long> partialCopies =
+            Caffeine.newBuilder().maximumSize(MAX_UNPROCESSED_READS).build();
 
-// Only the running thread uses these.
+    // Only the running thread uses these.
     private final Map<ShardTable, Demand> histories = new HashMap<>();
     private final Map<ShardTable, GroupEstimator> estimators = new HashMap<>();
     private final Map<ShardTable, Inputs> unexaminedInputs = new HashMap<>();
@@ -77,9 +77,9 @@ private final Cache<PartialCopy, Long> partialCopies = Caffeine.newBuilder().max
     private record ShardTable(IntRanges shard, String table) {}
 
     /** The sites of a shard that lack some columns in a week. */
-private record PartialCopy(ShardTable key, IntRanges siteIds, IntRanges week) {}
+    private record PartialCopy(ShardTable key, IntRanges siteIds, IntRanges week) {}
 
-private record Requested(AggregateDescription description, Inputs inputs) {}
+    private record Requested(AggregateDescription description, Inputs inputs) {}
 
     private record Choice(ShardRows shard, CandidateSearch.Proposal proposal, MaterializedAggregate aggregate) {}
 
@@ -91,17 +91,17 @@ private record Requested(AggregateDescription description, Inputs inputs) {}
 
     /** Records a read that waits until {@link #finishWaiting}. */
     void addRead(ObservedRead read) {
-queuedReads.add(read);
-queuedCost.addAndGet(read.cost);
-addPastRead(read);
-}
+        queuedReads.add(read);
+        queuedCost.addAndGet(read.cost);
+        addPastRead(read);
+    }
 
-void addPastRead(ObservedRead read) {
-var _ = unprocessedReads.offer(read);
-startThread();
-}
+    void addPastRead(ObservedRead read) {
+        var _ = unprocessedReads.offer(read);
+        startThread();
+    }
 
-/** Queues the build of an aggregate that another replica uses. */
+    /** Queues the build of an aggregate that another replica uses. */
     void requestAggregate(AggregateDescription description, Inputs inputs) {
         var _ = requests.offer(new Requested(description, inputs));
         startThread();
@@ -270,7 +270,7 @@ startThread();
                             latestInputs.put(key, inputs);
                             demands.computeIfAbsent(key, _ -> new Demand());
                             return inputs.openSitesWith(shard, site -> hasRows(site, key));
-});
+                        });
                         Objects.requireNonNull(demands.get(key)).addRead(read, rows, aggregates.getAggregates(table));
                     } catch (UnsupportedAggregationException e) {
                         LOG.debug("A read is not counted as demand: {}", e.getMessage());
@@ -348,10 +348,10 @@ startThread();
                 break;
             }
             try {
-if (awaitsColumns(key, inputs, demand, seed)) {
-continue;
-}
-Optional<Choice> choice =
+                if (awaitsColumns(key, inputs, demand, seed)) {
+                    continue;
+                }
+                Optional<Choice> choice =
                         callOnWorker(() -> chooseForSeed(key, inputs, demand, shapes, seed, repeatCount));
                 if (choice.isPresent()) {
                     return choice;
@@ -369,8 +369,9 @@ Optional<Choice> choice =
         ScanSource.StoredRows table = inputs.table();
         Set<String> columnNames = CandidateSearch.getColumnNames(seed);
         IntRanges week = findCostliestWeek(demand, seed);
-ShardRows shard = inputs.openSitesWith(key.shard(), site -> holdsColumns(site, key, seed, week) && hasRows(site, key));
-IntRanges seedDates = week.intersect(shard.getDates());
+        ShardRows shard =
+                inputs.openSitesWith(key.shard(), site -> holdsColumns(site, key, seed, week) && hasRows(site, key));
+        IntRanges seedDates = week.intersect(shard.getDates());
         double minCost =
                 (double) seedDates.stream().mapToLong(shard::countRows).max().orElse(0)
                         * (table.date() == null ? 1 : MIN_SEED_DATE_COUNT);
@@ -408,25 +409,32 @@ IntRanges seedDates = week.intersect(shard.getDates());
     }
 
     /** Returns whether some sites with rows lack a shape's columns, and may be about to get them. */
-private boolean awaitsColumns(ShardTable key, Inputs inputs, Demand demand, Shape seed) {
-IntRanges week = findCostliestWeek(demand, seed);
-IntRanges lackingSites = inputs.openSitesWith(key.shard(), site -> !holdsColumns(site, key, seed, week) && hasRows(site, key)).siteIds;
-return !lackingSites.isEmpty() && System.nanoTime() - partialCopies.get(new PartialCopy(key, lackingSites, week), _ -> System.nanoTime()) < PARTIAL_COPY_DELAY.toNanos();
-}
+    private boolean awaitsColumns(ShardTable key, Inputs inputs, Demand demand, Shape seed) {
+        IntRanges week = findCostliestWeek(demand, seed);
+        IntRanges lackingSites = inputs.openSitesWith(
+                        key.shard(), site -> !holdsColumns(site, key, seed, week) && hasRows(site, key))
+                .siteIds;
+        return !lackingSites.isEmpty()
+                && System.nanoTime()
+                                - partialCopies.get(new PartialCopy(key, lackingSites, week), _ -> System.nanoTime())
+                        < PARTIAL_COPY_DELAY.toNanos();
+    }
 
-private static IntRanges findCostliestWeek(Demand demand, Shape shape) {
-return Periods.getPeriod(Periods.getFirstDate(demand.findCostliestWeek(shape)), Periods.WEEK);
-}
+    private static IntRanges findCostliestWeek(Demand demand, Shape shape) {
+        return Periods.getPeriod(Periods.getFirstDate(demand.findCostliestWeek(shape)), Periods.WEEK);
+    }
 
-private static boolean holdsColumns(SiteSnapshot site, ShardTable key, Shape shape, IntRanges dates) {
-return site.getTable(key.table()).getReadableDates(CandidateSearch.getColumnNames(shape), site.version()).intersects(dates);
-}
+    private static boolean holdsColumns(SiteSnapshot site, ShardTable key, Shape shape, IntRanges dates) {
+        return site.getTable(key.table())
+                .getReadableDates(CandidateSearch.getColumnNames(shape), site.version())
+                .intersects(dates);
+    }
 
-private static boolean hasRows(SiteSnapshot site, ShardTable key) {
-return site.getTable(key.table()).streamStoredSegments().anyMatch(segment -> segment.getRowCount() > 0);
-}
+    private static boolean hasRows(SiteSnapshot site, ShardTable key) {
+        return site.getTable(key.table()).streamStoredSegments().anyMatch(segment -> segment.getRowCount() > 0);
+    }
 
-private <T> T callOnWorker(Supplier<T> work) {
+    private <T> T callOnWorker(Supplier<T> work) {
         return builder.workers().callEach(List.of(work), 1, Supplier::get).getFirst();
     }
 }

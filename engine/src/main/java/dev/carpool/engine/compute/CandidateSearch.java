@@ -133,7 +133,15 @@ final class CandidateSearch {
         return Stream.concat(extensions, widened)
                 .filter(proposal -> !proposal.dates().isEmpty() && proposal.gain() > getMaintenanceCost(proposal))
                 .max(Comparator.comparingDouble(proposal -> proposal.gain() * (proposal.existing() == null ? 1 : 1.5)))
-                .map(proposal -> proposal.existing() == null ? addCommonElements(proposal) : proposal);
+                .map(proposal -> proposal.existing() == null ? addCommonElements(proposal) : proposal)
+                .filter(proposal -> proposal.existing() != null
+                        || aggregates.stream()
+                                .noneMatch(other -> hasSameGrain(
+                                                other,
+                                                proposal.candidate().hasSiteKey(),
+                                                proposal.candidate().periodLength())
+                                        && other.shape.equals(
+                                                proposal.candidate().shape())));
     }
 
     private static double getMaintenanceCost(Proposal proposal) {
@@ -197,7 +205,14 @@ final class CandidateSearch {
                         .orElse(best);
             }
         }
-        return new Proposal(best, null, proposal.dates(), proposal.savings(), proposal.gain());
+        // The ratio stays the one that the savings assume, or else the same reads would pay for this aggregate again.
+        return new Proposal(
+                new Demand.Candidate(
+                        best.shape(), candidate.hasSiteKey(), candidate.periodLength(), candidate.rowsPerSourceRow()),
+                null,
+                proposal.dates(),
+                proposal.savings(),
+                proposal.gain());
     }
 
     /** Returns the elements that several shapes have, the most frequent first. */
@@ -231,9 +246,7 @@ final class CandidateSearch {
             double ratio = estimator.estimateGroupsPerRow(table, shape.dimensions(), rowCount);
             // An aggregate that exists shows that one with the same keys, or more, is no smaller.
             for (MaterializedAggregate other : aggregates) {
-                if (other.hasSiteKey == hasSiteKey
-                        && other.format.periodLength == periodLength
-                        && other.siteIds.equals(shard.siteIds)
+                if (hasSameGrain(other, hasSiteKey, periodLength)
                         && other.getRowsPerSourceRow() > ratio
                         && other.shape.dimensions().stream().allMatch(shape::determines)) {
                     ratio = other.getRowsPerSourceRow();
@@ -245,6 +258,12 @@ final class CandidateSearch {
         } catch (UnsupportedAggregationException e) {
             return Optional.empty();
         }
+    }
+
+    private boolean hasSameGrain(MaterializedAggregate other, boolean hasSiteKey, int periodLength) {
+        return other.hasSiteKey == hasSiteKey
+                && other.format.periodLength == periodLength
+                && other.siteIds.equals(shard.siteIds);
     }
 
     private boolean isComputable(Shape shape) {

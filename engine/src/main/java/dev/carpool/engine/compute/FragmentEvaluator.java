@@ -360,10 +360,10 @@ public final class FragmentEvaluator implements AutoCloseable {
         List<byte[]> chunks = new ArrayList<>();
         if (!request.aggregateRows().isEmpty()) {
             if (caches.isRetaining) {
-materialization.deferRead(context, request);
-}
-ScanSource source = new ScanSource.SharedAggregateRows(context, request.sharedAggregate());
-chunks.addAll(createEvaluation(context, tasks, tasks::encodeChunk)
+                materialization.deferRead(context, request);
+            }
+            ScanSource source = new ScanSource.SharedAggregateRows(context, request.sharedAggregate());
+            chunks.addAll(createEvaluation(context, tasks, tasks::encodeChunk)
                     .run(() -> ScanPlan.ofSites(
                             source,
                             fragment,

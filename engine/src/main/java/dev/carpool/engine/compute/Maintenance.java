@@ -141,7 +141,9 @@ final class Maintenance {
         List<GatheredBlock> affected = new ArrayList<>();
         for (IntRanges period : listPeriods(target.getDates())) {
             // A result of a few sites does not search the others for the sake of later readers.
-GatheredBlock rows = (2 * target.sites.size() >= shard.sites.size() || shard.hasSelectedKeys(keys, period)) ? target.selectOwnSites(shard.selectKeys(keys, period)) : target.selectKeys(keys, period);
+            GatheredBlock rows = (2 * target.sites.size() >= shard.sites.size() || shard.hasSelectedKeys(keys, period))
+                    ? target.selectOwnSites(shard.selectKeys(keys, period))
+                    : target.selectKeys(keys, period);
             rows = counted == null ? rows : target.selectClusters(rows, counted, period);
             affected.add(format.definition.isAdditive() ? rows : cancelRows(rows, earlierPlan));
             table.context()

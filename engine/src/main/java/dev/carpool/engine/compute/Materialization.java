@@ -1,8 +1,5 @@
 package dev.carpool.engine.compute;
 
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Source;
@@ -15,6 +12,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Connects the evaluator to the materialized aggregates. docs/internals/materialized-aggregates.md describes them. It is thread-safe. */
@@ -23,7 +22,7 @@ final class Materialization {
     final AggregateSelector selector;
 
     private final DeferredReads deferredReads = new DeferredReads();
-private final Database database;
+    private final Database database;
     private final AggregateBuilder builder;
 
     Materialization(Catalog catalog, Database database, MemoryPool memory, AggregateBuilder builder) {
@@ -70,26 +69,37 @@ private final Database database;
     }
 
     /** Records a request that has read aggregate rows because some columns are not held. */
-void deferRead(ComputeContext context, FragmentEvaluator.Request request) {
-ReplicaSource replicas = request.replicas();
-AggregateDefinition fragment = request.fragment();
-if (replicas == null || replicas.getShards().isEmpty() || !(fragment.source() instanceof Source.Table source)) {
-return;
-}
-ScanSource.StoredRows table = new ScanSource.StoredRows(context, source);
-if (AggregateFormat.isMaintainable(table, fragment.measures()) && !table.hasUniqueKeys(fragment) && table.looksUpOnlyReferences(fragment)) {
-IntRanges siteIds = IntRanges.from(IntStream.concat(request.rows().stream().mapToInt(FragmentEvaluator.RowInput::siteId), request.aggregateRows().stream().mapToInt(FragmentEvaluator.AggregateRowInput::siteId)));
-IntRanges dates = Stream.concat(request.rows().stream().map(input -> input.getRows(source.name())), request.aggregateRows().stream().map(FragmentEvaluator.AggregateRowInput::aggregateRows))
-.map(SiteRows::dates).reduce(IntRanges.EMPTY, IntRanges::union);
-deferredReads.addRead(new Inputs(table, database, 0, Map.of(), replicas), fragment, new ReadPlan.Region(siteIds, table.date() == null ? Periods.UNDATED : dates));
-}
-}
+    void deferRead(ComputeContext context, FragmentEvaluator.Request request) {
+        ReplicaSource replicas = request.replicas();
+        AggregateDefinition fragment = request.fragment();
+        if (replicas == null || replicas.getShards().isEmpty() || !(fragment.source() instanceof Source.Table source)) {
+            return;
+        }
+        ScanSource.StoredRows table = new ScanSource.StoredRows(context, source);
+        if (AggregateFormat.isMaintainable(table, fragment.measures())
+                && !table.hasUniqueKeys(fragment)
+                && table.looksUpOnlyReferences(fragment)) {
+            IntRanges siteIds = IntRanges.from(IntStream.concat(
+                    request.rows().stream().mapToInt(FragmentEvaluator.RowInput::siteId),
+                    request.aggregateRows().stream().mapToInt(FragmentEvaluator.AggregateRowInput::siteId)));
+            IntRanges dates = Stream.concat(
+                            request.rows().stream().map(input -> input.getRows(source.name())),
+                            request.aggregateRows().stream().map(FragmentEvaluator.AggregateRowInput::aggregateRows))
+                    .map(SiteRows::dates)
+                    .reduce(IntRanges.EMPTY, IntRanges::union);
+            deferredReads.addRead(
+                    new Inputs(table, database, 0, Map.of(), replicas),
+                    fragment,
+                    new ReadPlan.Region(siteIds, table.date() == null ? Periods.UNDATED : dates));
+        }
+    }
 
-void advance(ComputeContext context, ReplicaSource replicas, long version) {
+    void advance(ComputeContext context, ReplicaSource replicas, long version) {
         aggregates.advance(
                 version,
-                table -> createInputs(new ScanSource.StoredRows(context, new Source.Table(table)), replicas, version), builder.workers());
-deferredReads.takeReadable(version).forEach(selector::addPastRead);
+                table -> createInputs(new ScanSource.StoredRows(context, new Source.Table(table)), replicas, version),
+                builder.workers());
+        deferredReads.takeReadable(version).forEach(selector::addPastRead);
     }
 
     List<AggregateDescription> describeAggregates(IntRanges siteIds) {

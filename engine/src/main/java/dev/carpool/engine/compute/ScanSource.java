@@ -38,16 +38,19 @@ sealed interface ScanSource permits ScanSource.StoredRows, ScanSource.SharedAggr
 
     /** Throws {@link UnsupportedAggregationException} if a definition looks up a site table. */
     default void verifyLookups(AggregateDefinition definition) {
-if (!looksUpOnlyReferences(definition)) {
-throw new UnsupportedAggregationException("An expression looks up a site table");
+        if (!looksUpOnlyReferences(definition)) {
+            throw new UnsupportedAggregationException("An expression looks up a site table");
         }
     }
 
     default boolean looksUpOnlyReferences(AggregateDefinition definition) {
-return definition.streamExpressions().flatMap(Expressions::streamLookups).allMatch(lookup -> context().catalog().getTable(lookup.table()).isReference());
-}
+        return definition
+                .streamExpressions()
+                .flatMap(Expressions::streamLookups)
+                .allMatch(lookup -> context().catalog().getTable(lookup.table()).isReference());
+    }
 
-/** Returns whether no two rows of a site have equal values of a definition's keys. */
+    /** Returns whether no two rows of a site have equal values of a definition's keys. */
     default boolean hasUniqueKeys(AggregateDefinition definition) {
         return false;
     }

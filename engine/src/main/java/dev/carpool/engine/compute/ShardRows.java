@@ -167,9 +167,8 @@ final class ShardRows {
     GatheredBlock selectKeys(List<ChangedKeys> keys, IntRanges selectedDates) {
         return getSelection(List.of(keys, selectedDates), () -> {
             List<KeyRowsId> ids = listKeyRowsIds(keys.getFirst(), selectedDates);
-// A row may have changed keys in two columns.
-            if (keys.size() > 1
-                    || countUncached(ids) > MAX_SEPARATE_KEY_COUNT) {
+            // A row may have changed keys in two columns.
+            if (keys.size() > 1 || countUncached(ids) > MAX_SEPARATE_KEY_COUNT) {
                 return findKeys(keys, selectedDates, _ -> true);
             }
             List<GatheredBlock> found = new ArrayList<>(List.of(findKeys(keys, selectedDates, StoredBlock::isChanges)));
@@ -189,11 +188,11 @@ final class ShardRows {
     }
 
     /** Returns whether {@link #selectKeys} would search no segment. */
-boolean hasSelectedKeys(List<ChangedKeys> keys, IntRanges selectedDates) {
-return keys.size() == 1 && countUncached(listKeyRowsIds(keys.getFirst(), selectedDates)) == 0;
-}
+    boolean hasSelectedKeys(List<ChangedKeys> keys, IntRanges selectedDates) {
+        return keys.size() == 1 && countUncached(listKeyRowsIds(keys.getFirst(), selectedDates)) == 0;
+    }
 
-/** Returns the rows of some sites among a result of another object. */
+    /** Returns the rows of some sites among a result of another object. */
     GatheredBlock selectOwnSites(GatheredBlock rows) {
         return getSelection(rows, () -> rows.selectSites(siteIds));
     }
@@ -232,15 +231,19 @@ return keys.size() == 1 && countUncached(listKeyRowsIds(keys.getFirst(), selecte
     }
 
     private List<KeyRowsId> listKeyRowsIds(ChangedKeys keys, IntRanges selectedDates) {
-BlockIds blockIds = getBlockIds(selectedDates);
-return keys.values().stream().map(value -> new KeyRowsId(keys.column(), value, selectedDates, blockIds)).toList();
-}
+        BlockIds blockIds = getBlockIds(selectedDates);
+        return keys.values().stream()
+                .map(value -> new KeyRowsId(keys.column(), value, selectedDates, blockIds))
+                .toList();
+    }
 
-private long countUncached(List<KeyRowsId> ids) {
-return ids.stream().filter(key -> !caches.keyRows.asMap().containsKey(key)).count();
-}
+    private long countUncached(List<KeyRowsId> ids) {
+        return ids.stream()
+                .filter(key -> !caches.keyRows.asMap().containsKey(key))
+                .count();
+    }
 
-private BlockIds getBlockIds(IntRanges selectedDates) {
+    private BlockIds getBlockIds(IntRanges selectedDates) {
         List<Object> ids = getBlocks().stream()
                 .filter(stored -> !stored.isChanges()
                         && stored.block().getDateRuns().getSpan().intersects(selectedDates))

@@ -200,28 +200,31 @@ class MaterializedAggregateTest {
     }
 
     @Test
-void readOfAggregateRowsBuildsItsAggregateOnceTheColumnsArrive() {
-replaceEvaluator(256 << 20, TaskSizes.DEFAULT, NEVER);
-Read read = createRead("SELECT day, channel, sum(amount) FROM sales GROUP BY 1, 2", ALL_SITES);
-long version = replicas.getVersion();
-replicas.replaceSegment(2, 1, Set.of("amount"));
-Request mixed = reads.createRequest(read, replicas.getSnapshot(version));
-reads.evaluator.evaluate(new Request(read.fragment(), mixed.rows(), mixed.sharedAggregate(), mixed.aggregateRows(), null, replicas), () -> false);
-reads.evaluator.advance(replicas, version);
-reads.evaluator.materialization.selector.buildForHistory(() -> false);
-assertThat(reads.evaluator.getAggregateBytes()).isZero();
+    void readOfAggregateRowsBuildsItsAggregateOnceTheColumnsArrive() {
+        replaceEvaluator(256 << 20, TaskSizes.DEFAULT, NEVER);
+        Read read = createRead("SELECT day, channel, sum(amount) FROM sales GROUP BY 1, 2", ALL_SITES);
+        long version = replicas.getVersion();
+        replicas.replaceSegment(2, 1, Set.of("amount"));
+        Request mixed = reads.createRequest(read, replicas.getSnapshot(version));
+        reads.evaluator.evaluate(
+                new Request(
+                        read.fragment(), mixed.rows(), mixed.sharedAggregate(), mixed.aggregateRows(), null, replicas),
+                () -> false);
+        reads.evaluator.advance(replicas, version);
+        reads.evaluator.materialization.selector.buildForHistory(() -> false);
+        assertThat(reads.evaluator.getAggregateBytes()).isZero();
 
-replicas.replaceSegment(2, 1, Set.of());
-reads.evaluator.advance(replicas, version);
-reads.evaluator.materialization.selector.buildForHistory(() -> false);
+        replicas.replaceSegment(2, 1, Set.of());
+        reads.evaluator.advance(replicas, version);
+        reads.evaluator.materialization.selector.buildForHistory(() -> false);
 
-double scannedCount = reads.countScannedRows("segment");
-assertMatchesSql(read, version);
-assertThat(reads.countScannedRows("segment")).isEqualTo(scannedCount);
-}
+        double scannedCount = reads.countScannedRows("segment");
+        assertMatchesSql(read, version);
+        assertThat(reads.countScannedRows("segment")).isEqualTo(scannedCount);
+    }
 
-@Test
-void anotherReplicaBuildsTheDescribedAggregatesWithoutReads() {
+    @Test
+    void anotherReplicaBuildsTheDescribedAggregatesWithoutReads() {
         replaceEvaluator(256 << 20, TaskSizes.DEFAULT, NEVER);
         materialize(BY_CATEGORY);
         List<AggregateDescription> descriptions = reads.evaluator.describeAggregates(ALL_SITES);
