@@ -45,7 +45,16 @@ final class SharedAggregateMatcher {
         return Optional.of(new Rollup(target, predicate, keys, AggregateRows.ROW_COUNT, terms));
     }
 
+    /** An identical stored measure is preferred, since it needs neither the keys nor the site. */
     private @Nullable Term matchMeasure(Measure measure) {
+        int identicalIndex = sharedAggregate.measures().indexOf(measure);
+        if (identicalIndex >= 0 && (measure.kind() != Measure.Kind.COUNT_DISTINCT || areDistinctCountsAdditive())) {
+            return new Term(
+                    measure.kind(),
+                    AggregateRows.getMeasureColumn(sharedAggregate, identicalIndex),
+                    List.of(),
+                    List.of());
+        }
         for (int index = 0; index < sharedAggregate.measures().size(); index++) {
             Measure stored = sharedAggregate.measures().get(index);
             if (stored.kind() != measure.kind()

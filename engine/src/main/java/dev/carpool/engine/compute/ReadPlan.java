@@ -199,9 +199,14 @@ record ReadPlan(List<AggregateRead> reads, List<Region> remainder) {
                 .forEach(remainder::add);
     }
 
-    /** A key whose signed rows cancel would still reach a minimum or a distinct count of the keys, so those need a stored measure. */
+    /**
+     * A key whose signed rows cancel would still reach a minimum or a distinct count of the keys, so those need a stored
+     * measure. A piece has the rows of several sites, so only a key can supply the site.
+     */
     private static Optional<Rollup> findRollup(AggregateFormat format, AggregateDefinition target, Catalog catalog) {
         return Rollup.fromAggregateRows(format.definition, target, catalog)
+                .filter(rollup -> rollup.streamExpressions()
+                        .noneMatch(expression -> Shape.readsColumn(expression, AggregateRows.SITE)))
                 .filter(rollup -> rollup.terms().stream()
                         .allMatch(term -> term.partial() != null
                                 || term.kind() == Measure.Kind.SUM
