@@ -1,6 +1,6 @@
 # Scans and cell diffs at a site
 
-Single runs on a shared, busy 32-core machine.
+Single runs on a shared, busy 32-core machine. [Segments](site-segments.md) have since replaced the shared passes and the pre-aggregates.
 
 ## Diffs of MIN, MAX and distinct counts
 

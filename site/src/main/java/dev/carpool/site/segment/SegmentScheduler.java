@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 
 /** Runs the maintenance of a site's segments on its own thread: periodically, and when a scan asks for it. */
 public final class SegmentScheduler implements AutoCloseable {
-    public static final String BUILDING_REASON = "The site is building its segments";
+    public static final String BUILDING_REASON = "The site is building its segments or warming up";
 
     private static final Logger LOG = LoggerFactory.getLogger(SegmentScheduler.class);
     private static final long MAX_INTERVAL_SECONDS = 60;
