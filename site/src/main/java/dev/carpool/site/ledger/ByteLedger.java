@@ -33,7 +33,7 @@ public final class ByteLedger {
     private final Duration retention;
     private final InstantSource clock;
     private final LinkedHashMap<Long, Entry> entriesByUpdateTime = new LinkedHashMap<>();
-    private final Map<Long, Entry> unflushedEntries = new LinkedHashMap<>();
+    private final LinkedHashMap<Long, Entry> unflushedEntries = new LinkedHashMap<>();
     private long transferBytesSent;
     private long controlBytesSent;
     private long bytesReceived;
@@ -216,7 +216,7 @@ public final class ByteLedger {
                 transferBytesSent += byteCount;
                 Entry entry = new Entry(id, clock.millis(), snapshotVersion, destination, queryIds, bytesSent);
                 entriesByUpdateTime.putLast(id, entry);
-                unflushedEntries.put(id, entry);
+                unflushedEntries.putLast(id, entry);
                 isDirty = true;
             }
         }

@@ -42,6 +42,20 @@ class ByteLedgerTest {
     }
 
     @Test
+    void expiresOverlappingTransfersByTheirLastBytesAfterARestart() {
+        ByteLedger ledger = openLedger();
+        LongConsumer longTransfer = ledger.openTransfer(5, "hub-1", List.of(1L));
+        longTransfer.accept(100);
+        ledger.openTransfer(5, "hub-2", List.of(2L)).accept(7);
+        now = now.plus(Duration.ofHours(1));
+        longTransfer.accept(20);
+        ledger.flush();
+        now = now.plus(Duration.ofMinutes(90));
+
+        assertThat(openLedger().getQueries()).containsExactly(new QueryBytes(null, 7), new QueryBytes("1", 120));
+    }
+
+    @Test
     void reportsExpiredTransfersUnderANullId() {
         ByteLedger ledger = openLedger();
         ledger.openTransfer(5, "hub-1", List.of(1L)).accept(100);
