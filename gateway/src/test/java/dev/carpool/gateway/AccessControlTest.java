@@ -121,6 +121,34 @@ class AccessControlTest {
     }
 
     @Test
+    void usersDefaultExcludesNoSiteFromAnAnswerWithoutRows() throws SQLException {
+        setExtraUsers(createAnalyst("dashboard", Map.of("carpool.unavailable_sites", "exclude")));
+        cluster.scheduler.unavailableSites = IntRanges.of(7);
+        String sql = "SELECT excluded_sites() FROM items WHERE id = 7 AND id <> ALL (excluded_sites())";
+        try (Connection connection = connect("dashboard", "")) {
+            assertThat(queryRows(connection, sql)).containsExactly("{}");
+
+            connection.createStatement().execute("BEGIN ISOLATION LEVEL REPEATABLE READ");
+            assertThat(queryRows(connection, "SELECT excluded_sites()")).containsExactly("{7}");
+            assertThatThrownBy(() -> queryRows(connection, sql)).hasMessageContaining("excludes sites [7]");
+
+            connection.createStatement().execute("ROLLBACK; SET carpool.unavailable_sites = 'exclude'");
+            assertThat(queryRows(connection, sql)).isEmpty();
+        }
+    }
+
+    @Test
+    void answerNamesNoExcludedSiteThatItsUserMayNotRead() throws SQLException {
+        setExtraUsers(createAnalyst("manager", Map.of(), new Privileges(IntRanges.of(3, 9), null)));
+        cluster.scheduler.unavailableSites = IntRanges.of(7, 9);
+        try (Connection connection = connect("manager", "")) {
+            connection.createStatement().execute("SET carpool.unavailable_sites = 'exclude'");
+
+            assertThat(queryRows(connection, "SELECT excluded_sites()")).containsExactly("{9}");
+        }
+    }
+
+    @Test
     void usersDefaultExcludesSitesOnlyFromAQueryThatShowsThem() throws SQLException {
         setExtraUsers(createAnalyst("dashboard", Map.of("carpool.unavailable_sites", "exclude")));
         cluster.scheduler.unavailableSites = IntRanges.of(7);

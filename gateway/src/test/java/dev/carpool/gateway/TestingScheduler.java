@@ -159,7 +159,7 @@ final class TestingScheduler implements ResultReader, AutoCloseable {
                 ? query.pinnedVersion()
                 : Math.max(query.minVersion(), version.incrementAndGet());
         IntRanges excludedSites = query.exclusion().isAutomatic()
-                ? unavailableSites
+                ? unavailableSites.intersect(query.exclusion().sites())
                 : query.exclusion().sites();
         String sql = query.explainMode() == QueryScheduler.ExplainMode.NONE
                 ? SiteExclusion.insertSites(query.compiled().residualSql(), excludedSites)

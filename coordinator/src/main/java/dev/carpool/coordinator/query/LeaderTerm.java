@@ -155,7 +155,9 @@ final class LeaderTerm implements AutoCloseable {
                 submission.explainMode(),
                 submission.minVersion(),
                 submission.pinnedVersion(),
-                submission.exclusion(),
+                submission
+                        .exclusion()
+                        .restrictTo(submission.context().namespace().privileges()),
                 getRemainingTime(query, watch),
                 Duration.ofMillis(submission.timeoutMs())));
         var _ = watch.completion().thenRun(() -> execution.cancel(false));

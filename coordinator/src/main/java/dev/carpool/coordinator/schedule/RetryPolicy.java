@@ -102,7 +102,10 @@ final class RetryPolicy {
     /** Returns the sites that the next attempt leaves out. */
     IntRanges chooseExcludedSites(SiteOutages outages) {
         return request.exclusion().isAutomatic()
-                ? outages.getUnavailableSites().union(repeatedlyFailedSites).subtract(REFERENCE_SITE)
+                ? outages.getUnavailableSites()
+                        .union(repeatedlyFailedSites)
+                        .intersect(request.exclusion().sites())
+                        .subtract(REFERENCE_SITE)
                 : request.exclusion().sites();
     }
 

@@ -15,6 +15,7 @@ import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.config.User;
 import dev.carpool.core.query.Namespace;
 import dev.carpool.core.query.QueryContext;
+import dev.carpool.core.query.SiteExclusion;
 import dev.carpool.core.syntax.Lexer;
 import dev.carpool.gateway.types.Argument;
 import dev.carpool.gateway.types.Field;
@@ -106,6 +107,11 @@ final class ClusterQueries {
     private Result runQuery(String sql, List<Argument> arguments, boolean isSaved) {
         Supplier<QueryDescription> description =
                 () -> service.describeQuery(transaction.getRequester(), sql, createContext(arguments));
+        return runQuery(sql, arguments, snapshotPolicy.chooseExclusion(isSaved, description), description);
+    }
+
+    private Result runQuery(
+            String sql, List<Argument> arguments, SiteExclusion exclusion, Supplier<QueryDescription> description) {
         long queryId = service.submitQuery(
                 transaction.getRequester(),
                 new QueryRequest(
@@ -115,10 +121,13 @@ final class ClusterQueries {
                         settings.getTimeoutMs(),
                         Long.parseLong(settings.getValue("carpool.min_version")),
                         transaction.getPinnedVersion(),
-                        snapshotPolicy.chooseExclusion(isSaved, description)));
+                        exclusion));
         return switch (awaitOutcome(queryId)) {
             case Outcome.Failed failure -> throw new CarpoolException(failure.code(), failure.message());
             case Outcome.Cancelled _ -> throw createCancellation();
+            case Outcome.Succeeded success
+            when snapshotPolicy.hidesExcludedSites(success.answer(), description) ->
+                runQuery(sql, arguments, snapshotPolicy.chooseNoExclusion(), description);
             case Outcome.Succeeded success -> createResult(queryId, success, description);
         };
     }

@@ -24,16 +24,25 @@ record SnapshotPolicy(SessionSettings settings, SessionTransaction transaction) 
         if (!sites.isEmpty()
                 && (isSaved || !allowsExclusion(description))
                 && !description.get().inputs().isEmpty()) {
-            throw new CarpoolException(
-                    ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                    "the transaction's snapshot excludes sites %s. %s"
-                            .formatted(
-                                    sites.stream().boxed().toList(),
-                                    isSaved
-                                            ? "Its answers cannot be saved in a table"
-                                            : "SET carpool.unavailable_sites = 'exclude', or start a new transaction"));
+            throw createPinnedError(isSaved);
         }
         return SiteExclusion.ofSites(sites);
+    }
+
+    /** Returns whether the user's defaults left out sites from an answer that has no row to show them. */
+    boolean hidesExcludedSites(QueryOutcome answer, Supplier<QueryDescription> description) {
+        return !answer.excludedSites().isEmpty()
+                && answer.result().rowCount() == 0
+                && settings.isUserDefault(UNAVAILABLE_SITES)
+                && !description.get().inputs().isEmpty();
+    }
+
+    /** Throws if the transaction's snapshot leaves out sites. */
+    SiteExclusion chooseNoExclusion() {
+        if (!transaction.getPinnedExcludedSites().isEmpty()) {
+            throw createPinnedError(false);
+        }
+        return SiteExclusion.NONE;
     }
 
     boolean exceedsMaxStaleness(QueryOutcome answer) {
@@ -53,6 +62,19 @@ record SnapshotPolicy(SessionSettings settings, SessionTransaction transaction) 
                             + ". To accept it, select snapshot_time() too, raise carpool.max_staleness, or SET carpool.on_stale = 'warning'."
                             + " To leave offline sites out, SET carpool.unavailable_sites = 'exclude' and select excluded_sites()");
         }
+    }
+
+    private CarpoolException createPinnedError(boolean isSaved) {
+        return new CarpoolException(
+                ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "the transaction's snapshot excludes sites %s. %s"
+                        .formatted(
+                                transaction.getPinnedExcludedSites().stream()
+                                        .boxed()
+                                        .toList(),
+                                isSaved
+                                        ? "Its answers cannot be saved in a table"
+                                        : "SET carpool.unavailable_sites = 'exclude', or start a new transaction"));
     }
 
     /** A query that names no table loses no rows, and must not keep its transaction from leaving out sites. */
