@@ -69,7 +69,7 @@ def main() -> int:
         cluster.kill(*(name for name in cluster.get_names() if name != SITE))
         cluster.cpus = other_cpus
         cluster.run_command("up")
-        # A site that has commits is healthy before it has loaded its pre-aggregates.
+        # A site that has commits is healthy before it has built its segments.
         wait_until(lambda: is_site_idle(cluster), f"{SITE} to become idle", timeout_s=3600)
         return 0 if replay_burst(cluster, arguments, arguments.seed) else 1
 

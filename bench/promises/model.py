@@ -29,7 +29,7 @@ SITE_TABLES = ("calls", "accounts", "events")
 MONEY_COLUMNS = ("charge", "balance")
 SCHEMA_SETTINGS = {f"site_column.{table}": "exchange_id" for table in SITE_TABLES}
 
-# The sessions of each exchange at scale 1. The last is too small for pre-aggregates.
+# The sessions of each exchange at scale 1. The last is too small for base aggregates.
 SESSION_COUNTS = {1: 5000, 2: 2500, 3: 1500, 7: 150}
 SITE_IDS = tuple(SESSION_COUNTS)
 OVERFLOW_SITE_ID = 2

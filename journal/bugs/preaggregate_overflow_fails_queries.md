@@ -16,4 +16,5 @@ pre-aggregate to overflow.
 
 **Cost:** A scan with a real overflow runs twice.
 
-**Test:** `SiteScannerTest.sumThatOverflowsAPreaggregateIsComputedFromTheRows`.
+**Test:** `SiteScannerTest.sumOfMoreThan18DigitsEqualsSql`. [Base aggregates](../site-segments.md) have since replaced the
+pre-aggregates, so the reproduction's precondition looks for their line in the site's log.

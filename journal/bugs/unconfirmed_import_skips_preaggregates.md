@@ -12,4 +12,4 @@
 
 **Cost:** None.
 
-**Test:** `PreaggregateMaintenanceTest.runsItsFirstRoundOnceTheHubsHaveConfirmedTheImport`.
+**Test:** `SegmentSchedulerTest.runsItsFirstRoundOnceTheHubsHaveConfirmedTheImport`.

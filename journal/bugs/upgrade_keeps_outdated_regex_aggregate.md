@@ -12,4 +12,4 @@
 
 **Cost:** After the upgrade, those aggregates are transferred again, and cannot serve an offline site until then.
 
-**Test:** `RenamedTableTest.upgradeDiscardsAggregatesOfJavaFunctions` and `PreaggregateMaintenanceTest.upgradeDropsOnlyThePreaggregatesOfJavaFunctions`.
+**Test:** `RenamedTableTest.upgradeDiscardsAggregatesOfJavaFunctions`. Sites no longer have pre-aggregates.
