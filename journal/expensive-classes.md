@@ -77,3 +77,18 @@ them, and widening three columns from memory for most of the rest.
 | Collecting 64 flags in a word before listing their rows | Slower by about a fifth. Reverted. |
 
 Grouping by date, product, promotion, channel and two signs still costs about 100 ns a row, or 250 a group. No function has over a tenth of that.
+
+## On a cluster
+
+One run of `bench-shard --short --stores 3 --gap 25 --set retention.materialization=always --phases cold-burst,new-burst,classes`, just before bc0ac6c6 was
+rebased, with a hub of 2 cores. No query missed, and the 2,006 compared answers were right. The hub's figures are those of its process, which uses about 0.2 s
+a second between bursts, and they include compiling code that had rarely run.
+
+| CPU seconds | Queries | Hub, new | Hub, repeated | DuckDB |
+| --- | --- | --- | --- | --- |
+| Distinct | 199 | 2.65 | 2.68 | 5.5 |
+| Percentile | 24 | 1.04 | 0.30 | 0.70 |
+| Cross-site join | 12 | 0.83 | 0.16 | 0.07 |
+
+So new percentiles, and these small joins, still cost more than DuckDB. The residuals of 23 percentiles ran in DuckDB, although they had few rows. The joins were not
+profiled there. The cold burst had 120 SQL scans at the hub, whose cause we did not find, and no later step had any.
