@@ -79,6 +79,8 @@ final class WindowHandler {
 
     private Empty pushPartialResults(RequestPartialResults request, String hub) {
         HubWindow window = windows.awaitWindow(request.term(), request.windowId());
+        // One missing fragment fails the whole request, so that it waits for at most one timeout.
+        request.partialResults().forEach(partialResult -> window.fragments.getTask(partialResult.fragmentIndex()));
         request.partialResults().forEach(partialResult -> window.sender.pushPartialResult(partialResult, hub));
         return Empty.INSTANCE;
     }
