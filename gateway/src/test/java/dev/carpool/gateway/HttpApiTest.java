@@ -13,8 +13,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -286,6 +290,33 @@ class HttpApiTest {
 
         assertThat(response.body().get("state").asText()).isEqualTo("failed");
         assertThat(response.getErrorCode()).isEqualTo("57014");
+    }
+
+    @Test
+    void retriesOfAnUncommittedSubmissionTakeNoFurtherSlots() {
+        cluster.scheduler.isHolding = true;
+        Set<String> queryIds = new HashSet<>();
+        for (int index = 0; index < 7; index++) {
+            queryIds.add(cluster.submitQuery(0, Map.of("sql", "SELECT 1")));
+        }
+        // The long statement keeps the first attempt in the compiler while the others arrive.
+        String sql = IntStream.range(0, 400)
+                .mapToObj(index -> "id + " + index)
+                .collect(Collectors.joining(", ", "SELECT ", " FROM items"));
+
+        List<CompletableFuture<Response>> attempts = IntStream.range(0, 20)
+                .mapToObj(_ -> CompletableFuture.supplyAsync(
+                        () -> cluster.post(0, "ann", Map.of("sql", sql, "idempotency_key", "pending")),
+                        Thread::startVirtualThread))
+                .toList();
+        List<Response> responses =
+                attempts.stream().map(CompletableFuture::join).toList();
+        responses.forEach(
+                response -> queryIds.add(response.body().path("query_id").asText("1")));
+        queryIds.forEach(queryId -> cluster.send(0, "operator", "DELETE", "/v1/queries/" + queryId, ""));
+
+        assertThat(responses).extracting(Response::status).containsOnly(202);
+        assertThat(queryIds).hasSize(8);
     }
 
     @Test

@@ -15,7 +15,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
+import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
 /** Admits submissions and commits them to the query log, once for each idempotency key. */
@@ -28,6 +31,11 @@ final class QuerySubmitter {
     private final QueryCanceller canceller;
     private final InstantSource clock;
     private final Duration maxClockSkew;
+
+    /** The end of the last pending attempt with each idempotency key. */
+    private final Map<UserKey, CompletableFuture<Boolean>> lastAttempts = new ConcurrentHashMap<>();
+
+    private record UserKey(String userName, String idempotencyKey) {}
 
     QuerySubmitter(
             QueryLog log,
@@ -64,7 +72,7 @@ final class QuerySubmitter {
                 throw e;
             }
         }
-        long queryId = findOrAdmitQuery(requester, request, key);
+        long queryId = findOrAdmitQueryInTurn(requester, request, key);
         ExplainPrefix prefix = ExplainPrefix.parse(request.sql());
         UUID digest =
                 Submission.computeDigest(prefix.query(), prefix.mode(), request.minVersion(), request.exclusion());
@@ -80,6 +88,22 @@ final class QuerySubmitter {
             log.commit(new Command.Submit(submission, log.getMinQueryId()));
         } finally {
             admission.releaseSlots(submission);
+        }
+    }
+
+    /** A retry waits for this node's pending attempt. It would otherwise count again, and be refused although its query then commits. */
+    private long findOrAdmitQueryInTurn(Requester requester, QueryRequest request, String key) {
+        UserKey userKey = new UserKey(requester.user().name(), key);
+        CompletableFuture<Boolean> attempt = new CompletableFuture<>();
+        CompletableFuture<Boolean> previous = lastAttempts.put(userKey, attempt);
+        try {
+            if (previous != null) {
+                previous.join();
+            }
+            return findOrAdmitQuery(requester, request, key);
+        } finally {
+            lastAttempts.remove(userKey, attempt);
+            attempt.complete(true);
         }
     }
 

@@ -55,6 +55,7 @@ final class QueryBatcher {
     private final Queues cold =
             new Queues(new FairQueue(Window.Kind.COLD, false), new FairQueue(Window.Kind.COLD, true));
     private final SequencedSet<PendingQuery> queriesWithoutFragments = new LinkedHashSet<>();
+    private final SequencedSet<PendingQuery> dayQueries = new LinkedHashSet<>();
     private double transferShare = 1;
     private boolean isShortened;
 
@@ -97,10 +98,17 @@ final class QueryBatcher {
                 && queriesWithoutFragments.size() == 1) {
             loop.execute(onDue);
         }
+        if (kind == Window.Kind.WARM
+                && query.stages.getCurrent().purpose() instanceof Stage.FindDays
+                && dayQueries.add(query)
+                && dayQueries.size() == 1) {
+            loop.execute(onDue);
+        }
     }
 
     void remove(PendingQuery query) {
         queriesWithoutFragments.remove(query);
+        dayQueries.remove(query);
         for (Queues queues : List.of(warm, cold)) {
             queues.ordinary().remove(query);
             queues.bursts().remove(query);
@@ -142,6 +150,11 @@ final class QueryBatcher {
     /** Removes the queries that read no site, and so have nothing to share, unless the users must take turns for the capacity. */
     List<PendingQuery> takeQueriesWithoutFragments(int runningCount) {
         return takeEarly(queriesWithoutFragments, runningCount);
+    }
+
+    /** The same for the queries whose warm window would run a day query, for which their next stage waits. */
+    List<PendingQuery> takeDayQueries(int runningCount) {
+        return takeEarly(dayQueries, runningCount);
     }
 
     /** The same for other gathered queries. */

@@ -32,6 +32,10 @@ record Window(
         return new Window(version, closedAtNanos, subset, List.of(), kind, isBurst);
     }
 
+    Window withoutBurst() {
+        return new Window(version, closedAtNanos, attempts, reusedQueryIds, kind, false);
+    }
+
     Window withAttempts(List<Attempt> remaining) {
         return new Window(version, closedAtNanos, remaining, reusedQueryIds, kind, isBurst);
     }

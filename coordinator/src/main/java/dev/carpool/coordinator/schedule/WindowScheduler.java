@@ -278,6 +278,7 @@ final class WindowScheduler implements QueryScheduler {
         if (cluster.awaitStatistics()) {
             return;
         }
+        startWindows(batcher.takeDayQueries(tracker.getRunningAttemptCount()), Window.Kind.WARM);
         for (Window.Kind kind : List.of(firstKind, firstKind.getOther())) {
             if (!planners.getPlanner(kind).isBusy()) {
                 startWindows(batcher.takeDueQueries(kind, false, tracker.getRunningAttemptCount()), kind);
@@ -303,8 +304,19 @@ final class WindowScheduler implements QueryScheduler {
         }
         firstKind = kind.getOther();
         announcer.runStep();
-        tracker.createWindows(queries, kind, isBurst(queries, kind))
+
+        tracker.createWindows(queries, kind, isBurst(queries, kind)).stream()
+                .map(this::prioritizeDayQueries)
                 .forEach(window -> resolver.resolve(window, this::planWindow, tracker::failAttempt));
+    }
+
+    /** A window of a few day queries overtakes a burst, since many queries wait for each.  */
+    private Window prioritizeDayQueries(Window window) {
+        boolean overtakesBurst = !loads.isBurst(window.attempts().size())
+                && window.attempts().stream()
+                        .flatMap(attempt -> attempt.members.stream())
+                        .allMatch(query -> query.stages.getCurrent().purpose() instanceof Stage.FindDays);
+        return overtakesBurst ? window.withoutBurst() : window;
     }
 
     /**

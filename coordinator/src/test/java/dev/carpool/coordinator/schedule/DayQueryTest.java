@@ -65,6 +65,25 @@ class DayQueryTest {
     }
 
     @Test
+    void dayQueryOvertakesItsBurst() {
+        simulation.holdColumns("a", "b");
+        simulation.hubs.transferTime = Duration.ofSeconds(5);
+        for (int index = 0; index < 1000; index++) {
+            simulation.submit("SELECT " + index, Sites.ALL);
+        }
+        for (int index = 0; index < 100; index++) {
+            simulation.submit(createQuery("SELECT -" + index, TestingHubs.DAYS_SQL), ExplainMode.NONE, 0);
+        }
+        simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(simulation.hubs.hubs.values().stream().flatMap(hub -> hub.windows.values().stream()))
+                .filteredOn(window -> window.runs.values().stream()
+                        .anyMatch(run -> run.request().residualSql().equals(TestingHubs.DAYS_SQL)))
+                .singleElement()
+                .matches(window -> !window.request.isBurst());
+    }
+
+    @Test
     void readsAllDatesAfterItsDayQueryFails() {
         Submission submission =
                 simulation.submit(createQuery("SELECT 1", TestingHubs.FAILING_SQL), ExplainMode.NONE, 0);
