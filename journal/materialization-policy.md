@@ -42,7 +42,7 @@ transfer learns again 1.2 MB. The first burst alone costs 1.1 to 2.1 MB without 
 
 With 32 stores, copying cost the hub about 1,000 CPU-seconds, of which decoding was a third. Each added column rewrote its segment twice, since the
 given rows were first written with their pending changes, even if their dates had none. The tiers also changed from one batch to the next, so that one
-cheap column often came alone. A range without changes is now read in place, a tier includes every missed column that adds under 30% to it, and
+cheap column often came alone. A range without changes is now read in place, a tier includes every missed column that adds under 40% to it, and
 decoding pauses during a burst.
 
 On a cluster of two stores, 500 s of ordinary traffic took 7.7 MB with `none`, and the hub had recorded 9.0 MB as that figure. Estimates of fragments over

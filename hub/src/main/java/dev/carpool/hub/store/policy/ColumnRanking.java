@@ -27,7 +27,7 @@ final class ColumnRanking {
     /** A tier ends where more columns would add this share to its size, so that there are few transfers. */
     private static final double MIN_TIER_GROWTH = 0.5;
 
-    private static final double MAX_CHEAP_COLUMN_SHARE = 0.3;
+    private static final double MAX_CHEAP_COLUMN_SHARE = 0.4;
     private static final double MIN_TIER_BITS = 2;
 
     /** A range has at least this share of the newer rows, so that a long history has few ranges. */
