@@ -45,6 +45,16 @@ given rows were first written with their pending changes, even if their dates ha
 cheap column often came alone. A range without changes is now read in place, a tier includes every missed column that adds under 40% to it, and
 decoding pauses during a burst.
 
+The final policy ran on a cluster of one store and a warehouse, with commits, on four cores at four times real speed. One run; 146 sampled answers
+equal the oracle's. Admission refused 1,594 queries under that load, mostly in the first burst, so the budget grew later than it would otherwise.
+
+| Minutes | 12 to 15 | 15 to 18 | 18 to 21 | 21 to 27 | 27 to 33 |
+| --- | --- | --- | --- | --- | --- |
+| Reads that needed a site | 6.8% | 6.4% | 2.8% | 0.2% | none |
+| MB so far: aggregates, columns | 2.9, 9.8 | 3.1, 12.3 | 3.1, 15.2 | 3.1, 18.1 | 3.1, 23.0 |
+
+Afterwards the store's link carried only each version's request, of 60 bytes, and its reply, of about 200.
+
 On a cluster of two stores, 500 s of ordinary traffic took 7.7 MB with `none`, and the hub had recorded 9.0 MB as that figure. Estimates of fragments over
 tables were unbiased in total, and those over subqueries 4.8 times too high, so the latter now count a fifth.
 
