@@ -56,7 +56,7 @@ The AOT cache saves a quarter of the first burst, and nothing later: JDK 25 stor
 | The first page comes with the hub's reply | One call and one file read for each answer that is read at the leader. Up to 16 MiB of pages wait 10 s for their first read. |
 | HTTP copies a page's JSON | Parsing and writing the rows again |
 | Admission counts slots | Two copies of the map of users under its lock, below the capacity |
-| Followers do not compile in advance (`Precompiler`, last in 3a8544f4) | Two of three compilations. A new leader now compiles the active queries, about 0.5 s on 4 cores for 2,000 with new shapes. |
+| Followers do not compile in advance (`Precompiler`, last in 3a8544f4) | Two of three compilations. A new leader now compiles the active queries. For 2,000 new texts on 4 cores, that is an estimated 0.5 s, or 2 s if it has compiled nothing before. The failover was not timed. |
 | Pooled zstd contexts and JSON buffers | About 3% of the profile |
 | The replay's HTTP client uses blocking sockets | 0.63 ms of client time for each query became 0.28 ms. |
 
