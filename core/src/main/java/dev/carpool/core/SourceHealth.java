@@ -24,6 +24,11 @@ public record SourceHealth(
         undeclaredAbsences = List.copyOf(undeclaredAbsences);
     }
 
+    /** Returns whether some read of current data fails. */
+    public boolean blocksReads() {
+        return stallCause != null || !undeclaredAbsences.isEmpty();
+    }
+
     public SourceHealth withStallCause(String cause) {
         return new SourceHealth(cause, absentTables, warnings, undeclaredAbsences);
     }

@@ -78,7 +78,7 @@ final class SimulatedHub implements AutoCloseable {
                                 .collect(Collectors.toMap(RunQuery::resultId, this::runQuery))))
                 .register(HubMethods.READ_PAGE, (key, _) -> ResultPage.create(key, 0, NO_ROWS));
         PublishCatalog.register(handlers, config.catalog());
-        PublishTopology.register(handlers, topology, () -> ownSites);
+        PublishTopology.register(handlers, topology, () -> ownSites, Map::of);
         PublishUsers.register(handlers, new LiveUsers(config), _ -> new PublishUsers.SiteProgress(ownSites, 0));
         server = RpcServer.start(config.listenHost(), address.rpcPort(), RpcOptions.of(config), handlers);
     }

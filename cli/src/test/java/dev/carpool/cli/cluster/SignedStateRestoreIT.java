@@ -83,6 +83,24 @@ class SignedStateRestoreIT extends RestoreTestBase {
     }
 
     @Test
+    void siteThatWasRemovedBeforeTheBackupAndAddedAfterItReturns() throws Exception {
+        testing.membership.addSite(2, testing.writeSite(2, 2), null);
+        testing.membership.removeNode("site-2");
+        for (String name : CENTRAL_NAMES) {
+            backUpNode(name);
+        }
+        testing.membership.addSite(2, null, null);
+        for (String name : CENTRAL_NAMES) {
+            testing.cluster.stopNode(getNode(name));
+            restoreNode(name);
+        }
+        startUnconfirmed(CENTRAL_NAMES);
+        confirmRestore(null, false);
+
+        assertThat(testing.querySum()).isEqualTo(3);
+    }
+
+    @Test
     void restoreOfEveryRunningNodeKeepsAnOfflineSite() throws Exception {
         addSiteAfterBackup();
         for (String name : INITIAL_NAMES) {

@@ -23,12 +23,9 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Records the catalog in the query log, and keeps this coordinator's catalog equal to the logged one. */
 public final class CatalogService {
-    private static final Logger LOG = LoggerFactory.getLogger(CatalogService.class);
     private static final Duration HUB_TIMEOUT = Duration.ofSeconds(2);
 
     /** The time in which a connected site reports. */
@@ -141,7 +138,7 @@ public final class CatalogService {
         return next;
     }
 
-    private IntRanges getUnreportedSites() {
+    IntRanges getUnreportedSites() {
         return log.getTable()
                 .getRestoreState()
                 .unreportedSites()
@@ -152,7 +149,7 @@ public final class CatalogService {
     }
 
     /** Returns a connected site's later version of the catalog, which the coordinators and hubs have lost in a restore. */
-    private Optional<CatalogSnapshot> findSiteCatalog(CatalogSnapshot current) {
+    Optional<CatalogSnapshot> findSiteCatalog(CatalogSnapshot current) {
         List<CompletableFuture<FindSiteCatalog.Reply>> replies = topology.get().hubs().stream()
                 .map(hub -> hubs.call(
                                 hub.name(), FindSiteCatalog.METHOD, new FindSiteCatalog(current.version()), HUB_TIMEOUT)
@@ -200,23 +197,6 @@ public final class CatalogService {
             findLostCatalog()
                     .or(() -> isMissing ? Optional.of(catalog.getSnapshot()) : Optional.empty())
                     .ifPresent(next -> pendingCommit = log.append(new Command.ChangeCatalog(next)));
-        }
-    }
-
-    /**
-     * Commits the hidden dates that the catalog's tables lack, as after an upgrade. Hubs then drop what they hold of those tables, so
-     * the leader calls this only while every site is connected, and on the thread of {@link #runStep}.
-     */
-    void addHiddenDates() {
-        if (pendingCommit.isDone() && getUnreportedSites().isEmpty()) {
-            log.getTable()
-                    .findCatalog()
-                    .map(SchemaChange::addHiddenDates)
-                    .filter(change -> !change.steps().isEmpty())
-                    .ifPresent(change -> {
-                        LOG.info("Changing the schema: steps={}", change.steps());
-                        pendingCommit = log.append(new Command.ChangeCatalog(change.catalog()));
-                    });
         }
     }
 

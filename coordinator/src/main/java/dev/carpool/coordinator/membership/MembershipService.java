@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -43,6 +44,7 @@ public final class MembershipService implements AutoCloseable {
     private final TopologyPublisher publisher;
     private final ResultCopies resultCopies;
     private final CatalogService catalog;
+    private final HiddenDateConverter hiddenDates;
 
     private final Thread thread =
             Thread.ofPlatform().daemon().name("membership").unstarted(this::runSteps);
@@ -64,9 +66,10 @@ public final class MembershipService implements AutoCloseable {
         evidence = new RestoreEvidence(config.name(), topology);
         restores = new RestoreService(log, topology, evidence, clock);
         catalog = new CatalogService(LiveCatalog.from(config.catalog()), log, topology, hubs);
+        hiddenDates = new HiddenDateConverter(log, catalog);
         resultCopies = new ResultCopies(hubs);
         publisher = new TopologyPublisher(hubs, peers);
-        PublishTopology.register(peers.getHandlers(), topology, () -> IntRanges.EMPTY);
+        PublishTopology.register(peers.getHandlers(), topology, () -> IntRanges.EMPTY, Map::of);
         thread.start();
     }
 
@@ -196,11 +199,8 @@ public final class MembershipService implements AutoCloseable {
         }
         // Publishing sends the catalog too, so a hub that has this membership version also has its catalog.
         catalog.runStep(isLeader);
-        if (isLeader
-                && isReconciled()
-                && publisher.getConnectedSites().containsAll(current.topology().getSiteIds())) {
-            catalog.addHiddenDates();
-        }
+        hiddenDates.runStep(
+                isLeader && isReconciled(), current.topology().getSiteIds().subtract(publisher.getReadySites()));
         LiveTopology.Versioned versioned = new LiveTopology.Versioned(
                 current.version(), current.getConnectedTopology(), current.getJoiningSites());
         topology.update(versioned);

@@ -63,4 +63,11 @@ final class TopologyPublisher {
                 .map(PublishTopology.Reply::connectedSites)
                 .reduce(IntRanges.EMPTY, IntRanges::union);
     }
+
+    /** Returns the connected sites that can send every column of every table. */
+    IntRanges getReadySites() {
+        return replies.values().stream()
+                .map(PublishTopology.Reply::impairedSites)
+                .reduce(getConnectedSites(), IntRanges::subtract);
+    }
 }

@@ -118,7 +118,7 @@ public final class HubExecutor implements AutoCloseable {
     public void registerMethods(RpcHandlers handlers, ExitCause previousExit) {
         RpcHandlers forCoordinators = handlers.restrictTo(topology::isCoordinator);
         PublishCatalog.register(forCoordinators, catalog);
-        PublishTopology.register(handlers, topology, gateway::getConnectedSites);
+        PublishTopology.register(handlers, topology, gateway::getConnectedSites, gateway::getSourceHealth);
         forCoordinators.registerAsync(HubMethods.RESOLVE_FILTERS, (request, _) -> filters.resolveFilters(request));
         heartbeatHandler.registerMethods(handlers, topology, previousExit);
         windowHandler.registerMethods(handlers, topology);
