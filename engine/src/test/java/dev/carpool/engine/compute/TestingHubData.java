@@ -73,7 +73,14 @@ final class TestingHubData implements ReplicaSource {
     record SiteTable(int siteId, String table) {}
 
     /** The reference tables after some reassignments. */
-    record References(long reassignmentCount) implements LookupTables {
+record References(long reassignmentCount) implements LookupTables {
+/** Each reassignment moves a store. The odd ones change a supplier, and the even ones a category. */
+private long findLastReassignment(String table, String column) {
+boolean isChangedByLast = table.equals("sites") || column.equals("supplier_id") == (reassignmentCount % 2 == 1);
+return isChangedByLast ? reassignmentCount : Math.max(0, reassignmentCount - 1);
+}
+
+
         @Override
         public String getRelationSql(String table) {
             return switch (table) {
@@ -98,13 +105,8 @@ final class TestingHubData implements ReplicaSource {
                                     "products.department",
                                     "sites.store_cluster")
                             .contains(table + "." + column)
-                    ? 1
-                            + (table.equals("sites")
-                                    ? reassignmentCount
-                                    : column.equals("supplier_id")
-                                            ? (reassignmentCount + 1) / 2
-                                            : reassignmentCount / 2)
-                    : 1;
+                    ? 1 + findLastReassignment(table, column)
+: 1;
         }
     }
 
