@@ -102,7 +102,8 @@ final class ComputeCaches implements ColumnAggregator.CacheFactory {
     ShardRows getShardRows(TableSchema table, List<SiteSnapshot> sites) {
         List<Object> key = new ArrayList<>(List.of(table));
         for (SiteSnapshot site : sites) {
-            key.add(List.of(ShardRows.SiteVersion.of(site), site.headVersion(), site.getTable(table.name()), site.merges()));
+            key.add(List.of(
+                    ShardRows.SiteVersion.of(site), site.headVersion(), site.getTable(table.name()), site.merges()));
         }
         return shardRows.get(key, _ -> new ShardRows(this, table, sites));
     }

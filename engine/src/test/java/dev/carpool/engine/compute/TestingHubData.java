@@ -73,13 +73,13 @@ final class TestingHubData implements ReplicaSource {
     record SiteTable(int siteId, String table) {}
 
     /** The reference tables after some reassignments. */
-record References(long reassignmentCount) implements LookupTables {
-/** Each reassignment moves a store. The odd ones change a supplier, and the even ones a category. */
-private long findLastReassignment(String table, String column) {
-boolean isChangedByLast = table.equals("sites") || column.equals("supplier_id") == (reassignmentCount % 2 == 1);
-return isChangedByLast ? reassignmentCount : Math.max(0, reassignmentCount - 1);
-}
-
+    record References(long reassignmentCount) implements LookupTables {
+        /** Each reassignment moves a store. The odd ones change a supplier, and the even ones a category. */
+        private long findLastReassignment(String table, String column) {
+            boolean isChangedByLast =
+                    table.equals("sites") || column.equals("supplier_id") == (reassignmentCount % 2 == 1);
+            return isChangedByLast ? reassignmentCount : Math.max(0, reassignmentCount - 1);
+        }
 
         @Override
         public String getRelationSql(String table) {
@@ -106,7 +106,7 @@ return isChangedByLast ? reassignmentCount : Math.max(0, reassignmentCount - 1);
                                     "sites.store_cluster")
                             .contains(table + "." + column)
                     ? 1 + findLastReassignment(table, column)
-: 1;
+                    : 1;
         }
     }
 
