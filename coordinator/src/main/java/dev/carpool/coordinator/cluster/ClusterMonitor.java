@@ -275,6 +275,7 @@ public final class ClusterMonitor implements ClusterState {
         if (!next.liveHubs.stream().allMatch(snapshot::isLive)) {
             outages.recordHubReturn(loop.getNanos());
         }
+        outages.updateReconnection(snapshot, next, loop.getNanos());
         snapshot = next;
         areOutagesCurrent = false;
     }

@@ -1,6 +1,7 @@
 package dev.carpool.coordinator.cluster;
 
 import dev.carpool.core.IntRanges;
+import java.time.Duration;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
@@ -8,9 +9,30 @@ import java.util.stream.Collectors;
 
 /** Since when each site has been stalled or connected to no live hub, as far as this leader knows. Any thread may read it. */
 public final class SiteOutages {
+    /** A site dials a hub at least every 3 s, and then needs a handshake. */
+    private static final Duration RECONNECT_DURATION = Duration.ofSeconds(5);
+
     private final Map<Integer, Long> startNanosBySite = new ConcurrentHashMap<>();
     private volatile IntRanges unavailableSites = IntRanges.EMPTY;
     private volatile OptionalLong hubReturnNanos = OptionalLong.empty();
+
+    /** The sites that have not been connected since they lost their last hub, and when a hub last failed or returned. */
+    private record Reconnection(IntRanges sites, long hubChangeNanos) {}
+
+    private volatile Reconnection reconnection = new Reconnection(IntRanges.EMPTY, 0);
+
+    void updateReconnection(ClusterSnapshot previous, ClusterSnapshot next, long nowNanos) {
+        IntRanges sites = reconnection.sites;
+        reconnection = next.liveHubs.equals(previous.liveHubs)
+                ? new Reconnection(sites.subtract(next.connectedSites), reconnection.hubChangeNanos)
+                : new Reconnection(sites.union(previous.connectedSites).subtract(next.connectedSites), nowNanos);
+    }
+
+    /** Returns the sites whose outage began with a hub's, and which have not had time to reach another or a restarted one. */
+    public IntRanges getReconnectingSites(long nowNanos) {
+        Reconnection current = reconnection;
+        return nowNanos - current.hubChangeNanos < RECONNECT_DURATION.toNanos() ? current.sites : IntRanges.EMPTY;
+    }
 
     void setUnavailableSites(IntRanges sites, long nowNanos) {
         unavailableSites.subtract(sites).stream().forEach(startNanosBySite::remove);

@@ -320,7 +320,7 @@ final class QueryTracker {
         List<Long> reusedQueryIds = new ArrayList<>();
         for (PendingQuery query : queries) {
             if (query.stages.getKeyVersion() == 0) {
-                query.excludedSites = query.retries.chooseExcludedSites(cluster.getOutages());
+                query.excludedSites = query.retries.chooseExcludedSites(cluster.getOutages(), loop.getNanos());
             }
             applyCachedDays(query, version);
             Attempt attempt = attempts.joinOrAdd(

@@ -100,9 +100,10 @@ final class RetryPolicy {
     }
 
     /** Returns the sites that the next attempt leaves out. */
-    IntRanges chooseExcludedSites(SiteOutages outages) {
+    IntRanges chooseExcludedSites(SiteOutages outages, long nowNanos) {
         return request.exclusion().isAutomatic()
                 ? outages.getUnavailableSites()
+                        .subtract(outages.getReconnectingSites(nowNanos))
                         .union(repeatedlyFailedSites)
                         .intersect(request.exclusion().sites())
                         .subtract(REFERENCE_SITE)
@@ -134,8 +135,11 @@ final class RetryPolicy {
         fallbackVersion = 0;
         if (request.exclusion().isAutomatic() && !REFERENCE_SITE.containsAll(failure.unavailableSites())) {
             // Another hub may reach a site, so one failure does not exclude it unless the heartbeats agree.
-            repeatedlyFailedSites = repeatedlyFailedSites.union(failedSites.intersect(failure.unavailableSites()));
-            failedSites = failedSites.union(failure.unavailableSites());
+            IntRanges sites = failure.unavailableSites()
+                    .subtract(context.outages()
+                            .getReconnectingSites(context.loop().getNanos()));
+            repeatedlyFailedSites = repeatedlyFailedSites.union(failedSites.intersect(sites));
+            failedSites = failedSites.union(sites);
             return createRetry();
         }
         if (!failure.unavailableSites().isEmpty()) {

@@ -8,6 +8,7 @@ import dev.carpool.coordinator.schedule.TestingSimulation.Submission;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.query.SiteExclusion;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -75,6 +76,24 @@ class SiteExclusionTest {
 
         assertThat(query.outcome.resultNow().excludedSites()).isEqualTo(IntRanges.of(4));
         assertThat(simulation.hubs.runCount).isEqualTo(1);
+    }
+
+    @Test
+    void waitsBrieflyForSitesThatReconnectToRestartedHubs() {
+        simulation.hubs.setSiteOffline(4, true);
+        simulation.runFor(Duration.ofSeconds(10));
+        List<String> hubNames = List.copyOf(simulation.hubs.hubs.keySet());
+        hubNames.forEach(simulation.hubs::crashHub);
+        simulation.runFor(Duration.ofSeconds(30));
+        List.of(2, 3).forEach(siteId -> simulation.hubs.setSiteOffline(siteId, true));
+        Submission query = submit(SiteExclusion.UNAVAILABLE);
+
+        hubNames.forEach(simulation.hubs::recoverHub);
+        simulation.runFor(Duration.ofSeconds(3));
+        simulation.hubs.setSiteOffline(2, false);
+        simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(query.outcome.resultNow().excludedSites()).isEqualTo(IntRanges.of(3, 4));
     }
 
     private Submission submit(SiteExclusion exclusion) {

@@ -1,0 +1,15 @@
+# A restart of the hubs excluded every site
+
+**Found by:** the fault tester, with steady `exclude` queries and no site offline.
+
+**Symptom:** After all hubs were killed and restarted, the waiting queries were answered without any store. The answers were exact and marked, and a second later they would have been complete. Killing one hub left out two sites that had not yet reached its restarted partner.
+
+**Cause:** A site counted as unavailable from a hub's first reply, before it could have dialed that hub.
+
+**Fix:** A site whose outage began with a hub's is not left out for 5 s after a hub has failed or returned. Sites that were offline before are left out at once.
+
+**What failed on the way:** Nothing.
+
+**Cost:** A query waits up to about 7 s for a site that failed together with its hubs. A new leader has no such history, so a site that is still starting after a restart of the whole cluster is left out.
+
+**Test:** `SiteExclusionTest.waitsBrieflyForSitesThatReconnectToRestartedHubs`.
