@@ -31,7 +31,7 @@ shifts its clock expressions to the data's dates instead.
 
 ## First figures
 
-Commits 77df4f52 and 09b4237c ran alternately on an otherwise idle machine, with [this command](../docs/performance.md#one-shards-first-bursts). The second has the redesigned restores, merges, copy barriers and revocations, and no speed work. No query missed, and no compared answer differed.
+Commits 77df4f52 and 09b4237c ran alternately on an otherwise idle machine, with [this command](../docs/performance.md#one-shards-first-bursts) and `--gap 15`. The second has the redesigned restores, merges, copy barriers and revocations, and no speed work. No query missed, and no compared answer differed.
 
 | Three runs each | 77df4f52 | 09b4237c |
 | --- | --- | --- |
@@ -50,6 +50,23 @@ Commits 77df4f52 and 09b4237c ran alternately on an otherwise idle machine, with
 Every pair of ranges overlaps. The warm median was 5% to 10% higher in each pair, which may be a real cost.
 
 Sites are the bottleneck: in the fourth burst they take three quarters of the CPU time. They read 9 billion rows, of which they stream 0.9 billion from DuckDB, while the hub reads 0.7 to 1.2 billion.
+
+## With materialized aggregates
+
+[Performance](../docs/performance.md#one-shards-first-bursts) has the comparison of 77df4f52 with a4a46325. These are its single runs:
+
+| Three runs each | 77df4f52 | a4a46325 |
+| --- | --- | --- |
+| Third and fourth bursts, median s | 3.33, 2.92, 2.71 | 0.75, 0.41, 0.49 |
+| Their p99, s | 23.7, 20.0, 19.7 | 1.82, 1.96, 1.69 |
+| Cold burst, CPU s at the sites | 340, 322, 307 | 167, 151, 152 |
+| Cold burst, CPU s at the coordinator | 73, 60, 59 | 44, 39, 40 |
+| Fourth burst, CPU s at the hub | 48, 42, 38 | 17, 12, 13 |
+| The same at the coordinator | 16, 16, 16 | 6.0, 4.7, 5.5 |
+| The same at the sites | 184, 179, 169 | 12, 8.7, 11 |
+
+The cold burst's median has not moved. At 32 stores, the JIT took 38 of the hub's 99 CPU-seconds in that burst.
+Summed planning time rose. A burst is now many windows, whose times overlap and include their waits for filters and for the planner, so the sum can exceed the burst's p99.
 
 ## Limits
 
