@@ -12,6 +12,7 @@ import dev.carpool.engine.table.SiteSnapshot;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
@@ -221,6 +222,24 @@ class MaterializedAggregateTest {
         double scannedCount = reads.countScannedRows("segment");
         assertMatchesSql(read, version);
         assertThat(reads.countScannedRows("segment")).isEqualTo(scannedCount);
+    }
+
+    @Test
+    void deferredReadsKeepAtMost32MebibytesOfDefinitions() {
+        var fragment =
+                reads.compileFragment("SELECT sum(amount) FROM sales WHERE channel = '" + "x".repeat(100_000) + "'");
+        var table = new ScanSource.StoredRows(
+                new ComputeContext(reads.sites.catalog, null, null, null), new Source.Table("sales"));
+        Inputs inputs = new Inputs(table, reads.sites.database, 0, Map.of(), replicas);
+        DeferredReads deferredReads = new DeferredReads();
+
+        // The second round shows that takeReadable releases the bytes.
+        for (int round = 0; round < 2; round++) {
+            for (int index = 0; index < 500; index++) {
+                deferredReads.addRead(inputs, fragment, new ReadPlan.Region(ALL_SITES, IntRanges.ALL));
+            }
+            assertThat(deferredReads.takeReadable(replicas.getVersion()).size()).isBetween(300, 335);
+        }
     }
 
     @Test
