@@ -12,6 +12,9 @@ public final class SiteOutages {
     /** A site dials a hub at least every 3 s, and then needs a handshake. */
     private static final Duration RECONNECT_DURATION = Duration.ofSeconds(5);
 
+    /** A site that closes one of its connections counts as disconnected until its other hubs have probed it. */
+    private static final Duration PROBE_DURATION = Duration.ofSeconds(1);
+
     private final Map<Integer, Long> startNanosBySite = new ConcurrentHashMap<>();
     private volatile IntRanges unavailableSites = IntRanges.EMPTY;
     private volatile OptionalLong hubReturnNanos = OptionalLong.empty();
@@ -28,10 +31,15 @@ public final class SiteOutages {
                 : new Reconnection(sites.union(previous.connectedSites).subtract(next.connectedSites), nowNanos);
     }
 
-    /** Returns the sites whose outage began with a hub's, and which have not had time to reach another or a restarted one. */
+    /** Returns the sites whose outage has just begun, and those that have lost their hub and had no time to reach another. */
     public IntRanges getReconnectingSites(long nowNanos) {
         Reconnection current = reconnection;
-        return nowNanos - current.hubChangeNanos < RECONNECT_DURATION.toNanos() ? current.sites : IntRanges.EMPTY;
+        IntRanges probedSites = IntRanges.from(startNanosBySite.entrySet().stream()
+                .filter(entry -> nowNanos - entry.getValue() < PROBE_DURATION.toNanos())
+                .mapToInt(Map.Entry::getKey));
+        return nowNanos - current.hubChangeNanos < RECONNECT_DURATION.toNanos()
+                ? probedSites.union(current.sites)
+                : probedSites;
     }
 
     void setUnavailableSites(IntRanges sites, long nowNanos) {

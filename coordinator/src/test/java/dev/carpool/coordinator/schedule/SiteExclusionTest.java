@@ -96,6 +96,20 @@ class SiteExclusionTest {
         assertThat(query.outcome.resultNow().excludedSites()).isEqualTo(IntRanges.of(3, 4));
     }
 
+    @Test
+    void excludesNoSiteThatIsDisconnectedOnlyForAMoment() {
+        simulation.runFor(Duration.ofSeconds(10));
+        simulation.hubs.setSiteOffline(4, true);
+        simulation.runFor(Duration.ofMillis(400));
+        Submission query = submit(SiteExclusion.UNAVAILABLE);
+        simulation.runFor(Duration.ofMillis(100));
+
+        simulation.hubs.setSiteOffline(4, false);
+        simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(query.outcome.resultNow().excludedSites()).isEqualTo(IntRanges.EMPTY);
+    }
+
     private Submission submit(SiteExclusion exclusion) {
         simulation.exclusion = exclusion;
         return simulation.submit(SQL, Sites.ALL);
