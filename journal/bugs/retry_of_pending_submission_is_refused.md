@@ -8,7 +8,7 @@
 
 **Fix:** A coordinator runs the attempts of one key in turn, so a retry finds the first attempt's query.
 
-**What remains:** A retry at another coordinator does not see the pending attempt. It counts there, and can be refused although the first attempt commits later. That needs the refusal in the log.
+**What remains:** A retry at another coordinator does not see the pending attempt. It counts there, and can be refused although the first attempt commits later. Logging the refusal would not close that, since an attempt that the network has delayed equals a retry after `Retry-After`. The guarantees state this limit.
 
 **Cost:** A map entry for each pending submission with a key.
 
