@@ -1,15 +1,15 @@
 # A coordinator with a replaced disk stayed unhealthy
 
-**Found by:** `CoordinatorFailureTest.historySurvivesTheReplacementOfEveryDiskInTurn`, once, on a machine that was short of CPU.
+**Found by:** `CoordinatorFailureTest.historySurvivesTheReplacementOfEveryDiskInTurn`, twice.
 
-**Symptom:** The third wiped coordinator was not healthy within 60 s.
+**Symptom:** A wiped coordinator was not healthy within 60 s. The second time, Ratis's `StateMachineUpdater` was spinning on an entry below the node's only snapshot, and the node could not close.
 
-**Cause:** Unknown. It happened while the confirmation of restores was being built.
+**Cause:** Ratis 3.3.0 requests a reload by setting a field, and resets that field at the end of a reload. A snapshot that is installed during the load of another is therefore never loaded, although it has replaced the log. The earlier snapshot of the failed run was inferred from the applied index.
 
-**Fix:** None, so the bug is open.
+**Fix:** A follower refuses a snapshot until it has loaded the previous one, and the leader retries.
 
-**What failed on the way:** 40 further runs under load passed.
+**What failed on the way:** After the first failure, 40 runs under load passed, and showed nothing. A thread dump of the second did.
 
-**Cost:** None.
+**Cost:** Up to 200 ms for such a snapshot. Ratis resets its field a few statements after the load, which no callback reports. A thread that is descheduled there for a whole installation would still lose the reload.
 
-**Test:** That test now prints `/health` when it fails. No test reproduces the failure.
+**Test:** `RaftTransportTest.snapshotThatArrivesDuringTheLoadOfAnotherIsLoadedToo` fails without the fix.

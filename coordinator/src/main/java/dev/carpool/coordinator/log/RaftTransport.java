@@ -28,6 +28,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -71,6 +72,7 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     private volatile BooleanSupplier isStalled = () -> false;
     private volatile BooleanSupplier isSnapshotIntact = () -> true;
     private volatile boolean isRefusing;
+    private long installedSnapshotIndex = RaftLog.INVALID_LOG_INDEX;
     private volatile long candidacyResumesAtNanos = System.nanoTime();
 
     /** A serialized protobuf message or log entry. */
@@ -133,15 +135,30 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
         register(INSTALL_SNAPSHOT, bytes -> {
             InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(bytes);
             checkLeader(request.getLeaderTerm());
-            if (request.getSnapshotChunk().getRequestIndex() == 0) {
-                stateMachine.deleteIncompleteSnapshots();
-            }
-            InstallSnapshotReplyProto reply = server.installSnapshot(request);
-            if (request.getSnapshotChunk().getDone()) {
-                stateMachine.synchronizeSnapshots();
-            }
-            return reply;
+            return receiveSnapshotChunk(request, server, stateMachine);
         });
+    }
+
+    /** Refuses a chunk until the previous snapshot is loaded, since Ratis forgets a reload that is requested during another. */
+    private synchronized InstallSnapshotReplyProto receiveSnapshotChunk(
+            InstallSnapshotRequestProto request, RaftServer server, RatisStateMachine stateMachine) throws IOException {
+        if (!stateMachine.hasLoadedIndex(installedSnapshotIndex)) {
+            // Ratis retries at once.
+            LockSupport.parkNanos(PING_INTERVAL.toNanos());
+            throw new IOException("This node is still loading the snapshot at index " + installedSnapshotIndex);
+        }
+        if (request.getSnapshotChunk().getRequestIndex() == 0) {
+            stateMachine.deleteIncompleteSnapshots();
+        }
+        InstallSnapshotReplyProto reply = server.installSnapshot(request);
+        if (request.getSnapshotChunk().getDone()) {
+            if (reply.getResult() == InstallSnapshotResult.SUCCESS) {
+                installedSnapshotIndex =
+                        request.getSnapshotChunk().getTermIndex().getIndex();
+            }
+            stateMachine.synchronizeSnapshots();
+        }
+        return reply;
     }
 
     /** Returns the number of heartbeats, appends and pings that this node has received. */

@@ -97,6 +97,11 @@ final class RatisStateMachine extends BaseStateMachine {
         return lastChange;
     }
 
+    /** Returns whether the table includes an index, and no snapshot is being loaded. */
+    boolean hasLoadedIndex(long index) {
+        return getLastAppliedTermIndex().getIndex() >= index && getLifeCycleState() != LifeCycle.State.STARTING;
+    }
+
     /** Makes the server start in this term or a later one. */
     void setMinTerm(long term) {
         minTerm = term;

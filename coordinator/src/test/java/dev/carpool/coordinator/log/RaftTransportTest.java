@@ -13,16 +13,22 @@ import dev.carpool.core.config.Settings;
 import dev.carpool.core.config.Topology;
 import dev.carpool.core.testing.TestingPorts;
 import dev.carpool.transport.security.CertificateAuthority;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.FileChunkProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
@@ -30,6 +36,7 @@ import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.MD5FileUtil;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -37,8 +44,18 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Sends a leader's requests to a real follower on loopback. */
 class RaftTransportTest {
-    private final RatisStateMachine stateMachine =
-            new RatisStateMachine(new QueryTable(), new IgnoringListener(), 1000);
+    private final CompletableFuture<Boolean> loadStarted = new CompletableFuture<>();
+    private final CompletableFuture<Boolean> loadMayEnd = new CompletableFuture<>();
+    private final RatisStateMachine stateMachine = new RatisStateMachine(
+            new QueryTable(),
+            new IgnoringListener() {
+                @Override
+                public void onSnapshotRestored() {
+                    loadStarted.complete(true);
+                    loadMayEnd.join();
+                }
+            },
+            1000);
 
     @TempDir
     Path directory;
@@ -47,7 +64,7 @@ class RaftTransportTest {
     private CoordinatorPeers leaderPeers;
     private RaftTransport leader;
 
-    static final class IgnoringListener implements RatisStateMachine.Listener {
+    static class IgnoringListener implements RatisStateMachine.Listener {
         @Override
         public void onQueryChanged(QueryRecord query) {}
 
@@ -124,6 +141,51 @@ class RaftTransportTest {
         assertThatIOException().isThrownBy(() -> send(createRequest(2, -1))).withMessageContaining("stalled");
         detector.observeProgress(1, 1);
         send(createRequest(2, -1));
+    }
+
+    @Test
+    void snapshotThatArrivesDuringTheLoadOfAnotherIsLoadedToo() throws Exception {
+        assertThat(trySendSnapshot(10)).isTrue();
+        loadStarted.join();
+
+        boolean isInstalled = trySendSnapshot(20);
+        loadMayEnd.complete(true);
+
+        for (int attempt = 0;
+                attempt < 200 && stateMachine.getLastAppliedTermIndex().getIndex() < 20;
+                attempt++) {
+            isInstalled = isInstalled || trySendSnapshot(20);
+            Thread.sleep(Duration.ofMillis(50));
+        }
+        assertThat(stateMachine.getLastAppliedTermIndex().getIndex()).isEqualTo(20);
+    }
+
+    /** Returns whether the follower has installed a snapshot of an empty table. */
+    private boolean trySendSnapshot(long index) throws IOException {
+        ByteArrayOutputStream content = new ByteArrayOutputStream();
+        LogFormat.writeSnapshot(new QueryTable().createSnapshot(), content);
+        InstallSnapshotRequestProto request = InstallSnapshotRequestProto.newBuilder()
+                .setServerRequest(createRequest(2, -1).getServerRequest())
+                .setLeaderTerm(2)
+                .setSnapshotChunk(InstallSnapshotRequestProto.SnapshotChunkProto.newBuilder()
+                        .setRequestId(UUID.randomUUID().toString())
+                        .setTermIndex(TermIndex.valueOf(2, index).toProto())
+                        .setTotalSize(content.size())
+                        .setDone(true)
+                        .addFileChunks(FileChunkProto.newBuilder()
+                                .setFilename("sm/snapshot.2_" + index)
+                                .setTotalSize(content.size())
+                                .setFileDigest(
+                                        ByteString.copyFrom(MD5FileUtil.newMD5().digest(content.toByteArray())))
+                                .setData(ByteString.copyFrom(content.toByteArray()))
+                                .setDone(true)))
+                .build();
+        try {
+            return leader.installSnapshot(request).getResult() == InstallSnapshotResult.SUCCESS;
+        } catch (IOException e) {
+            assertThat(e).hasMessageContaining("still loading");
+            return false;
+        }
     }
 
     /** Asserts that the follower accepts the request. */
