@@ -68,6 +68,20 @@ Sites are the bottleneck: in the fourth burst they take three quarters of the CP
 The cold burst's median has not moved. At 32 stores, the JIT took 38 of the hub's 99 CPU-seconds in that burst.
 Summed planning time rose. A burst is now many windows, whose times overlap and include their waits for filters and for the planner, so the sum can exceed the burst's p99.
 
+### 32 stores, on a busy machine
+
+The full form has only run beside other work, at load averages of 70 to 110, so its waits are upper bounds. None of these runs had a miss.
+
+| Third and fourth bursts | Median, s | p99, s | Hub CPU, s | Answers checked |
+| --- | --- | --- | --- | --- |
+| About 5347be10, `--gap 60` | 3.6, 3.5 | 7.6, 8.7 | 44, 43 | 183, all right |
+| 209a4d61, `--gap 70` | 0.84, 2.7 | 5.5, 5.0 | 144, 57 | 344, all right |
+| f5ffdd02, `--gap 100`, 6 cores for all sites, stopped after the third | 2.0 | 11.8 | 67 | None |
+
+Every one of these bursts came while the hub was still copying columns. At 209a4d61, the links carried 675 MB in 400 s, and two thirds of the hub's
+CPU time between bursts went into arriving columns: 74 of 189 s in `SegmentWriter`, and 39 s in decoding. The hub's resident memory reached 25 GB, with a heap of 19 GiB.
+A repeated burst took the hub 39 CPU-seconds and scanned 3.4 billion rows.
+
 ## Limits
 
 - `one-store` uses HTTP, with two requests and a history entry for each query, so that its answers are checked. The earlier figure of
