@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketException;
+import java.net.SocketTimeoutException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +24,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 final class DescriptorLimitTest {
     private static final int MAX_DESCRIPTOR_COUNT = 256;
     private static final int EXHAUSTED_EXIT_CODE = 24;
+    private static final int CLOSE_TIMEOUT_MS = 90_000;
     private static final String PORT_PREFIX = "port=";
 
     @Test
@@ -42,7 +44,10 @@ final class DescriptorLimitTest {
                     sockets.add(new Socket(InetAddress.getLoopbackAddress(), port));
                 }
                 // Returns once the server has accepted every connection, and has closed the last one.
+                sockets.getLast().setSoTimeout(CLOSE_TIMEOUT_MS);
                 sockets.getLast().getInputStream().readAllBytes();
+            } catch (SocketTimeoutException e) {
+                throw new AssertionError("The server stopped serving with " + sockets.size() + " idle connections", e);
             } catch (SocketException _) {
                 // The server has exited, and its exit code gives the cause.
             }
