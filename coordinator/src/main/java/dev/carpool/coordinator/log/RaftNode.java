@@ -8,7 +8,6 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
-import dev.carpool.core.config.QueryLogSettings;
 import dev.carpool.protocol.CommitIndexStore;
 import dev.carpool.protocol.CommitMark;
 import dev.carpool.transport.rpc.Empty;
@@ -28,7 +27,6 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -49,13 +47,10 @@ import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
-import org.apache.ratis.util.SizeInBytes;
-import org.apache.ratis.util.TimeDuration;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -76,7 +71,6 @@ final class RaftNode implements AutoCloseable {
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration TERM_CHECK_TIMEOUT = Duration.ofSeconds(1);
     private static final StoredSnapshot NO_SNAPSHOT = new StoredSnapshot(0, 0, RaftLog.INVALID_LOG_INDEX);
-    private static final long MAX_FIRST_ELECTION_TIMEOUT_MS = 600;
     private static final Instant CLOCK_EPOCH = Instant.parse("2026-01-01T00:00:00Z");
     /** Above the average rate of queries that any cluster sustains. */
     private static final long QUERY_IDS_PER_MILLISECOND = 10;
@@ -176,8 +170,7 @@ final class RaftNode implements AutoCloseable {
                 ? 0
                 : CLOCK_EPOCH.until(Instant.now()).toSeconds();
         stateMachine.setMinTerm(Math.max(clockTerm, rollbackDetector.getMinTerm()));
-        RaftProperties properties =
-                createProperties(config, config.settings().get(QueryLogSettings.RAFT_SNAPSHOT_ENTRIES));
+        RaftProperties properties = RatisProperties.createProperties(config, getDirectory(config));
         RaftServer server = RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(config.name()))
                 .setGroup(RaftGroup.valueOf(GROUP_ID, toRaftPeers(topology.get().coordinators())))
@@ -520,39 +513,5 @@ final class RaftNode implements AutoCloseable {
                 lastEntry.getIndex(),
                 isDiskOutdated,
                 getVoterSets());
-    }
-
-    private static RaftProperties createProperties(NodeConfig config, long snapshotEntryCount) {
-        RaftProperties properties = new RaftProperties();
-        RaftServerConfigKeys.setStorageDir(
-                properties, List.of(getDirectory(config).toFile()));
-        long timeoutMs =
-                config.settings().get(QueryLogSettings.RAFT_ELECTION_TIMEOUT).toMillis();
-        RaftServerConfigKeys.Rpc.setTimeoutMin(properties, toDuration(timeoutMs));
-        RaftServerConfigKeys.Rpc.setTimeoutMax(properties, toDuration(timeoutMs * 3 / 2));
-        // A starting node has no leader to wait for, and its pre-vote does not disturb one.
-        long firstTimeoutMs = Math.min(timeoutMs, MAX_FIRST_ELECTION_TIMEOUT_MS);
-        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, toDuration(firstTimeoutMs));
-        RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, toDuration(firstTimeoutMs * 3 / 2));
-        // By default a deposed leader starts no election for 10 s, and a pause of 60 s closes the server for good.
-        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, toDuration(timeoutMs * 3));
-        RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(3650, TimeUnit.DAYS));
-        // Metadata entries cost a second fsync per commit. A restarted node learns the commit index from the leader.
-        RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
-        RaftServerConfigKeys.Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("8MB"));
-        RaftServerConfigKeys.Log.setSegmentCacheNumMax(properties, 2);
-        RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(properties, true);
-        RaftServerConfigKeys.Log.setPurgeGap(properties, 1);
-        RaftServerConfigKeys.Log.setPurgePreservationLogNum(properties, snapshotEntryCount / 10);
-        RaftServerConfigKeys.Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("2MB"));
-        RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);
-        RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(properties, snapshotEntryCount);
-        RaftServerConfigKeys.Snapshot.setTriggerWhenStopEnabled(properties, false);
-        RaftServerConfigKeys.Snapshot.setRetentionFileNum(properties, 2);
-        return properties;
-    }
-
-    private static TimeDuration toDuration(long milliseconds) {
-        return TimeDuration.valueOf(milliseconds, TimeUnit.MILLISECONDS);
     }
 }

@@ -1,39 +1,26 @@
 package dev.carpool.coordinator.schedule;
 
 import dev.carpool.coordinator.cluster.ClusterState;
-import dev.carpool.coordinator.cluster.ClusterStatus;
 import dev.carpool.coordinator.loop.EventLoop;
 import dev.carpool.coordinator.schedule.QueryScheduler.ExplainMode;
-import dev.carpool.coordinator.schedule.QueryScheduler.QueryOutcome;
-import dev.carpool.core.CarpoolException;
-import dev.carpool.core.ErrorCode;
-import dev.carpool.core.IntRanges;
 import dev.carpool.core.SharingMode;
 import dev.carpool.core.config.Membership;
 import dev.carpool.core.query.CompiledQuery;
-import dev.carpool.core.query.TimestampDays;
 import dev.carpool.planner.ReductionAdvisor;
 import dev.carpool.protocol.Failure;
 import dev.carpool.protocol.ResultPage;
 import dev.carpool.protocol.RunQuery;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Moves each query through its states and stages. Every transition of a {@link QueryState} is made here. */
+/** Moves each query through its states and stages. */
 final class QueryTracker {
     private static final Logger LOG = LoggerFactory.getLogger(QueryTracker.class);
     private static final Duration SITE_POLL_INTERVAL = Duration.ofMillis(500);
@@ -43,7 +30,9 @@ final class QueryTracker {
     private final VersionSequence versions;
     private final QueryBatcher batcher;
     private final KeyReader keyReader;
-    private final TimestampDaysCache timestampDays;
+    private final DayQueries dayQueries;
+    private final WindowBuilder windowBuilder;
+    private final AnswerWriter answers;
     private final ExecutionRecovery executionRecovery;
     private final CopyBarriers copyBarriers;
     private final MeterRegistry metrics;
@@ -52,8 +41,6 @@ final class QueryTracker {
     private final RawRowQuota rawRowQuota;
     private final PoisonQueryDetector poisonQueryDetector;
     private final LargeResultSlots largeResultSlots = new LargeResultSlots();
-    private final AtomicLong answerCount = new AtomicLong();
-    private final AtomicLong unsharedBytes = new AtomicLong();
     private Membership membership;
 
     QueryTracker(
@@ -76,25 +63,38 @@ final class QueryTracker {
         loop = context.loop();
         versions = context.versions();
         attempts = new AttemptTable(loop, context.sharing(), versions);
-        timestampDays = new TimestampDaysCache(loop);
+        dayQueries = new DayQueries(
+                context.sharing(), new TimestampDaysCache(loop), keyReader, this::getMembership, metrics);
+        windowBuilder =
+                new WindowBuilder(loop, cluster, versions, attempts, dayQueries, executionRecovery, copyBarriers, this);
+        answers = new AnswerWriter(loop, cluster, metrics);
         rawRowQuota = new RawRowQuota(loop);
         poisonQueryDetector = new PoisonQueryDetector(loop, cluster);
     }
 
     void submit(PendingQuery query) {
         EventLoop.Timer timeout = loop.schedule(
-                query.request.timeout(), () -> query.outcome.completeExceptionally(createTimeoutError(query)));
+                query.request.timeout(),
+                () -> query.outcome.completeExceptionally(TimeoutErrors.createError(query, cluster)));
         var _ = query.outcome.whenComplete((_, _) -> loop.execute(() -> {
             timeout.cancel();
             finishQuery(query);
         }));
         rawRowQuota.addQuery(query);
-        resumeDayQueries(query);
+        dayQueries.enableFor(query);
         startStage(query);
     }
 
     Membership getMembership() {
         return membership;
+    }
+
+    WindowBuilder getWindowBuilder() {
+        return windowBuilder;
+    }
+
+    AnswerWriter getAnswers() {
+        return answers;
     }
 
     RawRowQuota getRawRowQuota() {
@@ -107,16 +107,6 @@ final class QueryTracker {
 
     boolean hasTentativeAttempts() {
         return attempts.hasTentativeAttempts();
-    }
-
-    /** Any thread may call it. */
-    long getAnswerCount() {
-        return answerCount.get();
-    }
-
-    /** Returns the estimated bytes that the answered queries would have transferred alone. Any thread may call it. */
-    long getUnsharedBytes() {
-        return unsharedBytes.get();
     }
 
     /** Restarts only the attempts whose sites the change affects. */
@@ -143,40 +133,6 @@ final class QueryTracker {
             finishQuery(query);
             query.outcome.completeExceptionally(error);
         });
-    }
-
-    /** Gives each query an attempt, and returns those to plan: one window for each version, and EXPLAIN apart. */
-    List<Window> createWindows(List<PendingQuery> queries, Window.Kind kind, boolean isBurst) {
-        record Group(long version, boolean isPlanOnly) {}
-        List<PendingQuery> planned = new ArrayList<>();
-        for (PendingQuery query : queries) {
-            if (!query.stages.getKeyAttempts().stream().allMatch(attempt -> attempt.isValidUnder(membership))) {
-                query.stages.discardKeys();
-            }
-            // An EXPLAIN starts again, because its stage ends with a plan, which an inherited run lacks.
-            executionRecovery
-                    .takeRun(query.request.queryId(), membership)
-                    .filter(_ -> query.stages.isAnswerNext())
-                    .ifPresentOrElse(run -> awaitEarlierRun(query, run), () -> planned.add(query));
-        }
-        long newestVersion = planned.stream()
-                .filter(query -> query.getFixedVersion() == 0)
-                .map(query -> Math.max(query.retries.getMinVersion(), membership.getSitesVersion()))
-                .max(Comparator.naturalOrder())
-                .map(versions::chooseVersion)
-                .orElse(0L);
-        attempts.startWindow();
-        return planned.stream()
-                .collect(Collectors.groupingBy(
-                        query -> new Group(
-                                query.getFixedVersion() == 0 ? newestVersion : query.getFixedVersion(),
-                                query.stages.getCurrent().getExplainMode() == ExplainMode.PLAN),
-                        LinkedHashMap::new,
-                        Collectors.toList()))
-                .entrySet()
-                .stream()
-                .map(group -> createWindow(group.getKey().version, group.getValue(), kind, isBurst))
-                .toList();
     }
 
     void markPlanned(Attempt attempt) {
@@ -279,7 +235,7 @@ final class QueryTracker {
         }
     }
 
-    private void restartAttempt(Attempt attempt) {
+    void restartAttempt(Attempt attempt) {
         for (PendingQuery query : attempts.finish(attempt)) {
             query.stages.discardKeys();
             startStage(query);
@@ -289,117 +245,6 @@ final class QueryTracker {
     private void requireSlot(PendingQuery query) {
         rawRowQuota.markLarge(query);
         query.stages.addSlotWait();
-    }
-
-    private void awaitEarlierRun(PendingQuery query, ExecutionRecovery.HubRun found) {
-        query.excludedSites = found.run().handover().excludedSites();
-        query.stages.skipDayQueries(found.run().version());
-        Attempt attempt = attempts.add(createKey(query, found.run().version()), query.request.queryId(), membership);
-        attempt.members.add(query);
-        query.transitionTo(new QueryState.Running(attempt));
-        executionRecovery.awaitRun(
-                attempt,
-                found,
-                (_, completed, resultId, sentAtNanos) -> {
-                    // A hub may have failed, with its copy of the result, while there was no leader.
-                    // This leader does not know which sites the run has read.
-                    if (completed.hubs().stream().allMatch(cluster::isLive)
-                            && copyBarriers
-                                    .findFailure(membership.topology().getSiteIds(), attempt.key.version())
-                                    .isEmpty()) {
-                        completeAttempt(attempt, completed, resultId, sentAtNanos);
-                    } else {
-                        restartAttempt(attempt);
-                    }
-                },
-                this::restartAttempt);
-    }
-
-    private Window createWindow(long version, List<PendingQuery> queries, Window.Kind kind, boolean isBurst) {
-        List<Attempt> added = new ArrayList<>();
-        List<Long> reusedQueryIds = new ArrayList<>();
-        for (PendingQuery query : queries) {
-            if (query.stages.getKeyVersion() == 0) {
-                query.excludedSites = query.retries.chooseExcludedSites(cluster.getOutages(), loop.getNanos());
-            }
-            applyCachedDays(query, version);
-            Attempt attempt = attempts.joinOrAdd(
-                    createKey(query, version), kind, query.request.queryId(), membership, added::add);
-            query.transitionTo(new QueryState.Running(attempt));
-            if (attempt.result != null) {
-                reusedQueryIds.add(query.request.queryId());
-                completeStage(query, attempt, attempt.result, null);
-                continue;
-            }
-            attempt.members.add(query);
-            if (attempt.execution != null) {
-                reusedQueryIds.add(query.request.queryId());
-                attempt.lateMembers.add(query);
-                rawRowQuota.markPlanned(query);
-            }
-        }
-        return new Window(version, loop.getNanos(), List.copyOf(added), List.copyOf(reusedQueryIds), kind, isBurst);
-    }
-
-    /** Ends the day queries of a query whose results at the version are known. */
-    private void applyCachedDays(PendingQuery query, long version) {
-        while (query.stages.getCurrent().purpose() instanceof Stage.FindDays) {
-            TimestampDaysCache.Entry entry = findDays(query, version).orElse(null);
-            if (entry == null) {
-                return;
-            }
-            query.stages.applyDays(entry.attempt(), entry.days());
-        }
-    }
-
-    private Optional<TimestampDaysCache.Entry> findDays(PendingQuery query, long version) {
-        return timestampDays
-                .findEntry(
-                        query.stages.getCurrent().query(),
-                        version,
-                        query.excludedSites,
-                        !query.retries.getLaggingSites().isEmpty())
-                .filter(entry -> entry.attempt().isValidUnder(membership));
-    }
-
-    /** Ends a day query. Its members after the first find the result in the cache. */
-    private void readDays(PendingQuery query, Attempt attempt, ResultHandle result, @Nullable ResultPage firstPage) {
-        query.transitionTo(new QueryState.ReadingKeys());
-        metrics.counter("carpool.scheduler.day_query_waits").increment();
-        Consumer<Optional<TimestampDaysCache.Entry>> onEntry = entry -> {
-            entry.ifPresentOrElse(
-                    found -> query.stages.applyDays(found.attempt(), found.days()),
-                    () -> query.stages.applyDays(attempt, null));
-            startStage(query);
-        };
-        Optional<TimestampDaysCache.Entry> cached = findDays(query, attempt.key.version());
-        if (cached.isPresent()) {
-            onEntry.accept(cached);
-        } else if (result.pageCount() > 1) {
-            onEntry.accept(Optional.of(timestampDays.addEntry(attempt, null)));
-        } else {
-            keyReader.readRows(
-                    result,
-                    firstPage,
-                    rows -> onEntry.accept(rows.map(values -> timestampDays.addEntry(
-                            attempt, TimestampDays.parse(values).orElse(null)))));
-        }
-    }
-
-    /** Without retention, a day query would read the whole history for each query. */
-    private void resumeDayQueries(PendingQuery query) {
-        query.stages.setUsesDays(retryContext.sharing() == SharingMode.FULL);
-    }
-
-    private static Attempt.Key createKey(PendingQuery query, long version) {
-        Stage stage = query.stages.getCurrent();
-        return new Attempt.Key(
-                stage.query(),
-                stage.getExplainMode(),
-                stage.isSizeChecked(),
-                version,
-                query.excludedSites,
-                query.retries.allowsRerun());
     }
 
     /** Starts the query's current stage, unless the query has finished during a wait. */
@@ -430,45 +275,27 @@ final class QueryTracker {
         batcher.add(query, kind);
     }
 
-    private void completeStage(
-            PendingQuery query, Attempt attempt, ResultHandle result, @Nullable ResultPage firstPage) {
+    void completeStage(PendingQuery query, Attempt attempt, ResultHandle result, @Nullable ResultPage firstPage) {
         switch (query.stages.getCurrent().purpose()) {
             case Stage.FindKeys(ReductionAdvisor.Choice choice) -> {
-                unsharedBytes.addAndGet(attempt.unsharedBytes);
+                answers.recordKeyQuery(attempt);
                 query.transitionTo(new QueryState.ReadingKeys());
                 keyReader.applyKeys(query.stages, choice, attempt, result, firstPage, () -> startStage(query));
             }
-            case Stage.FindDays _ -> readDays(query, attempt, result, firstPage);
+            case Stage.FindDays _ -> dayQueries.readDays(query, attempt, result, firstPage, () -> startStage(query));
             case Stage.CountRows _ -> {
                 query.stages.finishCurrent();
                 startStage(query);
             }
-            case Stage.Answer _ -> answerQuery(query, attempt, result, firstPage);
+            case Stage.Answer _ -> {
+                QueryScheduler.Completion completion =
+                        answers.createCompletion(query, attempt, result, firstPage, membership);
+                finishQuery(query);
+                query.outcome.complete(completion);
+            }
             case Stage.AcquireSlot _, Stage.Explain _ ->
                 throw new IllegalStateException("The stage has no result: query_id=" + query.request.queryId());
         }
-    }
-
-    private void answerQuery(PendingQuery query, Attempt attempt, ResultHandle result, @Nullable ResultPage firstPage) {
-        answerCount.incrementAndGet();
-        unsharedBytes.addAndGet(attempt.unsharedBytes);
-        metrics.counter("carpool.links.estimated_unshared.bytes").increment((double) attempt.unsharedBytes);
-        // The age is measured after the completion time, so that it holds at that time whatever pauses in between.
-        long completedAtMs = loop.getEpochMicros() / 1000;
-        long stalenessMs = Math.ceilDiv(attempt.getAgeNanos(query, loop.getNanos()), TimeUnit.MILLISECONDS.toNanos(1));
-        finishQuery(query);
-        query.outcome.complete(new QueryScheduler.Completion(
-                new QueryOutcome(
-                        attempt.key.version(),
-                        stalenessMs,
-                        attempt.getLaggingSites(query)
-                                .union(cluster.getClock().getSitesAhead().intersect(attempt.getSites())),
-                        attempt.key.excludedSites(),
-                        result,
-                        query.siteLinkBytes),
-                completedAtMs,
-                membership.version(),
-                firstPage));
     }
 
     private void handleFailure(PendingQuery query, long version, Failure failure) {
@@ -486,7 +313,7 @@ final class QueryTracker {
                 loop.schedule(delay, () -> startStage(query));
             }
             case RetryPolicy.WaitForSites wait -> {
-                resumeDayQueries(query);
+                dayQueries.enableFor(query);
                 query.stages.discardKeys();
                 query.transitionTo(new QueryState.WaitingForSites(wait.sites()));
                 if (largeResultSlots.contains(query)) {
@@ -534,31 +361,5 @@ final class QueryTracker {
                 && attempt.members.isEmpty()) {
             attempts.finish(attempt);
         }
-    }
-
-    private CarpoolException createTimeoutError(PendingQuery query) {
-        String prefix = "Query timed out after timeout_ms="
-                + query.request.requestedTimeout().toMillis();
-        if (cluster.getLiveHubs().isEmpty()) {
-            return new CarpoolException(ErrorCode.CONNECTION_FAILURE, prefix + ". No hub is reachable");
-        }
-        ClusterStatus status = cluster.getStatus();
-        IntRanges sites = query.requiredSites.union(query.retries.getUnavailableSites());
-        IntRanges missingSites = sites.subtract(cluster.getConnectedSites()).subtract(status.getStalledSites());
-        List<String> causes = new ArrayList<>();
-        if (!missingSites.isEmpty()) {
-            causes.add(Failure.ofUnavailableSites(missingSites, 0).message());
-        }
-        status.describeStalls(sites).ifPresent(causes::add);
-        if (!cluster.getLiveStalledHubs().isEmpty()) {
-            causes.add("Disks have stalled: hubs=" + cluster.getLiveStalledHubs());
-        }
-        if (!causes.isEmpty()) {
-            return new CarpoolException(ErrorCode.CONNECTION_FAILURE, prefix + ". " + String.join(". ", causes));
-        }
-        Failure failure = query.retries.findLastFailure().orElse(null);
-        return new CarpoolException(
-                ErrorCode.QUERY_CANCELED,
-                failure == null ? prefix : prefix + ". Its last failed attempt reported: " + failure.message());
     }
 }

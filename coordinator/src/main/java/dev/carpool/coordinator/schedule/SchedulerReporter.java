@@ -118,9 +118,9 @@ final class SchedulerReporter implements AutoCloseable {
     private SavingsHistory.Sample sampleSavings() {
         return new SavingsHistory.Sample(
                 loop.getEpochMicros() / 1000,
-                tracker.getAnswerCount(),
+                tracker.getAnswers().getAnswerCount(),
                 cluster.getTraffic().getObservedByteCount(),
-                tracker.getUnsharedBytes(),
+                tracker.getAnswers().getUnsharedBytes(),
                 estimatedSharedBytes.get());
     }
 }

@@ -1,0 +1,140 @@
+package dev.carpool.coordinator.schedule;
+
+import dev.carpool.coordinator.cluster.ClusterState;
+import dev.carpool.coordinator.loop.EventLoop;
+import dev.carpool.coordinator.schedule.QueryScheduler.ExplainMode;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** Gives gathered queries their version and their attempts. */
+final class WindowBuilder {
+    private final EventLoop loop;
+    private final ClusterState cluster;
+    private final VersionSequence versions;
+    private final AttemptTable attempts;
+    private final DayQueries dayQueries;
+    private final ExecutionRecovery executionRecovery;
+    private final CopyBarriers copyBarriers;
+    private final QueryTracker tracker;
+
+    WindowBuilder(
+            EventLoop loop,
+            ClusterState cluster,
+            VersionSequence versions,
+            AttemptTable attempts,
+            DayQueries dayQueries,
+            ExecutionRecovery executionRecovery,
+            CopyBarriers copyBarriers,
+            QueryTracker tracker) {
+        this.loop = loop;
+        this.cluster = cluster;
+        this.versions = versions;
+        this.attempts = attempts;
+        this.dayQueries = dayQueries;
+        this.executionRecovery = executionRecovery;
+        this.copyBarriers = copyBarriers;
+        this.tracker = tracker;
+    }
+
+    /** Gives each query an attempt, and returns those to plan: one window for each version, and EXPLAIN apart. */
+    List<Window> createWindows(List<PendingQuery> queries, Window.Kind kind, boolean isBurst) {
+        record Group(long version, boolean isPlanOnly) {}
+        List<PendingQuery> planned = new ArrayList<>();
+        for (PendingQuery query : queries) {
+            if (!query.stages.getKeyAttempts().stream()
+                    .allMatch(attempt -> attempt.isValidUnder(tracker.getMembership()))) {
+                query.stages.discardKeys();
+            }
+            // An EXPLAIN starts again, because its stage ends with a plan, which an inherited run lacks.
+            executionRecovery
+                    .takeRun(query.request.queryId(), tracker.getMembership())
+                    .filter(_ -> query.stages.isAnswerNext())
+                    .ifPresentOrElse(run -> awaitEarlierRun(query, run), () -> planned.add(query));
+        }
+        long newestVersion = planned.stream()
+                .filter(query -> query.getFixedVersion() == 0)
+                .map(query -> Math.max(
+                        query.retries.getMinVersion(), tracker.getMembership().getSitesVersion()))
+                .max(Comparator.naturalOrder())
+                .map(versions::chooseVersion)
+                .orElse(0L);
+        attempts.startWindow();
+        return planned.stream()
+                .collect(Collectors.groupingBy(
+                        query -> new Group(
+                                query.getFixedVersion() == 0 ? newestVersion : query.getFixedVersion(),
+                                query.stages.getCurrent().getExplainMode() == ExplainMode.PLAN),
+                        LinkedHashMap::new,
+                        Collectors.toList()))
+                .entrySet()
+                .stream()
+                .map(group -> createWindow(group.getKey().version, group.getValue(), kind, isBurst))
+                .toList();
+    }
+
+    private Window createWindow(long version, List<PendingQuery> queries, Window.Kind kind, boolean isBurst) {
+        List<Attempt> added = new ArrayList<>();
+        List<Long> reusedQueryIds = new ArrayList<>();
+        for (PendingQuery query : queries) {
+            if (query.stages.getKeyVersion() == 0) {
+                query.excludedSites = query.retries.chooseExcludedSites(cluster.getOutages(), loop.getNanos());
+            }
+            dayQueries.applyCachedDays(query, version);
+            Attempt attempt = attempts.joinOrAdd(
+                    createKey(query, version), kind, query.request.queryId(), tracker.getMembership(), added::add);
+            query.transitionTo(new QueryState.Running(attempt));
+            if (attempt.result != null) {
+                reusedQueryIds.add(query.request.queryId());
+                tracker.completeStage(query, attempt, attempt.result, null);
+                continue;
+            }
+            attempt.members.add(query);
+            if (attempt.execution != null) {
+                reusedQueryIds.add(query.request.queryId());
+                attempt.lateMembers.add(query);
+                tracker.getRawRowQuota().markPlanned(query);
+            }
+        }
+        return new Window(version, loop.getNanos(), List.copyOf(added), List.copyOf(reusedQueryIds), kind, isBurst);
+    }
+
+    private void awaitEarlierRun(PendingQuery query, ExecutionRecovery.HubRun found) {
+        query.excludedSites = found.run().handover().excludedSites();
+        query.stages.skipDayQueries(found.run().version());
+        Attempt attempt =
+                attempts.add(createKey(query, found.run().version()), query.request.queryId(), tracker.getMembership());
+        attempt.members.add(query);
+        query.transitionTo(new QueryState.Running(attempt));
+        executionRecovery.awaitRun(
+                attempt,
+                found,
+                (_, completed, resultId, sentAtNanos) -> {
+                    // A hub may have failed, with its copy of the result, while there was no leader.
+                    // This leader does not know which sites the run has read.
+                    if (completed.hubs().stream().allMatch(cluster::isLive)
+                            && copyBarriers
+                                    .findFailure(
+                                            tracker.getMembership().topology().getSiteIds(), attempt.key.version())
+                                    .isEmpty()) {
+                        tracker.completeAttempt(attempt, completed, resultId, sentAtNanos);
+                    } else {
+                        tracker.restartAttempt(attempt);
+                    }
+                },
+                tracker::restartAttempt);
+    }
+
+    private static Attempt.Key createKey(PendingQuery query, long version) {
+        Stage stage = query.stages.getCurrent();
+        return new Attempt.Key(
+                stage.query(),
+                stage.getExplainMode(),
+                stage.isSizeChecked(),
+                version,
+                query.excludedSites,
+                query.retries.allowsRerun());
+    }
+}
