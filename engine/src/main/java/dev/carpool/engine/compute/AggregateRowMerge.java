@@ -1,6 +1,8 @@
 package dev.carpool.engine.compute;
 
 import dev.carpool.core.IntRanges;
+import dev.carpool.engine.scan.ComputeContext;
+import dev.carpool.engine.scan.FragmentScan;
 import dev.carpool.storage.columnar.Aggregation;
 import dev.carpool.storage.columnar.AggregationPlan;
 import dev.carpool.storage.columnar.ColumnBlock;
@@ -21,7 +23,7 @@ import java.util.stream.Stream;
  * @param plan yields aggregate rows like those to merge
  * @param encoder converts a batch of aggregate rows to a chunk
  */
-record AggregateRowMerge(
+public record AggregateRowMerge(
         ComputeContext context,
         AggregationPlan plan,
         RequestTasks tasks,
@@ -78,7 +80,7 @@ record AggregateRowMerge(
         return blocks.stream().mapToLong(ColumnBlock::getRowCount).sum();
     }
 
-    static <T> List<T> concatenateLists(List<T> first, List<T> second) {
+    public static <T> List<T> concatenateLists(List<T> first, List<T> second) {
         return Stream.concat(first.stream(), second.stream()).toList();
     }
 

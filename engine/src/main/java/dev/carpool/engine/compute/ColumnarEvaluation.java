@@ -2,6 +2,9 @@ package dev.carpool.engine.compute;
 
 import dev.carpool.core.IntRanges;
 import dev.carpool.engine.memory.MemoryPool;
+import dev.carpool.engine.scan.ComputeContext;
+import dev.carpool.engine.scan.PartialAggregateRows;
+import dev.carpool.engine.scan.Scan;
 import dev.carpool.storage.columnar.Aggregation;
 import dev.carpool.storage.columnar.AggregationPlan;
 import dev.carpool.storage.columnar.ColumnBlock;
@@ -159,10 +162,10 @@ final class ColumnarEvaluation {
                     (isSigned ? result.signedAggregateRows : result.aggregateRows).add(block);
                 });
         for (Scan scan : scans) {
-            if (scan instanceof Scan.OfSite site && site.scan().projection != null) {
-                site.scan().projection.collectChunks(site.blocks(), tasks, result.chunks);
+            if (scan instanceof Scan.OfSite site && site.scan().getProjection() != null) {
+                site.scan().getProjection().collectChunks(site.blocks(), tasks, result.chunks);
             } else if (!scan.addRows(aggregateRows) && scan instanceof Scan.OfSite site) {
-                skippedSiteIds.add(site.blocks().siteId);
+                skippedSiteIds.add(site.blocks().getSiteId());
             }
         }
         aggregateRows.finish();

@@ -12,8 +12,18 @@ import dev.carpool.core.config.HubComputeSettings;
 import dev.carpool.core.config.PlannerSettings;
 import dev.carpool.core.config.Settings;
 import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.engine.aggregate.DifferenceScan;
+import dev.carpool.engine.aggregate.Inputs;
 import dev.carpool.engine.memory.DatabaseMemory;
 import dev.carpool.engine.memory.MemoryPool;
+import dev.carpool.engine.scan.ComputeCaches;
+import dev.carpool.engine.scan.ComputeContext;
+import dev.carpool.engine.scan.GroupedRows;
+import dev.carpool.engine.scan.ScanSource;
+import dev.carpool.engine.selection.AggregateBuilder;
+import dev.carpool.engine.selection.SelectionLimits;
+import dev.carpool.engine.sql.Preaggregation;
+import dev.carpool.engine.sql.SqlEvaluator;
 import dev.carpool.engine.table.SiteSnapshot;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.NativeMemoryGuard;
@@ -78,7 +88,7 @@ public final class FragmentEvaluator implements AutoCloseable {
             this(siteId, tables, null);
         }
 
-        SiteRows getRows(String table) {
+        public SiteRows getRows(String table) {
             return Objects.requireNonNull(tables.get(table), () -> "The input lacks table=" + table);
         }
     }
@@ -359,7 +369,7 @@ public final class FragmentEvaluator implements AutoCloseable {
         AggregateDefinition fragment = request.fragment();
         List<byte[]> chunks = new ArrayList<>();
         if (!request.aggregateRows().isEmpty()) {
-            if (caches.isRetaining) {
+            if (caches.isRetaining()) {
                 materialization.deferRead(context, request);
             }
             ScanSource source = new ScanSource.SharedAggregateRows(context, request.sharedAggregate());
@@ -383,7 +393,7 @@ public final class FragmentEvaluator implements AutoCloseable {
     }
 
     private List<byte[]> evaluateTable(Request request, ScanSource.StoredRows table, RequestTasks tasks) {
-        try (TablePlanner planner = caches.isRetaining ? materialization.findPlanner(table, request) : null) {
+        try (TablePlanner planner = caches.isRetaining() ? materialization.findPlanner(table, request) : null) {
             return createEvaluation(table.context(), tasks, tasks::encodeChunk)
                     .run(planner != null ? planner : () -> planRows(table, request.fragment(), request));
         }

@@ -2,6 +2,11 @@ package dev.carpool.engine.compute;
 
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.engine.compute.FragmentEvaluator.Request;
+import dev.carpool.engine.scan.ComputeContext;
+import dev.carpool.engine.scan.ComputeMetrics;
+import dev.carpool.engine.scan.ScanSource;
+import dev.carpool.engine.scan.SiteBlocks;
+import dev.carpool.engine.scan.Split;
 import dev.carpool.storage.columnar.Aggregation;
 import dev.carpool.storage.columnar.AggregationPlan;
 import dev.carpool.storage.columnar.Block;

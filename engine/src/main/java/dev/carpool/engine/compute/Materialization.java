@@ -4,7 +4,18 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
+import dev.carpool.engine.aggregate.AggregateFormat;
+import dev.carpool.engine.aggregate.Inputs;
+import dev.carpool.engine.aggregate.MaterializedAggregate;
+import dev.carpool.engine.aggregate.Periods;
+import dev.carpool.engine.aggregate.ReadPlan;
 import dev.carpool.engine.memory.MemoryPool;
+import dev.carpool.engine.scan.ComputeContext;
+import dev.carpool.engine.scan.ScanSource;
+import dev.carpool.engine.selection.AggregateBuilder;
+import dev.carpool.engine.selection.AggregateSelector;
+import dev.carpool.engine.selection.DeferredReads;
+import dev.carpool.engine.selection.MaterializedAggregates;
 import dev.carpool.engine.table.SiteSnapshot;
 import dev.carpool.storage.Database;
 import java.util.Comparator;
@@ -104,7 +115,7 @@ final class Materialization {
 
     List<AggregateDescription> describeAggregates(IntRanges siteIds) {
         return aggregates.listMaintained().stream()
-                .filter(aggregate -> siteIds.containsAll(aggregate.siteIds))
+                .filter(aggregate -> siteIds.containsAll(aggregate.getSiteIds()))
                 .map(MaterializedAggregate::describe)
                 .toList();
     }

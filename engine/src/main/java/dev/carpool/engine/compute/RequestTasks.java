@@ -16,7 +16,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the stages of one request on the workers, and collects its chunks. It is thread-safe. */
-final class RequestTasks {
+public final class RequestTasks {
     private final WorkerPool workers;
     private final BooleanSupplier isCancelled;
     private final long maxResultMib;
@@ -62,7 +62,7 @@ final class RequestTasks {
         return workers.getIdleCount();
     }
 
-    void throwIfStopped() {
+    public void throwIfStopped() {
         RuntimeException firstFailure = failure.get();
         if (firstFailure != null) {
             throw firstFailure;
@@ -78,7 +78,7 @@ final class RequestTasks {
     }
 
     /** Returns its argument. Throws PROGRAM_LIMIT_EXCEEDED once the chunks of the result exceed their limit. */
-    byte[] accountChunk(byte[] chunk) {
+    public byte[] accountChunk(byte[] chunk) {
         throwIfStopped();
         if (resultBytes.addAndGet(chunk.length) > maxResultMib << 20) {
             throw new CarpoolException(

@@ -1,6 +1,10 @@
 package dev.carpool.engine.compute;
 
 import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.engine.scan.FragmentScan;
+import dev.carpool.engine.scan.Scan;
+import dev.carpool.engine.scan.ScanSource;
+import dev.carpool.engine.scan.SiteBlocks;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record SiteRows(List<Segment> segments, @Nullable Segment changes, IntRanges dates) {
     /** Counts the rows of the segments on the dates. */
-    long countRows() {
+    public long countRows() {
         return segments.stream()
                 .flatMapToInt(segment -> IntStream.range(0, segment.getBlockCount())
                         .map(block -> segment.getDateRuns(block).countRows(dates)))

@@ -3,6 +3,21 @@ package dev.carpool.engine.compute;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.engine.aggregate.AggregateFormat;
+import dev.carpool.engine.aggregate.DateGroups;
+import dev.carpool.engine.aggregate.Inputs;
+import dev.carpool.engine.aggregate.MaterializedAggregate;
+import dev.carpool.engine.aggregate.Periods;
+import dev.carpool.engine.aggregate.ReadPlan;
+import dev.carpool.engine.aggregate.Revision;
+import dev.carpool.engine.scan.ComputeMetrics;
+import dev.carpool.engine.scan.ScanSource;
+import dev.carpool.engine.scan.Shape;
+import dev.carpool.engine.scan.SiteBlocks;
+import dev.carpool.engine.selection.AggregateSelector;
+import dev.carpool.engine.selection.MaterializedAggregates;
+import dev.carpool.engine.selection.ObservedRead;
+import dev.carpool.engine.selection.SelectionLimits;
 import dev.carpool.storage.columnar.ValueRanges;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -71,7 +86,7 @@ final class TablePlanner implements ScanPlan.Planner, AutoCloseable {
             if (result != null && revision != null && !revision.dates().isEmpty()) {
                 ComputeMetrics.RESULT_READS.increment();
                 ReadPlan.AggregateRead read = new ReadPlan.AggregateRead(
-                        result, result.siteIds, revision.pieces(), Revision.countRows(revision.pieces()));
+                        result, result.getSiteIds(), revision.pieces(), Revision.countRows(revision.pieces()));
                 return new ScanPlan(
                         new ReadPlan(List.of(read), List.of()).createScans(table, fragment, List.of(), Long.MAX_VALUE),
                         null);
@@ -80,7 +95,10 @@ final class TablePlanner implements ScanPlan.Planner, AutoCloseable {
         }
         ScanPlan scans = new ScanPlan(
                 plan.createScans(
-                        table, recorder == null ? fragment : recorder.format.definition, sites, sizes.minTaskRows()),
+                        table,
+                        recorder == null ? fragment : recorder.format.getDefinition(),
+                        sites,
+                        sizes.minTaskRows()),
                 recorder);
         plan.reads().forEach(ReadPlan.AggregateRead::recordSavings);
         if (observed == null && cost >= limits.minObservedRows() && !shape.hasTimestampBound()) {
@@ -130,16 +148,16 @@ final class TablePlanner implements ScanPlan.Planner, AutoCloseable {
 
     /** Returns true only if no value of a column occurs on two dates. It also counts the values of removed rows. */
     private static boolean isLocalToDates(SiteBlocks site, Column column) {
-        IntRanges changedDates = site.changes.stream()
+        IntRanges changedDates = site.getChanges().stream()
                 .map(block -> Periods.getDates(block.getDateRuns()))
                 .reduce(IntRanges.EMPTY, IntRanges::union)
-                .intersect(site.dates);
-        IntRanges otherDates = site.dates.subtract(changedDates);
+                .intersect(site.getDates());
+        IntRanges otherDates = site.getDates().subtract(changedDates);
         List<ValueRanges.Range> ranges = new ArrayList<>();
-        site.bases.forEach(block -> block.getValueRanges(column.name()).collectRanges(otherDates, ranges));
+        site.getBases().forEach(block -> block.getValueRanges(column.name()).collectRanges(otherDates, ranges));
         changedDates.stream().forEach(date -> {
             List<ValueRanges.Range> dateRanges = new ArrayList<>();
-            Stream.concat(site.bases.stream(), site.changes.stream())
+            Stream.concat(site.getBases().stream(), site.getChanges().stream())
                     .filter(block -> block.getDateRuns().findRun(date) >= 0)
                     .forEach(
                             block -> block.getValueRanges(column.name()).collectRanges(IntRanges.of(date), dateRanges));

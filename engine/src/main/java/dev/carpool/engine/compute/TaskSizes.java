@@ -10,7 +10,7 @@ package dev.carpool.engine.compute;
  * @param maxFlushBytes the size of the groups at which a task passes them on after a block
  * @param maxSharedBytes the size of the groups at which a task passes them on after a site
  */
-record TaskSizes(
+public record TaskSizes(
         long maxImmediateRows,
         long minTaskRows,
         long maxTaskRows,

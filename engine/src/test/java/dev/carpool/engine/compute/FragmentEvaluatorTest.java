@@ -17,6 +17,9 @@ import dev.carpool.engine.compute.FragmentEvaluator.RowInput;
 import dev.carpool.engine.compute.TestingReads.Read;
 import dev.carpool.engine.compute.TestingSites.Snapshot;
 import dev.carpool.engine.memory.MemoryPool;
+import dev.carpool.engine.scan.ComputeCaches;
+import dev.carpool.engine.scan.ComputeContext;
+import dev.carpool.engine.sql.Preaggregation;
 import dev.carpool.storage.columnar.ColumnAggregator;
 import dev.carpool.storage.segment.ColumnBatches;
 import dev.carpool.storage.segment.Segment;
@@ -139,7 +142,7 @@ class FragmentEvaluatorTest {
         ComputeContext context = new ComputeContext(
                 sites.catalog, new ColumnAggregator(sites.database, sites.catalog, caches, 16 << 20), caches, null);
 
-        assertThat(Preaggregation.find(context, fragment).sharedAggregate.keys())
+        assertThat(Preaggregation.find(context, fragment).getSharedAggregate().keys())
                 .hasSize(2);
         reads.assertMatchesSql(new Read(sql, fragment, IntRanges.of(1), IntRanges.ALL), sites.advance());
     }

@@ -6,6 +6,7 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.config.Settings;
 import dev.carpool.engine.compute.TestingReads.Read;
 import dev.carpool.engine.memory.MemoryPool;
+import dev.carpool.engine.selection.SelectionLimits;
 import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.params.ParameterizedTest;

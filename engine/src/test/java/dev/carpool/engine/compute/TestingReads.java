@@ -16,6 +16,7 @@ import dev.carpool.engine.compute.FragmentEvaluator.RowInput;
 import dev.carpool.engine.compute.TestingSites.SiteTable;
 import dev.carpool.engine.compute.TestingSites.Snapshot;
 import dev.carpool.engine.memory.MemoryPool;
+import dev.carpool.engine.selection.SelectionLimits;
 import dev.carpool.sql.SqlCompiler;
 import dev.carpool.storage.ChunkScan;
 import dev.carpool.storage.Database;

@@ -1,0 +1,337 @@
+package dev.carpool.engine.aggregate;
+
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.AggregateRows;
+import dev.carpool.core.aggregate.DateRanges;
+import dev.carpool.core.aggregate.Measure;
+import dev.carpool.core.aggregate.Rollup;
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Call;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.core.expression.Expressions;
+import dev.carpool.engine.scan.ComputeMetrics;
+import dev.carpool.engine.scan.GatheredBlock;
+import dev.carpool.engine.scan.ReferenceVersions;
+import dev.carpool.engine.scan.ScanSource;
+import dev.carpool.engine.scan.Shape;
+import dev.carpool.storage.columnar.Aggregation;
+import dev.carpool.storage.columnar.AggregationPlan;
+import dev.carpool.storage.columnar.ColumnBlock;
+import dev.carpool.storage.columnar.DateRuns;
+import dev.carpool.storage.columnar.LookupTables;
+import dev.carpool.storage.columnar.UnsupportedAggregationException;
+import dev.carpool.storage.segment.RowIndex;
+import dev.carpool.storage.segment.Segment;
+import dev.carpool.transport.codec.ColumnBatch;
+import dev.carpool.transport.codec.ColumnVector;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves one revision of an aggregate to other versions of its inputs, forward or backward, in two steps. The first
+ * applies the changed rows under the old reference tables. The second subtracts the rows of the changed reference keys
+ * under the old tables, and adds them under the new ones. It is not thread-safe.
+ */
+final class Maintenance {
+    /** Signed pieces up to this size are always merged, since a read pays for each piece. */
+    private static final int MIN_SIGNED_ROWS = 2048;
+
+    /** A partition absorbs its signed rows when it has fewer other rows than this for each. */
+    private static final int ROWS_PER_SIGNED_ROW = 4;
+
+    /** No other aggregate shares the clusters that a result needs, and each key has many. */
+    private static final int MAX_CLUSTERED_KEY_COUNT = 4;
+
+    private final Inputs inputs;
+    private final ScanSource.StoredRows table;
+    private final AggregateFormat format;
+    private final ShardRows target;
+    private final int partitionLength;
+
+    private IntRanges dates = IntRanges.EMPTY;
+    private List<Revision.Piece> pieces = new ArrayList<>();
+
+    /**
+     * @param target the sites of the aggregate at the inputs
+     * @param partitionLength the length of the periods whose signed rows are absorbed together
+     */
+    Maintenance(Inputs inputs, AggregateFormat format, ShardRows target, int partitionLength) {
+        this.inputs = inputs;
+        table = inputs.table();
+        this.format = format;
+        this.target = target;
+        this.partitionLength = partitionLength;
+    }
+
+    /**
+     * Returns the revision at the target, without the dates on which it has become unknown.
+     *
+     * @throws UnsupportedAggregationException if the changes are unknown or too many
+     */
+    Revision moveRevision(Revision revision) {
+        if (!target.hasChangesFrom(revision.sites(), format.columnNames)) {
+            throw new UnsupportedAggregationException("A change log does not reach version=" + revision.version());
+        }
+        LookupTables later = inputs.getReferences();
+        ReferenceVersions references = format.getReferenceVersions(later);
+        boolean hasSameReferences = references.equals(revision.references());
+        LookupTables earlier = hasSameReferences ? later : inputs.replicas().findReferences(revision.version());
+        if (!format.canLookUp(earlier)
+                || !format.getReferenceVersions(earlier).equals(revision.references())
+                || references.incarnation() != revision.references().incarnation()) {
+            throw new UnsupportedAggregationException(
+                    "The reference tables are not held at version=" + revision.version());
+        }
+        List<ChangedKeys> keys = hasSameReferences
+                ? List.of()
+                : ChangedKeys.find(inputs, format.definition, Objects.requireNonNull(earlier));
+        dates = revision.dates();
+        pieces = new ArrayList<>(revision.pieces());
+        if (!keys.isEmpty() || format.countedColumn != null) {
+            removeDates(dates.subtract(target.getReadableDates(format.columnNames)));
+        }
+        GatheredBlock changes = target.getChanges(revision.sites());
+        boolean hasChanges = changes.getDateRuns().countRows(dates) > 0;
+        if (hasChanges || !keys.isEmpty()) {
+            AggregationPlan earlierPlan = planSignedRows(earlier);
+            if (hasChanges) {
+                applyChanges(changes, earlierPlan);
+            }
+            if (!keys.isEmpty()) {
+                applyChangedKeys(keys, earlierPlan, planSignedRows(later));
+            }
+            compactPieces();
+        }
+        return new Revision(inputs.version(), target.versions, references, dates, List.copyOf(pieces));
+    }
+
+    private void applyChanges(GatheredBlock changes, AggregationPlan plan) {
+        Column counted = format.countedColumn;
+        if (counted != null) {
+            List<GatheredBlock> removed = new ArrayList<>();
+            List<GatheredBlock> added = new ArrayList<>();
+            for (IntRanges period : listPeriods(Periods.getDates(changes.getDateRuns()))) {
+                GatheredBlock clusters = target.selectClusters(changes, counted, period);
+                added.add(cancelRows(clusters, plan));
+                removed.add(cancelRows(
+                        new GatheredBlock(List.of(
+                                GatheredBlock.Part.of(clusters, 1),
+                                GatheredBlock.Part.of(changes.selectDates(period), -1))),
+                        plan));
+            }
+            replaceRows(removed, plan, added, plan);
+        } else if (format.hasExtremes) {
+            replaceRows(List.of(changes.selectBySign(-1)), plan, List.of(changes.selectBySign(1)), plan);
+        } else {
+            replaceRows(List.of(), plan, List.of(changes), plan);
+        }
+    }
+
+    private void applyChangedKeys(List<ChangedKeys> keys, AggregationPlan earlierPlan, AggregationPlan laterPlan) {
+        Column counted = format.countedColumn;
+        if (counted != null
+                && format.periodLength == AggregateFormat.WHOLE
+                && keys.stream().mapToInt(changed -> changed.values().size()).sum() > MAX_CLUSTERED_KEY_COUNT) {
+            throw new UnsupportedAggregationException("Counting a result again is cheaper than correcting it");
+        }
+        ShardRows shard = inputs.fixSites(target.sites).openShardsOf(target.siteIds);
+        List<GatheredBlock> affected = new ArrayList<>();
+        for (IntRanges period : listPeriods(target.getDates())) {
+            // A result of a few sites does not search the others for the sake of later readers.
+            GatheredBlock rows = (2 * target.sites.size() >= shard.sites.size() || shard.hasSelectedKeys(keys, period))
+                    ? target.selectOwnSites(shard.selectKeys(keys, period))
+                    : target.selectKeys(keys, period);
+            rows = counted == null ? rows : target.selectClusters(rows, counted, period);
+            affected.add(format.definition.isAdditive() ? rows : cancelRows(rows, earlierPlan));
+            table.context()
+                    .caches()
+                    .verifyGatheredRows(affected.stream()
+                            .mapToLong(GatheredBlock::getRowCount)
+                            .sum());
+        }
+        replaceRows(affected, earlierPlan, affected, laterPlan);
+    }
+
+    /** Aggregates share the selections of a period, whatever their own dates. */
+    private List<IntRanges> listPeriods(IntRanges rowDates) {
+        return Periods.listPeriods(rowDates.intersect(dates), Periods.FOUR_WEEKS);
+    }
+
+    private GatheredBlock cancelRows(GatheredBlock rows, AggregationPlan plan) {
+        return rows.cancelRows(format.definition
+                .streamExpressions()
+                .flatMap(Expressions::streamColumns)
+                .filter(column -> !Shape.isConstant(column, table.date()))
+                .distinct()
+                .map(plan.getLayout()::getIdentityForm)
+                .toList());
+    }
+
+    private void replaceRows(
+            List<GatheredBlock> removed,
+            AggregationPlan removedPlan,
+            List<GatheredBlock> added,
+            AggregationPlan addedPlan) {
+        Revision.Piece subtracted = aggregateRows(removed, removedPlan, -1);
+        Revision.Piece inserted = aggregateRows(added, addedPlan, 1);
+        IntRanges unknownDates =
+                format.hasExtremes ? findLostExtremes(subtracted.rows(), inserted.rows()) : IntRanges.EMPTY;
+        ColumnBlock difference = subtracted.rows().getRowCount() == 0
+                ? inserted.rows()
+                : format.mergePieces(List.of(subtracted, inserted));
+        if (difference.getRowCount() > 0) {
+            pieces.add(new Revision.Piece(difference, dates, true));
+        }
+        removeDates(unknownDates);
+    }
+
+    private Revision.Piece aggregateRows(List<GatheredBlock> blocks, AggregationPlan plan, int sign) {
+        Aggregation aggregation = plan.start();
+        for (GatheredBlock block : blocks) {
+            ComputeMetrics.CORRECTED_ROWS.increment(block.getDateRuns().countRows(dates));
+            aggregation.add(block, dates);
+            aggregation.clearDistinctValues();
+        }
+        return new Revision.Piece(format.convertRows(aggregation.finishBlock(sign)), dates, true);
+    }
+
+    /**
+     * Returns the periods in which a removed row may have been the only one with its group's minimum or maximum. In the
+     * others the removed values lie within the remaining extremes, so a signed piece can keep them.
+     */
+    private IntRanges findLostExtremes(ColumnBlock removed, ColumnBlock added) {
+        if (removed.getRowCount() == 0) {
+            return IntRanges.EMPTY;
+        }
+        DateRuns runs = removed.getDateRuns();
+        ColumnBatch removedRows = removed.toBatch();
+        ColumnBatch addedRows = added.toBatch();
+        ColumnBatch storedRows = format.mergePieces(
+                        Revision.selectDates(pieces, runs.isDated() ? Periods.getDates(runs) : IntRanges.ALL))
+                .toBatch();
+        int keyCount = format.definition.keys().size();
+        List<SqlType> keyTypes = AggregateRows.getTypes(format.definition).subList(0, keyCount);
+        int[] storedMatches = new RowIndex(keyTypes, storedRows).findRows(removedRows);
+        int[] addedMatches = new RowIndex(keyTypes, addedRows).findRows(removedRows);
+        IntRanges lostDates = IntRanges.EMPTY;
+        for (int index = 0; index < format.definition.measures().size(); index++) {
+            Measure measure = format.definition.measures().get(index);
+            int column = keyCount + 1 + index;
+            int sign = measure.kind() == Measure.Kind.MIN ? -1 : 1;
+            for (int run = 0; !measure.isAdditive() && run < runs.getRunCount(); run++) {
+                if (IntStream.range(runs.getStart(run), runs.getStart(run + 1)).anyMatch(row -> {
+                    long extreme = readExtreme(removedRows, column, row, sign);
+                    return extreme >= readExtreme(storedRows, column, storedMatches[row], sign)
+                            && extreme > readExtreme(addedRows, column, addedMatches[row], sign);
+                })) {
+                    lostDates = lostDates.union(runs.getSpan(run));
+                }
+            }
+        }
+        return lostDates;
+    }
+
+    /** Returns a number that grows with a value's distance in the direction of a sign, and is least for NULL or no row. */
+    private static long readExtreme(ColumnBatch rows, int column, int row, int sign) {
+        ColumnVector.Longs values = (ColumnVector.Longs) rows.columns().get(column);
+        return (row < 0 || values.isNull(row)) ? Long.MIN_VALUE : sign * values.get(row);
+    }
+
+    private void removeDates(IntRanges unknownDates) {
+        if (!unknownDates.isEmpty()) {
+            dates = format.periodLength == AggregateFormat.WHOLE
+                    ? IntRanges.EMPTY
+                    : Periods.selectWhole(dates.subtract(unknownDates), format.periodLength);
+            pieces = Revision.selectDates(pieces, dates);
+        }
+    }
+
+    /** The sizes of the signed pieces fall geometrically, so they are few and a row is merged few times. */
+    private void compactPieces() {
+        List<Revision.Piece> signed = pieces.stream()
+                .filter(Revision.Piece::isSigned)
+                .sorted(Comparator.comparingInt(piece -> -piece.rows().getRowCount()))
+                .toList();
+        pieces.removeIf(Revision.Piece::isSigned);
+        int start = signed.size();
+        for (long rowCount = 0;
+                start > 0
+                        && (rowCount == 0
+                                || signed.get(start - 1).rows().getRowCount()
+                                        <= Math.max(MIN_SIGNED_ROWS, 2 * rowCount)); ) {
+            rowCount += signed.get(--start).rows().getRowCount();
+        }
+        pieces.addAll(signed.subList(0, start));
+        if (start < signed.size()) {
+            ColumnBlock merged = start + 1 == signed.size()
+                    ? signed.getLast().rows()
+                    : format.mergePieces(signed.subList(start, signed.size()));
+            pieces.add(new Revision.Piece(
+                    merged, start + 1 == signed.size() ? signed.getLast().dates() : dates, true));
+            if (start == 0) {
+                absorbSignedRows(pieces.getLast());
+            }
+        }
+    }
+
+    private void absorbSignedRows(Revision.Piece signed) {
+        DateRuns runs = signed.rows().getDateRuns();
+        for (IntRanges period : runs.isDated()
+                ? Periods.listPeriods(Periods.getDates(runs), partitionLength)
+                : List.of(IntRanges.ALL)) {
+            long signedRowCount = signed.countRows(period);
+            if (signedRowCount * ROWS_PER_SIGNED_ROW < MIN_SIGNED_ROWS / 4) {
+                continue;
+            }
+            List<Revision.Piece> partition = Revision.selectDates(pieces, period);
+            if (signedRowCount * (ROWS_PER_SIGNED_ROW + 1) > Revision.countRows(partition)) {
+                ColumnBlock merged = format.mergePieces(partition);
+                pieces = Revision.selectDates(pieces, dates.subtract(period));
+                pieces.addFirst(new Revision.Piece(merged, dates.intersect(period), false));
+            }
+        }
+    }
+
+    /** Compiles the definition for {@link GatheredBlock}s, whose rows have several sites. */
+    private AggregationPlan planSignedRows(@Nullable LookupTables tables) {
+        UnaryOperator<List<Expression>> rewrite = expressions -> expressions.stream()
+                .map(expression -> Expressions.replaceColumns(
+                        expression, column -> column.equals(AggregateRows.SITE) ? GatheredBlock.SITE : column))
+                .toList();
+        AggregateDefinition definition = format.periodDefinition;
+        List<Rollup.Term> terms = new ArrayList<>();
+        for (Measure measure : definition.measures()) {
+            List<Expression> arguments = new ArrayList<>(rewrite.apply(measure.arguments()));
+            if (Shape.isDistinct(measure)) {
+                arguments.add(GatheredBlock.SITE);
+                arguments.addAll(Stream.ofNullable(table.date())
+                        .map(Maintenance::replaceNullDate)
+                        .toList());
+            }
+            terms.add(new Rollup.Term(measure.kind(), null, arguments, rewrite.apply(measure.filter())));
+        }
+        return table.plan(
+                new Rollup(
+                        definition,
+                        rewrite.apply(definition.predicate()),
+                        rewrite.apply(definition.keys()),
+                        Segment.WEIGHT,
+                        terms),
+                tables);
+    }
+
+    /** Returns an expression that identifies a date and is never NULL, which a distinct count would skip. */
+    private static Expression replaceNullDate(Column date) {
+        String template = "coalesce(CAST(%s AS BIGINT), %d)"
+                .formatted(DateRanges.toNumberSql("{0}", date.type()), DateRanges.NULL_DATE);
+        return new Call("date_number", template, List.of(date), SqlType.BIGINT, false);
+    }
+}

@@ -1,0 +1,223 @@
+package dev.carpool.engine.aggregate;
+
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.AggregateRows;
+import dev.carpool.core.aggregate.Source;
+import dev.carpool.engine.compute.AggregateDescription;
+import dev.carpool.engine.scan.ReferenceVersions;
+import dev.carpool.engine.scan.Shape;
+import dev.carpool.engine.selection.MaterializedAggregates;
+import dev.carpool.storage.columnar.Sized;
+import dev.carpool.storage.columnar.UnsupportedAggregationException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The aggregate rows of a definition over some sites of one table, at the latest version and at a few earlier ones. It can
+ * be computed again from the rows, so dropping it never changes an answer. It is thread-safe.
+ */
+public final class MaterializedAggregate implements Sized {
+    private static final Logger LOG = LoggerFactory.getLogger(MaterializedAggregate.class);
+    private static final int MAX_REVISION_COUNT = 3;
+
+    final AggregateFormat format;
+    final Shape shape;
+    final IntRanges siteIds;
+    final boolean hasSiteKey;
+
+    /** The length of the periods that are built and compacted together. */
+    final int partitionLength;
+
+    /** The scan costs that reads have avoided. */
+    final DecayingSum savedRows = new DecayingSum();
+
+    /** The latest revision, then the others from the most recently created. It is replaced under this object's lock. */
+    private volatile List<Revision> revisions = List.of();
+
+    private volatile long byteCount;
+    private volatile double rowsPerSourceRow;
+
+    /** The time of the last read. An aggregate is not maintained before its first. */
+    private volatile long readNanos = System.nanoTime() - MaterializedAggregates.MAINTENANCE_TIMEOUT.toNanos();
+
+    public MaterializedAggregate(AggregateFormat format, Shape shape, IntRanges siteIds, int partitionLength) {
+        this.format = format;
+        this.shape = shape;
+        this.siteIds = siteIds;
+        this.partitionLength = partitionLength;
+        hasSiteKey = format.definition.keys().contains(AggregateRows.SITE);
+    }
+
+    public Shape getShape() {
+        return shape;
+    }
+
+    public AggregateFormat getFormat() {
+        return format;
+    }
+
+    public boolean hasSiteKey() {
+        return hasSiteKey;
+    }
+
+    public int getPartitionLength() {
+        return partitionLength;
+    }
+
+    public DecayingSum getSavedRows() {
+        return savedRows;
+    }
+
+    public IntRanges getSiteIds() {
+        return siteIds;
+    }
+
+    /** Returns the dates of the latest revision. */
+    public IntRanges getDates() {
+        List<Revision> current = revisions;
+        return current.isEmpty() ? IntRanges.EMPTY : current.getFirst().dates();
+    }
+
+    public String getTable() {
+        return ((Source.Table) format.definition.source()).name();
+    }
+
+    public double getRowsPerSourceRow() {
+        return rowsPerSourceRow;
+    }
+
+    public Duration getIdleTime() {
+        return Duration.ofNanos(System.nanoTime() - readNanos);
+    }
+
+    public void recordRead(double savedRowCount) {
+        readNanos = System.nanoTime();
+        savedRows.add(savedRowCount);
+    }
+
+    /** Counts another replica's use. Its savings count half, so that a hub's own aggregates are kept first. */
+    public void recordRemoteUse(AggregateDescription description) {
+        long remoteNanos =
+                System.nanoTime() - Duration.ofMillis(description.idleMillis()).toNanos();
+        readNanos = remoteNanos - readNanos > 0 ? remoteNanos : readNanos;
+        savedRows.raiseTo(description.savedRows() / 2);
+    }
+
+    public AggregateDescription describe() {
+        return new AggregateDescription(
+                format.definition,
+                format.periodLength,
+                siteIds,
+                getDates(),
+                rowsPerSourceRow,
+                savedRows.get(),
+                getIdleTime().toMillis());
+    }
+
+    /** Returns a revision that is exact for the sites that the inputs fix, or null if the changes do not lead to one. */
+    @Nullable
+    public Revision findRevision(Inputs inputs) {
+        if (!format.canLookUp(inputs.getReferences())) {
+            return null;
+        }
+        ReferenceVersions references = format.getReferenceVersions(inputs.getReferences());
+        for (Revision revision : revisions) {
+            if (revision.version() == inputs.version()
+                    && revision.references().equals(references)
+                    && revision.hasSites(inputs.snapshots())) {
+                return revision;
+            }
+        }
+        return moveTo(inputs);
+    }
+
+    /** Returns the revision at the state of all sites, or null. An aggregate that cannot move forward loses its rows. */
+    public synchronized @Nullable Revision moveTo(Inputs inputs) {
+        List<Revision> current = revisions;
+        if (current.isEmpty() || !format.canLookUp(inputs.getReferences())) {
+            return null;
+        }
+        Revision latest = current.getFirst();
+        Revision nearest = Collections.min(
+                current, Comparator.comparingLong(revision -> Math.abs(revision.version() - inputs.version())));
+        boolean isLatest = inputs.version() >= latest.version();
+        try {
+            Revision moved = moveRevision(nearest, inputs, inputs.refreshLogs().openSites(siteIds));
+            setRevisions(Stream.concat(
+                            isLatest ? Stream.of(moved) : Stream.of(latest, moved),
+                            current.stream()
+                                    .filter(other -> other.version() != moved.version()
+                                            && (isLatest || other.version() != latest.version())))
+                    .limit(MAX_REVISION_COUNT)
+                    .toList());
+            return moved;
+        } catch (UnsupportedAggregationException | CarpoolException e) {
+            // The error may come from a site or a column that the reader does not need.
+            if (e instanceof CarpoolException error && error.getCode() == ErrorCode.QUERY_CANCELED) {
+                throw e;
+            }
+            LOG.debug("An aggregate cannot move to version={}: {}", inputs.version(), e.getMessage());
+            if (isLatest) {
+                setRevisions(List.of());
+            }
+            return null;
+        }
+    }
+
+    /**
+     * Adds the rows of further dates, which may be of an earlier state than the latest revision.
+     *
+     * @param getInputs returns the inputs at a version
+     * @throws UnsupportedAggregationException if the rows cannot be moved to that state
+     */
+    public synchronized void addRevision(Revision built, double sizeRatio, LongFunction<Inputs> getInputs) {
+        rowsPerSourceRow = revisions.isEmpty() ? sizeRatio : (rowsPerSourceRow + sizeRatio) / 2;
+        if (revisions.isEmpty()) {
+            setRevisions(List.of(built));
+            return;
+        }
+        Inputs inputs =
+                getInputs.apply(Math.max(built.version(), revisions.getFirst().version()));
+        if (!format.canLookUp(inputs.getReferences())) {
+            throw new UnsupportedAggregationException(
+                    "The reference tables are not held at version=" + inputs.version());
+        }
+        ShardRows target = inputs.openSites(siteIds);
+        Revision added = moveRevision(built, inputs, target);
+        Revision held = moveRevision(revisions.getFirst(), inputs, target);
+        setRevisions(List.of(added.withPieces(
+                held.dates().union(added.dates()),
+                Stream.concat(
+                                added.pieces().stream(),
+                                Revision.selectDates(held.pieces(), held.dates().subtract(added.dates())).stream())
+                        .toList())));
+    }
+
+    @Override
+    public long getByteCount() {
+        return format.byteCount + byteCount;
+    }
+
+    /** Earlier revisions share most pieces with the latest, and are replaced within a few versions, so they are not counted. */
+    private void setRevisions(List<Revision> newRevisions) {
+        revisions = newRevisions;
+        byteCount = newRevisions.isEmpty()
+                ? 0
+                : newRevisions.getFirst().pieces().stream()
+                        .mapToLong(piece -> piece.rows().getByteCount())
+                        .sum();
+    }
+
+    private Revision moveRevision(Revision revision, Inputs inputs, ShardRows target) {
+        return new Maintenance(inputs, format, target, partitionLength).moveRevision(revision);
+    }
+}

@@ -1,0 +1,342 @@
+package dev.carpool.engine.aggregate;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.engine.compute.SiteRows;
+import dev.carpool.engine.scan.CachedBlock;
+import dev.carpool.engine.scan.ComputeCaches;
+import dev.carpool.engine.scan.GatheredBlock;
+import dev.carpool.engine.table.ColumnSegment;
+import dev.carpool.engine.table.SiteSnapshot;
+import dev.carpool.engine.table.TableReplica;
+import dev.carpool.storage.columnar.DateRuns;
+import dev.carpool.storage.columnar.UnsupportedAggregationException;
+import dev.carpool.storage.columnar.ValueSet;
+import dev.carpool.storage.segment.Segment;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One table at the snapshots of some sites, and the selections of its rows that maintenance needs. All aggregates that move
+ * to these snapshots share the selections. It is thread-safe.
+ */
+public final class ShardRows {
+    private static final AtomicLong NEXT_ID = new AtomicLong();
+
+    /** With more keys that are not cached, one pass over the blocks for all keys is cheaper than one for each. */
+    private static final int MAX_SEPARATE_KEY_COUNT = 4;
+
+    final TableSchema table;
+    final List<SiteSnapshot> sites;
+    final List<SiteVersion> versions;
+    final IntRanges siteIds;
+
+    private final long id = NEXT_ID.incrementAndGet();
+    private final ComputeCaches caches;
+
+    @GuardedBy("this")
+    private @Nullable List<StoredBlock> blocks;
+
+    private volatile @Nullable RowCounts rowCounts;
+
+    /** Identifies the rows of a site. */
+    public record SiteVersion(int siteId, long incarnation, long version) {
+        public static SiteVersion of(SiteSnapshot site) {
+            return new SiteVersion(site.siteId(), site.incarnation(), site.version());
+        }
+    }
+
+    /** A block of a segment, or of the changes that the segments lack. */
+    private record StoredBlock(CachedBlock block, List<Column> columns, boolean isChanges) {}
+
+    /** Identifies the rows of one key in some blocks of segments, at any version. */
+    private record KeyRowsId(Column column, String value, IntRanges dates, BlockIds blocks) {}
+
+    /** A list whose hash is computed once. */
+    private record BlockIds(int hash, List<Object> ids) {
+        @Override
+        public int hashCode() {
+            return hash;
+        }
+    }
+
+    private record RowCounts(IntRanges dates, Map<Integer, Long> countsByDate) {}
+
+    private record SelectionKey(long rowsId, Object selection) {}
+
+    public ShardRows(ComputeCaches caches, TableSchema table, List<SiteSnapshot> sites) {
+        this.caches = caches;
+        this.table = table;
+        this.sites = sites;
+        versions = sites.stream().map(SiteVersion::of).toList();
+        siteIds = IntRanges.from(sites.stream().mapToInt(SiteSnapshot::siteId));
+    }
+
+    public List<SiteSnapshot> getSites() {
+        return sites;
+    }
+
+    public List<SiteVersion> getVersions() {
+        return versions;
+    }
+
+    public IntRanges getSiteIds() {
+        return siteIds;
+    }
+
+    /** Returns a site's rows on some dates. Unlike a query's read, it does not protect them from eviction. */
+    public SiteRows readRows(SiteSnapshot site, IntRanges readDates) {
+        TableReplica replica = site.getTable(table.name());
+        return new SiteRows(
+                replica.getSegments().stream().map(ColumnSegment::getRows).toList(),
+                replica.findChanges(table, site.version()).orElse(null),
+                readDates);
+    }
+
+    /** Returns the dates on which every site has some columns. */
+    public IntRanges getReadableDates(Set<String> columnNames) {
+        return sites.stream()
+                .map(site -> site.getTable(table.name()).getReadableDates(columnNames, site.version()))
+                .reduce(IntRanges.ALL, IntRanges::intersect);
+    }
+
+    /** Returns a finite superset of the dates that have rows. */
+    public IntRanges getDates() {
+        return getRowCounts().dates();
+    }
+
+    /** Estimates the rows on a date. */
+    public long countRows(int date) {
+        return getRowCounts().countsByDate().getOrDefault(date, 0L);
+    }
+
+    /** Returns an estimator that samples one of the latest large blocks with some columns. */
+    public GroupEstimator createEstimator(Set<String> columnNames) {
+        List<StoredBlock> candidates = getBlocks().stream()
+                .filter(stored ->
+                        stored.columns().stream().map(Column::name).toList().containsAll(columnNames))
+                .toList();
+        int maxRowCount = candidates.stream()
+                .mapToInt(stored -> stored.block().getRowCount())
+                .max()
+                .orElseThrow(() -> new UnsupportedAggregationException("No block has columnNames=" + columnNames));
+        StoredBlock chosen = candidates.stream()
+                .filter(stored -> stored.block().getRowCount() > maxRowCount / 4)
+                .max(Comparator.comparingInt((StoredBlock stored) ->
+                                stored.isChanges() ? 0 : stored.columns().size())
+                        .thenComparingInt(stored -> stored.block().getDateRuns().getDate(0)))
+                .orElseThrow();
+        return new GroupEstimator(chosen.block(), chosen.columns());
+    }
+
+    /** Returns whether the logs have every change of some columns between other versions of the same sites and these. */
+    boolean hasChangesFrom(List<SiteVersion> otherVersions, Set<String> columnNames) {
+        return IntStream.range(0, sites.size()).allMatch(index -> {
+            SiteSnapshot site = sites.get(index);
+            SiteVersion other = otherVersions.get(index);
+            return other.equals(versions.get(index))
+                    || (other.incarnation() == site.incarnation()
+                            && site.isExactAt(other.version())
+                            && site.isExactAt(site.version())
+                            && site.getTable(table.name()).getLog().getStartVersion(columnNames)
+                                    <= Math.min(other.version(), site.version()));
+        });
+    }
+
+    /** Returns the net signed rows that lead from other versions, for which {@link #hasChangesFrom} holds, to these. */
+    GatheredBlock getChanges(List<SiteVersion> fromVersions) {
+        return getSelection(fromVersions, () -> {
+            List<GatheredBlock.Part> parts = new ArrayList<>();
+            for (int index = 0; index < sites.size(); index++) {
+                SiteSnapshot site = sites.get(index);
+                long fromVersion = fromVersions.get(index).version();
+                TableReplica replica = site.getTable(table.name());
+                if (fromVersion != site.version() && Math.min(fromVersion, site.version()) < replica.getLastVersion()) {
+                    listBlocks(site.siteId(), replica.computeNetRows(table, fromVersion, site.version()), true)
+                            .forEach(stored -> parts.add(new GatheredBlock.Part(
+                                    stored.block(),
+                                    IntStream.range(0, stored.block().getRowCount())
+                                            .toArray(),
+                                    1,
+                                    stored.columns())));
+                }
+            }
+            return new GatheredBlock(parts);
+        });
+    }
+
+    /** Returns signed rows whose sum is the rows, on some dates, that have one of some changed keys. */
+    GatheredBlock selectKeys(List<ChangedKeys> keys, IntRanges selectedDates) {
+        return getSelection(List.of(keys, selectedDates), () -> {
+            List<KeyRowsId> ids = listKeyRowsIds(keys.getFirst(), selectedDates);
+            // A row may have changed keys in two columns.
+            if (keys.size() > 1 || countUncached(ids) > MAX_SEPARATE_KEY_COUNT) {
+                return findKeys(keys, selectedDates, _ -> true);
+            }
+            List<GatheredBlock> found = new ArrayList<>(List.of(findKeys(keys, selectedDates, StoredBlock::isChanges)));
+            for (KeyRowsId key : ids) {
+                found.add(ComputeCaches.getOrCompute(
+                        caches.getKeyRows(),
+                        key,
+                        GatheredBlock.class,
+                        () -> findKeys(
+                                List.of(new ChangedKeys(key.column(), Set.of(key.value()))),
+                                selectedDates,
+                                stored -> !stored.isChanges())));
+            }
+            return new GatheredBlock(
+                    found.stream().map(rows -> GatheredBlock.Part.of(rows, 1)).toList());
+        });
+    }
+
+    /** Returns whether {@link #selectKeys} would search no segment. */
+    boolean hasSelectedKeys(List<ChangedKeys> keys, IntRanges selectedDates) {
+        return keys.size() == 1 && countUncached(listKeyRowsIds(keys.getFirst(), selectedDates)) == 0;
+    }
+
+    /** Returns the rows of some sites among a result of another object. */
+    GatheredBlock selectOwnSites(GatheredBlock rows) {
+        return getSelection(rows, () -> rows.selectSites(siteIds));
+    }
+
+    /**
+     * Returns signed rows whose sum is the rows, on some dates, that share their site and their value of a column of
+     * integers with one of some rows.
+     *
+     * @param rows a result of this object
+     */
+    GatheredBlock selectClusters(GatheredBlock rows, Column cluster, IntRanges selectedDates) {
+        return getSelection(List.of(rows, cluster, selectedDates), () -> {
+            Map<Integer, ValueSet> values = rows.selectDates(selectedDates).collectValuesBySite(cluster.name());
+            return selectRows(selectedDates, stored -> {
+                ValueSet siteValues = values.get(stored.block().getSiteId());
+                return (siteValues == null || !stored.columns().contains(cluster))
+                        ? new int[0]
+                        : stored.block().findRows(cluster.name(), siteValues);
+            });
+        });
+    }
+
+    private GatheredBlock findKeys(List<ChangedKeys> keys, IntRanges selectedDates, Predicate<StoredBlock> filter) {
+        Map<Column, ValueSet> values =
+                keys.stream().collect(Collectors.toMap(ChangedKeys::column, ChangedKeys::toValueSet));
+        return selectRows(
+                selectedDates,
+                stored -> values.entrySet().stream()
+                        .filter(entry -> filter.test(stored) && stored.columns().contains(entry.getKey()))
+                        .map(entry -> stored.block().findRows(entry.getKey().name(), entry.getValue()))
+                        .reduce((first, second) -> IntStream.concat(Arrays.stream(first), Arrays.stream(second))
+                                .sorted()
+                                .distinct()
+                                .toArray())
+                        .orElse(new int[0]));
+    }
+
+    private List<KeyRowsId> listKeyRowsIds(ChangedKeys keys, IntRanges selectedDates) {
+        BlockIds blockIds = getBlockIds(selectedDates);
+        return keys.values().stream()
+                .map(value -> new KeyRowsId(keys.column(), value, selectedDates, blockIds))
+                .toList();
+    }
+
+    private long countUncached(List<KeyRowsId> ids) {
+        return ids.stream()
+                .filter(key -> !caches.getKeyRows().asMap().containsKey(key))
+                .count();
+    }
+
+    private BlockIds getBlockIds(IntRanges selectedDates) {
+        List<Object> ids = getBlocks().stream()
+                .filter(stored -> !stored.isChanges()
+                        && stored.block().getDateRuns().getSpan().intersects(selectedDates))
+                .<Object>map(stored ->
+                        List.of(stored.block().getSiteId(), stored.block().getId()))
+                .toList();
+        return new BlockIds(ids.hashCode(), ids);
+    }
+
+    private GatheredBlock selectRows(IntRanges selectedDates, Function<StoredBlock, int[]> finder) {
+        List<GatheredBlock.Part> parts = new ArrayList<>();
+        long rowCount = 0;
+        for (StoredBlock stored : getBlocks()) {
+            DateRuns runs = stored.block().getDateRuns();
+            if (runs.getSpan().intersects(selectedDates)) {
+                parts.add(new GatheredBlock.Part(
+                        stored.block(), retainDates(finder.apply(stored), runs, selectedDates), 1, stored.columns()));
+                rowCount += parts.getLast().rows().length;
+                caches.verifyGatheredRows(rowCount);
+            }
+        }
+        return new GatheredBlock(parts);
+    }
+
+    private static int[] retainDates(int[] rows, DateRuns runs, IntRanges selectedDates) {
+        int count = 0;
+        int run = 0;
+        for (int row : rows) {
+            while (row >= runs.getStart(run + 1)) {
+                run++;
+            }
+            rows[count] = row;
+            count += runs.isSelected(run, selectedDates) ? 1 : 0;
+        }
+        return Arrays.copyOf(rows, count);
+    }
+
+    private synchronized GatheredBlock getSelection(Object selection, Supplier<GatheredBlock> computation) {
+        return ComputeCaches.getOrCompute(
+                caches.getTemporary(), new SelectionKey(id, selection), GatheredBlock.class, computation);
+    }
+
+    private RowCounts getRowCounts() {
+        RowCounts counts = rowCounts;
+        if (counts == null) {
+            Map<Integer, Long> countsByDate = new HashMap<>();
+            for (StoredBlock stored : getBlocks()) {
+                DateRuns runs = stored.block().getDateRuns();
+                for (int run = 0; run < runs.getRunCount(); run++) {
+                    countsByDate.merge(
+                            runs.getDate(run), (long) runs.getStart(run + 1) - runs.getStart(run), Long::sum);
+                }
+            }
+            counts = new RowCounts(IntRanges.from(countsByDate.keySet().stream().mapToInt(date -> date)), countsByDate);
+            rowCounts = counts;
+        }
+        return counts;
+    }
+
+    private synchronized List<StoredBlock> getBlocks() {
+        if (blocks == null) {
+            List<StoredBlock> found = new ArrayList<>();
+            for (SiteSnapshot site : sites) {
+                SiteRows rows = readRows(site, IntRanges.ALL);
+                rows.segments().forEach(segment -> found.addAll(listBlocks(site.siteId(), segment, false)));
+                if (rows.changes() != null) {
+                    found.addAll(listBlocks(site.siteId(), rows.changes(), true));
+                }
+            }
+            blocks = found;
+        }
+        return blocks;
+    }
+
+    private List<StoredBlock> listBlocks(int siteId, Segment segment, boolean isTemporary) {
+        return CachedBlock.listBlocks(caches, siteId, segment, IntRanges.ALL, isTemporary).stream()
+                .map(block -> new StoredBlock(block, segment.getColumns(), isTemporary))
+                .toList();
+    }
+}

@@ -1,0 +1,143 @@
+package dev.carpool.engine.scan;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import dev.carpool.core.IntRanges;
+import dev.carpool.storage.columnar.Block;
+import dev.carpool.storage.columnar.ColumnForm;
+import dev.carpool.storage.columnar.DateRuns;
+import dev.carpool.storage.columnar.PackedColumn;
+import dev.carpool.storage.columnar.RowRanges;
+import dev.carpool.storage.columnar.Sized;
+import dev.carpool.storage.columnar.ValueBounds;
+import dev.carpool.storage.columnar.ValueRanges;
+import dev.carpool.storage.columnar.ValueSet;
+import dev.carpool.storage.segment.Segment;
+import dev.carpool.storage.segment.SegmentBlock;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A block whose columns are loaded one at a time, into a cache. Blocks with equal ids have the same rows in the same order. */
+public final class CachedBlock implements Block {
+    final Object id;
+
+    private final int siteId;
+    private final DateRuns dateRuns;
+    private final ComputeCaches caches;
+    private final Function<ColumnForm, PackedColumn> loader;
+
+    /** Null unless the rows are a block of a segment. */
+    private final @Nullable Stored stored;
+
+    private record Stored(SegmentBlock block, Cache<Object, Sized> cache) {}
+
+    /** The id of a block of a segment. */
+    record SegmentBlockId(long segmentId, int blockIndex) {}
+
+    private record ColumnKey(Object blockId, ColumnForm form) {}
+
+    private record RangesKey(Object blockId, String name) {}
+
+    private CachedBlock(
+            Object id,
+            int siteId,
+            DateRuns dateRuns,
+            ComputeCaches caches,
+            Function<ColumnForm, PackedColumn> loader,
+            @Nullable Stored stored) {
+        this.id = id;
+        this.siteId = siteId;
+        this.dateRuns = dateRuns;
+        this.caches = caches;
+        this.loader = loader;
+        this.stored = stored;
+    }
+
+    public Object getId() {
+        return id;
+    }
+
+    /** Returns the blocks of a segment that may have one of the dates. Threads that need the same column decode it once. */
+    public static List<CachedBlock> listBlocks(
+            ComputeCaches caches, int siteId, Segment segment, IntRanges dates, boolean isTemporary) {
+        Cache<Object, Sized> cache = isTemporary ? caches.temporary : caches.columns;
+        List<CachedBlock> blocks = new ArrayList<>();
+        for (int index = 0; index < segment.getBlockCount(); index++) {
+            if (segment.getDateRuns(index).countRows(dates) > 0) {
+                SegmentBlockId id = new SegmentBlockId(segment.getId(), index);
+                SegmentBlock block = new SegmentBlock(siteId, segment, index);
+                blocks.add(new CachedBlock(
+                        id,
+                        siteId,
+                        segment.getDateRuns(index),
+                        caches,
+                        form -> (PackedColumn) cache.get(new ColumnKey(id, form), _ -> block.getColumn(form)),
+                        new Stored(block, cache)));
+            }
+        }
+        return blocks;
+    }
+
+    /** Returns a block of some rows of other blocks. */
+    static CachedBlock gatherRows(Object id, List<CachedBlock> sources, RowRanges rows) {
+        ComputeCaches caches = sources.getFirst().caches;
+        return new CachedBlock(
+                id,
+                sources.getFirst().siteId,
+                rows.getDateRuns(),
+                caches,
+                form -> ComputeCaches.getOrCompute(
+                        caches.temporary,
+                        new ColumnKey(id, form),
+                        PackedColumn.class,
+                        () -> rows.gatherColumn(sources, form)),
+                null);
+    }
+
+    @Override
+    public int getSiteId() {
+        return siteId;
+    }
+
+    @Override
+    public DateRuns getDateRuns() {
+        return dateRuns;
+    }
+
+    @Override
+    public PackedColumn getColumn(ColumnForm form) {
+        return loader.apply(form);
+    }
+
+    @Override
+    public boolean isDecoded(ColumnForm form) {
+        return stored == null || stored.cache().asMap().containsKey(new ColumnKey(id, form));
+    }
+
+    /** Many rows cost as much as the whole column, which is then worth caching. */
+    @Override
+    public long[] readRows(ColumnForm form, int[] rows) {
+        return (stored == null || isDecoded(form) || stored.block().decodesAllRows(rows.length))
+                ? Block.super.readRows(form, rows)
+                : stored.block().readRows(form, rows);
+    }
+
+    @Override
+    public @Nullable ValueBounds findBounds(String name) {
+        return stored == null ? null : stored.block().findBounds(name);
+    }
+
+    @Override
+    public int[] findRows(String name, ValueSet values) {
+        return stored == null
+                ? Block.super.findRows(name, values)
+                : stored.block().findRows(name, values);
+    }
+
+    @Override
+    public ValueRanges getValueRanges(String name) {
+        return ComputeCaches.getOrCompute(
+                caches.smallResults, new RangesKey(id, name), ValueRanges.class, () -> ValueRanges.compute(this, name));
+    }
+}

@@ -1,0 +1,139 @@
+package dev.carpool.engine.scan;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Scheduler;
+import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.engine.aggregate.ShardRows;
+import dev.carpool.engine.memory.MemoryPool;
+import dev.carpool.engine.table.SiteSnapshot;
+import dev.carpool.storage.columnar.ColumnAggregator;
+import dev.carpool.storage.columnar.Sized;
+import dev.carpool.storage.columnar.UnsupportedAggregationException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.function.ToLongBiFunction;
+
+/**
+ * What the evaluator derives from segments. Segments are immutable and every key names its inputs, so no entry is ever
+ * stale, and any entry can be evicted. Only short-lived entries refer to a segment, which keeps its file mapped.
+ */
+public final class ComputeCaches implements ColumnAggregator.CacheFactory {
+    private static final Duration IDLE_TIMEOUT = Duration.ofHours(2);
+    private static final Duration TEMPORARY_IDLE_TIMEOUT = Duration.ofSeconds(45);
+    private static final Duration KEY_ROWS_TIMEOUT = Duration.ofMinutes(20);
+    private static final int ENTRY_BYTES = 256;
+    private static final int MAX_SHARD_ROWS_COUNT = 128;
+
+    /** The decoded columns of segments. */
+    final Cache<Object, Sized> columns;
+
+    /** Small results that are expensive to compute. */
+    final Cache<Object, Sized> smallResults;
+
+    /** Large results of single blocks. */
+    final Cache<Object, Sized> chunks;
+
+    /** The rows of reference keys that have changed lately. Results catch up with them at different times. */
+    final Cache<Object, Sized> keyRows;
+
+    /** What depends on one version's changes. */
+    final Cache<Object, Sized> temporary;
+
+    /** Whether results outlive their request. */
+    final boolean isRetaining;
+
+    private final Cache<Object, ShardRows> shardRows = Caffeine.newBuilder()
+            .maximumSize(MAX_SHARD_ROWS_COUNT)
+            .expireAfterWrite(TEMPORARY_IDLE_TIMEOUT)
+            .scheduler(Scheduler.systemScheduler())
+            .executor(Runnable::run)
+            .build();
+
+    private final MemoryPool memory;
+
+    public ComputeCaches(MemoryPool memory, boolean isRetaining) {
+        this.memory = memory;
+        this.isRetaining = isRetaining;
+        temporary = createExpiringCache(memory, 1, isRetaining ? TEMPORARY_IDLE_TIMEOUT : Duration.ZERO);
+        keyRows = isRetaining
+                ? memory.createCache(
+                        1,
+                        Caffeine.newBuilder().expireAfterWrite(KEY_ROWS_TIMEOUT).executor(Runnable::run),
+                        (_, value) -> ENTRY_BYTES + value.getByteCount())
+                : temporary;
+        columns = isRetaining ? createExpiringCache(memory, 10, IDLE_TIMEOUT) : temporary;
+        smallResults = isRetaining ? createExpiringCache(memory, 1, IDLE_TIMEOUT) : temporary;
+        chunks = isRetaining ? createExpiringCache(memory, 2, IDLE_TIMEOUT) : temporary;
+    }
+
+    public Cache<Object, Sized> getTemporary() {
+        return temporary;
+    }
+
+    public Cache<Object, Sized> getKeyRows() {
+        return keyRows;
+    }
+
+    public Cache<Object, Sized> getSmallResults() {
+        return smallResults;
+    }
+
+    public boolean isRetaining() {
+        return isRetaining;
+    }
+
+    /** The computation runs outside the cache's locks, so it may use the caches. Two threads may both run it. */
+    public static <T extends Sized> T getOrCompute(
+            Cache<Object, Sized> cache, Object key, Class<T> type, Supplier<T> computation) {
+        Object value = cache.getIfPresent(key);
+        if (value == null) {
+            T computed = computation.get();
+            value = Objects.requireNonNullElse(cache.asMap().putIfAbsent(key, computed), computed);
+        }
+        return type.cast(value);
+    }
+
+    @Override
+    public <K, V> Cache<K, V> createCache(Caffeine<Object, Object> builder, ToLongBiFunction<K, V> weigher) {
+        return memory.createCache(1, builder, weigher);
+    }
+
+    @Override
+    public void onDictionaryEvicted() {
+        Thread.startVirtualThread(() -> List.of(columns, smallResults, chunks, keyRows, temporary)
+                .forEach(cache -> cache.asMap().values().removeIf(Sized::hasEvictedDictionary)));
+    }
+
+    /** Throws {@link UnsupportedAggregationException} if gathering some rows would take too much of the pool. */
+    public void verifyGatheredRows(long rowCount) {
+        if (rowCount * GatheredBlock.ESTIMATED_ROW_BYTES > memory.getCapacityBytes() / 8) {
+            throw new UnsupportedAggregationException("A change affects too many rows: rowCount=" + rowCount);
+        }
+    }
+
+    /** Returns one instance for equal snapshots of a table, so that their users share its selections. */
+    public ShardRows getShardRows(TableSchema table, List<SiteSnapshot> sites) {
+        List<Object> key = new ArrayList<>(List.of(table));
+        for (SiteSnapshot site : sites) {
+            key.add(List.of(
+                    ShardRows.SiteVersion.of(site), site.headVersion(), site.getTable(table.name()), site.merges()));
+        }
+        return shardRows.get(key, _ -> new ShardRows(this, table, sites));
+    }
+
+    public void clear() {
+        shardRows.invalidateAll();
+        List.of(columns, smallResults, chunks, keyRows, temporary).forEach(Cache::invalidateAll);
+    }
+
+    private static Cache<Object, Sized> createExpiringCache(MemoryPool memory, double share, Duration idleTimeout) {
+        return memory.createCache(
+                share,
+                Caffeine.newBuilder().expireAfterAccess(idleTimeout).executor(Runnable::run),
+                (_, value) -> ENTRY_BYTES + value.getByteCount());
+    }
+}

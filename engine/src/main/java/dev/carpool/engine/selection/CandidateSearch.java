@@ -1,0 +1,339 @@
+package dev.carpool.engine.selection;
+
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.AggregateRows;
+import dev.carpool.core.aggregate.Measure;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.core.expression.Expressions;
+import dev.carpool.engine.aggregate.GroupEstimator;
+import dev.carpool.engine.aggregate.MaterializedAggregate;
+import dev.carpool.engine.aggregate.Periods;
+import dev.carpool.engine.aggregate.ShardRows;
+import dev.carpool.engine.scan.ScanSource;
+import dev.carpool.engine.scan.Shape;
+import dev.carpool.storage.columnar.UnsupportedAggregationException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the aggregate that best serves one expensive shape. It starts from the shape itself and from its raw keys, and
+ * greedily adds other shapes while the savings grow faster than the cost of building. Costs are in scanned rows. It is not
+ * thread-safe.
+ */
+final class CandidateSearch {
+    private static final double BUILD_COST_PER_INPUT_ROW = 5;
+
+    /** Hashing, packing and storing a row, and maintaining it. */
+    private static final double BUILD_COST_PER_OUTPUT_ROW = 70;
+
+    private static final double BUILD_COST_PER_PERIOD = 2000;
+
+    /** Moving an aggregate of any size through the versions of 20 minutes. */
+    private static final double COST_PER_AGGREGATE = 8_000_000;
+
+    /** The same if its lookups must be compiled for each version. */
+    private static final double COST_PER_AGGREGATE_WITH_LOOKUPS = 40_000_000;
+
+    private static final double MAX_ROWS_PER_SOURCE_ROW = 0.25;
+
+    /** A dimension that adds at most this share of rows is added without any saving, for the queries to come. */
+    private static final double FREE_GROWTH = 1.1;
+
+    private static final int MAX_MERGED_SHAPE_COUNT = 48;
+    private static final int MAX_WIDENED_START_COUNT = 2;
+    private static final int MAX_DIMENSION_COUNT = 14;
+    private static final int MAX_MEASURE_COUNT = 12;
+    private static final int MAX_COMMON_SUM_COUNT = 5;
+
+    /** A dimension or a sum is common once this many shapes have it. */
+    private static final int MIN_COMMON_SHAPE_COUNT = 3;
+
+    private final ScanSource.StoredRows table;
+    private final ShardRows shard;
+    private final Demand demand;
+    private final List<Shape> shapes;
+    private final GroupEstimator estimator;
+    private final List<MaterializedAggregate> aggregates;
+    private final double repeatCount;
+    private final double maxPeriodRows;
+    private final IntRanges seedDates;
+    private final double rowsPerDate;
+
+    /**
+     * An aggregate, and the dates on which it saves more than it costs.
+     *
+     * @param existing null for a new aggregate
+     * @param savings the expected savings on the dates
+     * @param gain the savings minus the cost of building
+     */
+    record Proposal(
+            Demand.Candidate candidate,
+            @Nullable MaterializedAggregate existing,
+            IntRanges dates,
+            double savings,
+            double gain) {}
+
+    /**
+     * @param shard the sites that the aggregate will have
+     * @param shapes those of the demand, the most expensive first
+     * @param seedDates dates with rows, on which the aggregate's columns must be held
+     */
+    CandidateSearch(
+            ScanSource.StoredRows table,
+            ShardRows shard,
+            Demand demand,
+            List<Shape> shapes,
+            GroupEstimator estimator,
+            List<MaterializedAggregate> aggregates,
+            double repeatCount,
+            double maxPeriodRows,
+            IntRanges seedDates) {
+        this.table = table;
+        this.shard = shard;
+        this.demand = demand;
+        this.shapes = shapes;
+        this.estimator = estimator;
+        this.aggregates = aggregates;
+        this.repeatCount = repeatCount;
+        this.maxPeriodRows = maxPeriodRows;
+        this.seedDates = seedDates;
+        rowsPerDate =
+                Math.max(1, seedDates.stream().mapToLong(shard::countRows).max().orElse(1));
+    }
+
+    /** Returns the most gainful aggregate that covers a shape, if any gains. */
+    Optional<Proposal> findProposal(Shape seed) {
+        List<Proposal> starts = new ArrayList<>();
+        for (Shape shape : listStartShapes(seed)) {
+            for (int periodLength :
+                    (table.date() == null || seed.countsDistinct()) ? List.of(Periods.DAY) : Periods.LENGTHS) {
+                for (boolean hasSiteKey : shard.getSites().size() == 1 ? List.of(true) : List.of(true, false)) {
+                    evaluateShape(shape, hasSiteKey, periodLength)
+                            .filter(start -> demand.isImproved(seed, start.candidate()))
+                            .ifPresent(starts::add);
+                }
+            }
+        }
+        // Merging shapes rarely turns a start that is far from repaying its cost into one that does.
+        Stream<Proposal> widened = starts.stream()
+                .filter(start -> start.gain() > 0 || start.savings() > -start.gain() / 2)
+                .sorted(Comparator.comparingDouble(start -> -start.gain()))
+                .limit(MAX_WIDENED_START_COUNT)
+                .map(this::widenProposal);
+        Stream<Proposal> extensions = aggregates.stream()
+                .filter(aggregate -> aggregate.getSiteIds().equals(shard.getSiteIds())
+                        && aggregate.getShape().covers(seed)
+                        && isComputable(aggregate.getShape()))
+                .map(aggregate -> evaluateCandidate(Demand.Candidate.of(aggregate), aggregate));
+        // A further aggregate has its own maintenance, so it must be clearly better than an extension.
+        return Stream.concat(extensions, widened)
+                .filter(proposal -> !proposal.dates().isEmpty() && proposal.gain() > getMaintenanceCost(proposal))
+                .max(Comparator.comparingDouble(proposal -> proposal.gain() * (proposal.existing() == null ? 1 : 1.5)))
+                .map(proposal -> proposal.existing() == null ? addCommonElements(proposal) : proposal)
+                .filter(proposal -> proposal.existing() != null
+                        || aggregates.stream()
+                                .noneMatch(other -> hasSameGrain(
+                                                other,
+                                                proposal.candidate().hasSiteKey(),
+                                                proposal.candidate().periodLength())
+                                        && other.getShape()
+                                                .equals(proposal.candidate().shape())));
+    }
+
+    private static double getMaintenanceCost(Proposal proposal) {
+        if (proposal.existing() != null) {
+            return 0;
+        }
+        return proposal.candidate().shape().hasLookups() ? COST_PER_AGGREGATE_WITH_LOOKUPS : COST_PER_AGGREGATE;
+    }
+
+    /** A moved key is likely to hold some minimum or maximum on every date, so those are stored without lookups. */
+    private List<Shape> listStartShapes(Shape seed) {
+        return seed.countsDistinct()
+                ? List.of(seed)
+                : Stream.concat(Stream.of(seed).filter(_ -> !seed.hasExtremes()), Stream.of(seed.withoutLookups()))
+                        .distinct()
+                        .toList();
+    }
+
+    private Proposal widenProposal(Proposal start) {
+        Proposal best = start;
+        Shape first = start.candidate().shape();
+        for (Shape other : first.countsDistinct()
+                ? List.<Shape>of()
+                : shapes.subList(0, Math.min(shapes.size(), MAX_MERGED_SHAPE_COUNT))) {
+            Demand.Candidate candidate = best.candidate();
+            if (!other.countsDistinct()
+                    && (first.hasExtremes() || !other.hasExtremes())
+                    && !candidate.shape().covers(other)) {
+                Shape union = candidate.shape().union(first.hasExtremes() ? other.withoutLookups() : other);
+                double gain = best.gain();
+                best = evaluateShape(union, candidate.hasSiteKey(), candidate.periodLength())
+                        .filter(wider -> wider.gain() > gain)
+                        .orElse(best);
+            }
+        }
+        return best;
+    }
+
+    /** Adds the common sums, and the common dimensions that the others almost determine. */
+    private Proposal addCommonElements(Proposal proposal) {
+        Demand.Candidate candidate = proposal.candidate();
+        if (candidate.shape().countsDistinct()) {
+            return proposal;
+        }
+        List<Shape> additions = Stream.concat(
+                        listCommonElements(shape -> shape.countsDistinct()
+                                        ? Stream.<Measure>empty()
+                                        : shape.measures().stream().filter(Measure::isAdditive))
+                                .limit(MAX_COMMON_SUM_COUNT)
+                                .map(sum -> new Shape(Set.of(), Set.of(sum))),
+                        listCommonElements(shape -> shape.dimensions().stream())
+                                .map(dimension -> new Shape(Set.of(dimension), Set.of())))
+                .toList();
+        Demand.Candidate best = candidate;
+        for (Shape addition : additions) {
+            Shape union = best.shape().union(addition);
+            if (!best.shape().covers(addition)
+                    && shard.getReadableDates(getColumnNames(union)).containsAll(proposal.dates())) {
+                best = estimateCandidate(union, candidate.hasSiteKey(), candidate.periodLength())
+                        .filter(wider -> wider.rowsPerSourceRow() <= FREE_GROWTH * candidate.rowsPerSourceRow())
+                        .orElse(best);
+            }
+        }
+        // The ratio stays the one that the savings assume, or else the same reads would pay for this aggregate again.
+        return new Proposal(
+                new Demand.Candidate(
+                        best.shape(), candidate.hasSiteKey(), candidate.periodLength(), candidate.rowsPerSourceRow()),
+                null,
+                proposal.dates(),
+                proposal.savings(),
+                proposal.gain());
+    }
+
+    /** Returns the elements that several shapes have, the most frequent first. */
+    private <T> Stream<T> listCommonElements(Function<Shape, Stream<T>> getElements) {
+        return shapes.stream()
+                .flatMap(getElements)
+                .collect(Collectors.groupingBy(element -> element, LinkedHashMap::new, Collectors.counting()))
+                .entrySet()
+                .stream()
+                .filter(entry -> entry.getValue() >= MIN_COMMON_SHAPE_COUNT)
+                .sorted(Comparator.comparingLong(entry -> -entry.getValue()))
+                .map(Map.Entry::getKey);
+    }
+
+    private Optional<Proposal> evaluateShape(Shape shape, boolean hasSiteKey, int periodLength) {
+        return estimateCandidate(shape, hasSiteKey, periodLength).map(candidate -> evaluateCandidate(candidate, null));
+    }
+
+    private Optional<Demand.Candidate> estimateCandidate(Shape shape, boolean hasSiteKey, int periodLength) {
+        if (shape.dimensions().size() > MAX_DIMENSION_COUNT
+                || shape.measures().size() > MAX_MEASURE_COUNT
+                || (shape.hasExtremes() && shape.hasLookups())
+                || !isComputable(shape)
+                || !shape.dimensions().stream()
+                        .flatMap(Expressions::streamColumns)
+                        .allMatch(estimator.getColumns()::contains)) {
+            return Optional.empty();
+        }
+        double rowCount =
+                rowsPerDate * periodLength / (hasSiteKey ? shard.getSites().size() : 1);
+        try {
+            double ratio = estimator.estimateGroupsPerRow(table, shape.dimensions(), rowCount);
+            // An aggregate that exists shows that one with the same keys, or more, is no smaller.
+            for (MaterializedAggregate other : aggregates) {
+                if (hasSameGrain(other, hasSiteKey, periodLength)
+                        && other.getRowsPerSourceRow() > ratio
+                        && other.getShape().dimensions().stream().allMatch(shape::determines)) {
+                    ratio = other.getRowsPerSourceRow();
+                }
+            }
+            return (ratio <= MAX_ROWS_PER_SOURCE_ROW && ratio * rowCount <= maxPeriodRows)
+                    ? Optional.of(new Demand.Candidate(shape, hasSiteKey, periodLength, ratio))
+                    : Optional.empty();
+        } catch (UnsupportedAggregationException e) {
+            return Optional.empty();
+        }
+    }
+
+    private boolean hasSameGrain(MaterializedAggregate other, boolean hasSiteKey, int periodLength) {
+        return other.hasSiteKey() == hasSiteKey
+                && other.getFormat().getPeriodLength() == periodLength
+                && other.getSiteIds().equals(shard.getSiteIds());
+    }
+
+    private boolean isComputable(Shape shape) {
+        return shard.getReadableDates(getColumnNames(shape)).intersects(seedDates) && shape.canLookUp(table.context());
+    }
+
+    /** If no period gains, the savings and the gain are those of the best one, which lets a search continue from it. */
+    private Proposal evaluateCandidate(Demand.Candidate candidate, @Nullable MaterializedAggregate existing) {
+        int length = Math.max(Periods.WEEK, candidate.periodLength());
+        Map<IntRanges, Double> savingsByPeriod = new HashMap<>();
+        demand.computeSavings(candidate)
+                .forEach((week, savings) -> savingsByPeriod.merge(
+                        Periods.getPeriod(Periods.getFirstDate(week), length), savings, Double::sum));
+        IntRanges available = shard.getReadableDates(getColumnNames(candidate.shape()))
+                .subtract(existing == null ? IntRanges.EMPTY : existing.getDates());
+        List<MaterializedAggregate> ancestors = aggregates.stream()
+                .filter(other -> other.getSiteIds().equals(shard.getSiteIds())
+                        && Demand.Candidate.of(other).isFineEnough(candidate.hasSiteKey(), candidate.periodLength())
+                        && other.getShape().covers(candidate.shape()))
+                .toList();
+        IntRanges dates = IntRanges.EMPTY;
+        double totalSavings = 0;
+        double totalGain = 0;
+        double bestGain = -Double.MAX_VALUE;
+        double bestSavings = 0;
+        for (Map.Entry<IntRanges, Double> entry : savingsByPeriod.entrySet()) {
+            IntRanges period = Periods.selectWhole(entry.getKey().intersect(available), candidate.periodLength());
+            double inputRatio = ancestors.stream()
+                    .filter(ancestor -> ancestor.getDates().containsAll(period))
+                    .mapToDouble(MaterializedAggregate::getRowsPerSourceRow)
+                    .min()
+                    .orElse(1);
+            double rowCount =
+                    (double) period.stream().mapToLong(shard::countRows).sum();
+            double savings = repeatCount * entry.getValue();
+            double gain = savings
+                    - BUILD_COST_PER_PERIOD
+                    - rowCount
+                            * (inputRatio * BUILD_COST_PER_INPUT_ROW
+                                    + candidate.rowsPerSourceRow() * BUILD_COST_PER_OUTPUT_ROW);
+            if (rowCount > 0) {
+                bestSavings = gain > bestGain ? savings : bestSavings;
+                bestGain = Math.max(bestGain, gain);
+                if (gain > 0) {
+                    dates = dates.union(period);
+                    totalSavings += savings;
+                    totalGain += gain;
+                }
+            }
+        }
+        return new Proposal(
+                candidate,
+                existing,
+                dates,
+                dates.isEmpty() ? bestSavings : totalSavings,
+                dates.isEmpty() ? bestGain : totalGain);
+    }
+
+    static Set<String> getColumnNames(Shape shape) {
+        return shape.streamExpressions()
+                .flatMap(Expressions::streamColumns)
+                .filter(column -> !column.equals(AggregateRows.SITE))
+                .map(Column::name)
+                .collect(Collectors.toSet());
+    }
+}
