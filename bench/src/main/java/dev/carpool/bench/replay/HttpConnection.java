@@ -1,40 +1,43 @@
 package dev.carpool.bench.replay;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
-import java.io.BufferedInputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.EOFException;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketException;
 import java.net.URI;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.Locale;
-import java.util.Map;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
+import org.apache.hc.core5.http.ClassicHttpRequest;
+import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.HttpEntity;
+import org.apache.hc.core5.http.HttpException;
+import org.apache.hc.core5.http.HttpHeaders;
+import org.apache.hc.core5.http.HttpHost;
+import org.apache.hc.core5.http.NoHttpResponseException;
+import org.apache.hc.core5.http.config.Http1Config;
+import org.apache.hc.core5.http.impl.DefaultConnectionReuseStrategy;
+import org.apache.hc.core5.http.impl.io.DefaultBHttpClientConnection;
+import org.apache.hc.core5.http.impl.io.HttpRequestExecutor;
+import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
+import org.apache.hc.core5.http.io.entity.EntityUtils;
+import org.apache.hc.core5.http.message.BasicClassicHttpRequest;
+import org.apache.hc.core5.http.protocol.HttpCoreContext;
+import org.apache.hc.core5.io.CloseMode;
+import org.apache.hc.core5.util.Timeout;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * A persistent HTTP/1.1 connection for one blocking request at a time. The JDK's HttpClient passes every request through
+ * A persistent connection of Apache HttpCore, for one blocking request at a time. The JDK's HttpClient passes every request through
  * one selector thread and several executors, which costs a replay more CPU time than the coordinator needs to serve it.
  */
 final class HttpConnection implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
-    private static final int MAX_LINE_LENGTH = 65_536;
-    private static final int HEXADECIMAL = 16;
+    private static final HttpRequestExecutor EXECUTOR = new HttpRequestExecutor();
 
-    private final Socket socket;
-    private final InputStream input;
+    private final DefaultBHttpClientConnection connection = new DefaultBHttpClientConnection(Http1Config.DEFAULT);
     private final String authority;
     private boolean isReusable = true;
 
@@ -42,19 +45,18 @@ final class HttpConnection implements AutoCloseable {
     @SuppressWarnings("ArrayRecordComponent") // Responses are never compared.
     record Reply(int status, byte[] body) {}
 
-    /** The server closed the connection before it sent any part of a response, as it does with an idle one. */
+    /** The server closed the connection before it sent the head of a response, as it does with an idle one. */
     static final class ClosedException extends IOException {
         private static final long serialVersionUID = 1;
 
-        ClosedException(@Nullable Throwable cause) {
+        ClosedException(Throwable cause) {
             super("The server closed the connection", cause);
         }
     }
 
     private HttpConnection(Socket socket, String authority) throws IOException {
-        this.socket = socket;
         this.authority = authority;
-        input = new BufferedInputStream(socket.getInputStream());
+        connection.bind(socket);
     }
 
     /** A null {@code sslContext} trusts the JDK's authorities. */
@@ -86,87 +88,31 @@ final class HttpConnection implements AutoCloseable {
 
     /** {@code timeout} limits each wait for the server. {@code body} is JSON, or empty. */
     Reply sendRequest(String method, String target, String token, byte[] body, Duration timeout) throws IOException {
-        ByteArrayOutputStream request = new ByteArrayOutputStream(256 + body.length);
-        request.writeBytes((method + " " + target + " HTTP/1.1\r\nHost: " + authority + "\r\nAuthorization: Bearer "
-                        + token
-                        + (body.length == 0 ? "" : "\r\nContent-Type: application/json") + "\r\nContent-Length: "
-                        + body.length + "\r\n\r\n")
-                .getBytes(ISO_8859_1));
-        request.writeBytes(body);
-        try {
-            socket.setSoTimeout(toMillis(timeout));
-            request.writeTo(socket.getOutputStream());
-            input.mark(1);
-            if (input.read() < 0) {
-                throw new ClosedException(null);
-            }
-            input.reset();
-        } catch (SocketException | SSLException e) {
-            throw new ClosedException(e);
+        ClassicHttpRequest request = new BasicClassicHttpRequest(method, (HttpHost) null, target);
+        request.addHeader(HttpHeaders.HOST, authority);
+        request.addHeader(HttpHeaders.AUTHORIZATION, "Bearer " + token);
+        request.addHeader(HttpHeaders.CONTENT_LENGTH, body.length);
+        if (body.length > 0) {
+            request.addHeader(HttpHeaders.CONTENT_TYPE, "application/json");
+            request.setEntity(new ByteArrayEntity(body, null));
         }
+        HttpCoreContext context = HttpCoreContext.create();
+        ClassicHttpResponse response;
         try {
-            return readReply();
-        } catch (NumberFormatException | IndexOutOfBoundsException e) {
+            connection.setSocketTimeout(Timeout.ofMilliseconds(toMillis(timeout)));
+            response = EXECUTOR.execute(request, connection, context);
+        } catch (NoHttpResponseException | SocketException | SSLException e) {
+            throw new ClosedException(e);
+        } catch (HttpException e) {
             throw new IOException("Malformed HTTP response from " + authority, e);
         }
+        isReusable = DefaultConnectionReuseStrategy.INSTANCE.keepAlive(request, response, context);
+        HttpEntity entity = response.getEntity();
+        return new Reply(response.getCode(), entity == null ? new byte[0] : EntityUtils.toByteArray(entity));
     }
 
     boolean isReusable() {
         return isReusable;
-    }
-
-    private Reply readReply() throws IOException {
-        int status = Integer.parseInt(readLine().substring("HTTP/1.1 ".length(), "HTTP/1.1 200".length()));
-        Map<String, String> headers = readHeaders();
-        String length = headers.get("content-length");
-        boolean isChunked = "chunked".equals(headers.get("transfer-encoding"));
-        isReusable = (isChunked || length != null) && !"close".equals(headers.get("connection"));
-        if (isChunked) {
-            return new Reply(status, readChunks());
-        }
-        return new Reply(status, length == null ? input.readAllBytes() : readBytes(Integer.parseUnsignedInt(length)));
-    }
-
-    /** Returns the names and values in lower case. */
-    private Map<String, String> readHeaders() throws IOException {
-        Map<String, String> headers = new HashMap<>();
-        for (String line = readLine(); !line.isEmpty(); line = readLine()) {
-            String text = line.toLowerCase(Locale.ROOT);
-            int colonIndex = text.indexOf(':');
-            headers.put(
-                    text.substring(0, colonIndex),
-                    text.substring(colonIndex + 1).strip());
-        }
-        return headers;
-    }
-
-    private byte[] readChunks() throws IOException {
-        ByteArrayOutputStream body = new ByteArrayOutputStream();
-        for (int size; (size = Integer.parseUnsignedInt(readLine().replaceFirst(";.*", ""), HEXADECIMAL)) > 0; ) {
-            body.writeBytes(readBytes(size));
-            var _ = readLine();
-        }
-        var _ = readHeaders();
-        return body.toByteArray();
-    }
-
-    private byte[] readBytes(int count) throws IOException {
-        byte[] bytes = input.readNBytes(count);
-        if (bytes.length < count) {
-            throw new EOFException("The response ends after %d of %d bytes".formatted(bytes.length, count));
-        }
-        return bytes;
-    }
-
-    private String readLine() throws IOException {
-        StringBuilder line = new StringBuilder();
-        for (int next = input.read(); next != '\n'; next = input.read()) {
-            if (next < 0 || line.length() == MAX_LINE_LENGTH) {
-                throw new EOFException("A line of the response from %s has no end".formatted(authority));
-            }
-            line.append((char) next);
-        }
-        return line.toString().strip();
     }
 
     private static int toMillis(Duration timeout) {
@@ -175,10 +121,6 @@ final class HttpConnection implements AutoCloseable {
 
     @Override
     public void close() {
-        try {
-            socket.close();
-        } catch (IOException e) {
-            LOG.debug("Cannot close the connection to {}", authority, e);
-        }
+        connection.close(CloseMode.IMMEDIATE);
     }
 }

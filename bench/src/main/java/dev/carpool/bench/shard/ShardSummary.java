@@ -32,6 +32,16 @@ public final class ShardSummary {
         List<StepResult> warmBursts = summary.selectResults(step -> step.kind() == Step.Kind.WARM_BURST);
         summary.addWaits("warm", warmBursts);
         summary.addReduction("warm_planning_s", warmBursts, StepResult.Figures::planningSeconds, Math::max);
+        summary.addReduction(
+                "warm_planning_wall_s",
+                warmBursts,
+                figures -> figures.planning().wallSeconds(),
+                Math::max);
+        summary.addReduction(
+                "warm_planning_longest_s",
+                warmBursts,
+                figures -> figures.planning().longestWindowSeconds(),
+                Math::max);
         summary.addWaits("between", summary.selectResults(step -> step.kind() == Step.Kind.BETWEEN_BURSTS));
         summary.addWaits("other", summary.selectResults(step -> step.phase() == Phase.OTHER_DASHBOARDS));
         results.forEach(summary::addStepValues);

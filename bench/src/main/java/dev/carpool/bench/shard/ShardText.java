@@ -36,8 +36,12 @@ public final class ShardText {
                         formatMillions(figures.hubRowsRead()),
                         formatMillions(figures.siteRowsRead()),
                         formatMillions(figures.siteRowsStreamed())));
-        lines.add("  Time, s: planning %s, snapshot age p99 %s"
-                .formatted(formatValue(figures.planningSeconds()), formatValue(figures.snapshotAgeP99Seconds())));
+        lines.add("  Time, s: planning %s (wall %s, longest window %s), snapshot age p99 %s"
+                .formatted(
+                        formatValue(figures.planningSeconds()),
+                        formatValue(figures.planning().wallSeconds()),
+                        formatValue(figures.planning().longestWindowSeconds()),
+                        formatValue(figures.snapshotAgeP99Seconds())));
         lines.add("  Size, MB: site links %s, hub disk %s, hub resident memory %s"
                 .formatted(
                         formatMillions(figures.linkBytes()),

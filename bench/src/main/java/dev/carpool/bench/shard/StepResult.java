@@ -49,6 +49,7 @@ public record StepResult(
             @Nullable Double siteRowsStreamed,
             @Nullable Double linkBytes,
             @Nullable Double planningSeconds,
+            PlanningTime planning,
             long hubDiskBytes,
             long hubResidentBytes,
             Counters counters) {

@@ -1,11 +1,14 @@
 package dev.carpool.bench.shard;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.carpool.bench.replay.ApiClient;
 import dev.carpool.bench.replay.QueryOutcome;
 import dev.carpool.bench.replay.Replayer;
 import dev.carpool.bench.workload.TraceQuery;
+import dev.carpool.core.Json;
 import dev.carpool.core.config.Role;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -14,6 +17,7 @@ import java.util.stream.Stream;
 /** Replays the steps on a running cluster, and measures the nodes around each one. */
 public final class StepRunner {
     private static final int ONE_STORE_CLIENT_COUNT = 256;
+    private static final Duration READ_TIMEOUT = Duration.ofSeconds(60);
 
     private final List<NodeProcess> nodes;
     private final ApiClient client;
@@ -29,6 +33,7 @@ public final class StepRunner {
     public StepResult runStep(Step step) throws IOException, InterruptedException {
         Counters initialCounters = Counters.readCounters(client, nodes);
         StepResult.CpuSeconds initialCpu = readCpuSeconds();
+        long startMs = System.currentTimeMillis();
         long startNanos = System.nanoTime();
         List<QueryOutcome> outcomes = session.replayTrace(
                 step.trace(), step.phase() == Phase.ONE_STORE ? ONE_STORE_CLIENT_COUNT : Replayer.MAX_IN_FLIGHT);
@@ -67,9 +72,15 @@ public final class StepRunner {
                         counters.findSum("carpool_site_scan_streamed_rows_total"),
                         counters.findSum("carpool_site_sent_bytes_total", "carpool_site_received_bytes_total"),
                         counters.findSum("carpool_window_planning_seconds_sum"),
+                        PlanningTime.measureWindows(readWindows(), startMs),
                         hubDiskBytes,
                         hubResidentBytes,
                         counters));
+    }
+
+    private JsonNode readWindows() throws IOException, InterruptedException {
+        return Json.MAPPER.readTree(
+                client.readText(getNodes(Role.COORDINATOR).getFirst().httpUrl(), "/v1/windows", READ_TIMEOUT));
     }
 
     private StepResult.CpuSeconds readCpuSeconds() throws IOException {
