@@ -13,6 +13,7 @@ from cluster import DEFAULT_LAUNCHER, Environment
 from hub_faults import run_hub_faults
 from link_faults import run_head_office_faults, run_long_outage_faults, run_offline_faults, run_slow_link_faults
 from membership_faults import run_membership_faults
+from peak_faults import run_rolling_outages, run_warm_hub_faults, run_zone_faults
 from replay import Case
 from restart_faults import run_coordinator_faults, run_disk_faults
 from retention_faults import run_retention_faults
@@ -22,6 +23,9 @@ from smoke_faults import run_smoke_faults
 SCENARIOS: dict[str, Callable[[Environment], Iterator[Case]]] = {
     "smoke": run_smoke_faults,
     "hub": run_hub_faults,
+    "warm-hub": run_warm_hub_faults,
+    "zone": run_zone_faults,
+    "rolling-outage": run_rolling_outages,
     "coordinator": run_coordinator_faults,
     "disk": run_disk_faults,
     "columns": partial(run_retention_faults, name="columns", materialization="always"),
@@ -50,6 +54,7 @@ def main() -> int:
     parser.add_argument("scenarios", nargs="*", metavar="SCENARIO", help=f"{', '.join(SCENARIOS)}; default: all")
     parser.add_argument("--directory", type=Path, help="a new directory for logs and histories; default: temporary")
     parser.add_argument("--launcher", type=Path, default=DEFAULT_LAUNCHER)
+    parser.add_argument("--stores", type=int, default=4, help="at least 4; default: 4")
     parser.add_argument("--products", type=int, default=2000, help="default: 2000")
     parser.add_argument("--lines-per-day", type=int, default=300, help="sales lines of a store; default: 300")
     parser.add_argument("--burst-size", type=int, default=1000, help="distinct queries in a burst; default: 1000")
@@ -59,6 +64,8 @@ def main() -> int:
     arguments = parser.parse_args()
     for name in set(arguments.scenarios) - set(SCENARIOS):
         parser.error(f"scenario={name} is not one of {', '.join(SCENARIOS)}")
+    if arguments.stores < 4:
+        parser.error(f"--stores={arguments.stores} is below 4")
     directory = (arguments.directory or Path(tempfile.mkdtemp(prefix="carpool-faults-"))).resolve()
     if directory.exists() and any(directory.iterdir()):
         parser.error(f"--directory={directory} is not empty")
@@ -72,6 +79,7 @@ def main() -> int:
         sample_fraction=arguments.sample,
         seed=arguments.seed,
         settings=arguments.set,
+        store_count=arguments.stores,
     )
     miss_count = 0
     for name in arguments.scenarios or SCENARIOS:

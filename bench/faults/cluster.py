@@ -29,6 +29,7 @@ class Environment:
     sample_fraction: float
     seed: int
     settings: Sequence[str] = ()
+    store_count: int = 4
     queries_per_hour: int = 25_000
 
 
@@ -75,11 +76,15 @@ def create_cluster(environment: Environment, name: str, store_count: int, lines_
 
 @contextmanager
 def start_cluster(
-    environment: Environment, name: str, min_lines_per_day: int = 0, settings: Sequence[str] = ()
+    environment: Environment,
+    name: str,
+    min_lines_per_day: int = 0,
+    settings: Sequence[str] = (),
+    options: Sequence[str] = ("--hubs=3",),
 ) -> Iterator[Cluster]:
-    """Starts 3 coordinators, 3 hubs, the head office, the stores 1 to 4 and the warehouse 5. It keeps the logs."""
-    cluster = create_cluster(environment, name, 4, max(min_lines_per_day, environment.lines_per_day))
+    """Starts 3 coordinators, the hubs, the head office, the stores from site 1 on, and a warehouse. It keeps the logs."""
+    cluster = create_cluster(environment, name, environment.store_count, max(min_lines_per_day, environment.lines_per_day))
     all_settings = {"hub.threads": "2", "retention.worker_count": "4"} | parse_settings([*settings, *environment.settings])
-    with cluster.run_nodes(all_settings, "--hubs=3", f"--wan={LINK_PROFILE}"):
+    with cluster.run_nodes(all_settings, *options, f"--wan={LINK_PROFILE}"):
         yield cluster
     shutil.rmtree(cluster.directory / "nodes")

@@ -3,6 +3,7 @@
 import bisect
 import itertools
 import json
+import math
 import os
 import time
 from collections import Counter
@@ -38,12 +39,15 @@ class Case:
 
 @dataclass(frozen=True)
 class Probe:
-    """A query that the trace repeats every two seconds, or that it sends once if start_s equals end_s."""
+    """A query that the trace repeats from start_s to end_s, or that it sends once if they are equal."""
 
     name: str
     sql: str
     start_s: int
     end_s: int
+    interval_s: int = 2
+    delay_ms: int = 0
+    excludes_sites: bool = False
 
 
 @dataclass
@@ -51,6 +55,7 @@ class Query:
     """Times are Unix seconds on this machine's clock."""
 
     template: str
+    sql: str
     scheduled_at: float
     query_id: str | None = None
     answer: Json = None
@@ -73,8 +78,11 @@ class Replay:
         probes: Sequence[Probe] = (),
         options: Sequence[object] = (),
         write_scale: float = 1,
+        burst_index: int = 0,
     ) -> None:
+        """Each burst_index gives other queries."""
         self.cluster = cluster
+        self.burst_index = burst_index
         self.case = Case(name)
         self.queries: dict[str, Query] = {}
         self.commits: list[Json] = []
@@ -115,15 +123,16 @@ class Replay:
 
     def write_trace(self, duration_s: int, burst_times_s: Sequence[int], probes: Sequence[Probe]) -> Path:
         environment = self.cluster.environment
-        options = ("--seed", environment.seed, "--rate", environment.queries_per_hour, "--burst-size", environment.burst_size)
-        header, *mixed = self.cluster.generate_trace(*options, "--without-bursts", "--duration", duration_s)
-        _, *burst = self.cluster.generate_trace(*options, "--workload=cold-burst")
+        options = ("--rate", environment.queries_per_hour, "--burst-size", environment.burst_size)
+        header, *mixed = self.cluster.generate_trace(*options, "--seed", environment.seed, "--without-bursts", "--duration", duration_s)
+        _, *burst = self.cluster.generate_trace(*options, "--seed", environment.seed + self.burst_index, "--workload=cold-burst")
         lines = [header, *mixed]
         for time_s, query in itertools.product(burst_times_s, burst):
             lines.append(query | {"time_ms": time_s * 1000, "template": BURST_PREFIX + query["template"]})
         for probe in probes:
-            for time_s in range(probe.start_s, probe.end_s + 1, 2):
-                lines.append(mixed[0] | {"time_ms": time_s * 1000, "template": probe.name, "sql": probe.sql})
+            line = mixed[0] | {"template": probe.name, "sql": probe.sql} | ({"excludes_sites": True} if probe.excludes_sites else {})
+            for time_s in range(probe.start_s, probe.end_s + 1, probe.interval_s):
+                lines.append(line | {"time_ms": time_s * 1000 + probe.delay_ms})
         file = self.cluster.directory / f"{self.case.name}.trace.jsonl"
         file.write_text("".join(json.dumps(line) + "\n" for line in lines))
         return file
@@ -144,7 +153,7 @@ class Replay:
             case "RunStart":
                 self.started_at = event["started_at_ms"] / 1000
             case "Submission":
-                self.queries[event["key"]] = Query(event["query"]["template"], event["scheduled_at_ms"] / 1000)
+                self.queries[event["key"]] = Query(event["query"]["template"], event["query"]["sql"], event["scheduled_at_ms"] / 1000)
             case "Acknowledgement":
                 self.queries[event["key"]].query_id = event["query_id"]
             case "Write":
@@ -208,10 +217,10 @@ class Replay:
         self.case.require(not self.get_failed_queries(), "no query fails")
         self.case.figures["max_wait_s"] = round(get_max_wait_s(self.get_queries()), 2)
 
-    def require_same_outcomes(self, coordinator: str) -> None:
+    def require_same_outcomes(self, coordinator: str, earlier_queries: Sequence[Query] = ()) -> None:
         """Reads every answer again at one coordinator, and compares its version and first page."""
         changed_count = 0
-        for query in self.queries.values():
+        for query in [*self.queries.values(), *earlier_queries]:
             if query.answer:
                 status, body = self.cluster.send_request(coordinator, f"/v1/queries/{query.query_id}")
                 changed_count += not (
@@ -221,6 +230,11 @@ class Replay:
                     and body["rows"] == query.answer["rows"][: len(body["rows"])]
                 )
         self.case.require_at_most("changed_or_unreadable_answers", changed_count, 0)
+
+
+def get_p99_wait_s(queries: Sequence[Query]) -> float:
+    waits_s = sorted(query.get_wait_s() for query in queries)
+    return waits_s[math.ceil(0.99 * len(waits_s)) - 1]
 
 
 def get_max_wait_s(queries: Sequence[Query]) -> float:

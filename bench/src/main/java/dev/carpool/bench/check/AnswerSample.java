@@ -17,10 +17,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The answers to compare with the oracle. Equal answers to one text at one version are kept once. */
 final class AnswerSample {
+    private record Key(List<String> possibleTexts, List<Integer> excludedSites) {}
+
     /** The first submission of a text at one version, and the different rows that all its submissions got. */
     private record Entry(Submission submission, Set<List<List<@Nullable String>>> answers) {}
 
-    private final SortedMap<Long, Map<List<String>, Entry>> entriesByVersion = new TreeMap<>();
+    private final SortedMap<Long, Map<Key, Entry>> entriesByVersion = new TreeMap<>();
     private final SubmissionTimes times;
     private int answerCount;
 
@@ -30,9 +32,12 @@ final class AnswerSample {
 
     void addAnswer(Submission submission, Answer answer) {
         answerCount++;
+        Key key = new Key(
+                times.getPossibleTexts(submission),
+                submission.query().excludesSites() ? answer.excludedSites() : List.of());
         entriesByVersion
                 .computeIfAbsent(answer.snapshotVersion(), _ -> new LinkedHashMap<>())
-                .computeIfAbsent(times.getPossibleTexts(submission), _ -> new Entry(submission, new HashSet<>()))
+                .computeIfAbsent(key, _ -> new Entry(submission, new HashSet<>()))
                 .answers()
                 .add(answer.rows());
     }
@@ -56,7 +61,9 @@ final class AnswerSample {
             List<Entry> entries = List.copyOf(versionEntries.getValue().values());
             List<Optional<String>> differences = oracle.findDifferences(versionEntries.getValue().entrySet().stream()
                     .map(entry -> new Oracle.Check(
-                            entry.getKey(), List.copyOf(entry.getValue().answers())))
+                            entry.getKey().possibleTexts(),
+                            entry.getKey().excludedSites(),
+                            List.copyOf(entry.getValue().answers())))
                     .toList());
             for (int index = 0; index < entries.size(); index++) {
                 Submission submission = entries.get(index).submission();

@@ -1,6 +1,9 @@
 package dev.carpool.bench.history;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.carpool.bench.JsonLinesFormat;
 import dev.carpool.bench.data.ChainSpec;
 import dev.carpool.bench.workload.TraceQuery;
@@ -34,6 +37,10 @@ public sealed interface HistoryEvent {
             long stalenessMs,
             boolean stale,
             List<Integer> laggingSites,
+
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+            List<Integer> excludedSites,
+
             long rowCount,
             List<List<@Nullable String>> rows,
             long receivedAtMs)

@@ -48,6 +48,7 @@ public final class Oracle implements AutoCloseable {
     private static final long MIN_PARALLEL_ROW_COUNT = 5_000_000;
 
     private final Map<String, TableDefinition> tables;
+    private final List<String> siteTables;
     private final Path temporaryDirectory;
     private final DuckDBConnection connection;
 
@@ -55,16 +56,21 @@ public final class Oracle implements AutoCloseable {
      * A query, and the different answers that the cluster gave for it at one version.
      *
      * @param possibleTexts the query with each possible value of its clock functions; an answer must equal one's rows
+     * @param excludedSites the values of site_id whose rows the site tables omit
      */
-    public record Check(List<String> possibleTexts, List<List<List<@Nullable String>>> answers) {
+    public record Check(
+            List<String> possibleTexts, List<Integer> excludedSites, List<List<List<@Nullable String>>> answers) {
         public Check(String sql, List<List<List<@Nullable String>>> answers) {
-            this(List.of(sql), answers);
+            this(List.of(sql), List.of(), answers);
         }
     }
 
     /** Loads the Parquet files of dataDirectory into a database file in a new directory under scratchDirectory. */
     public Oracle(String schemaSql, Path dataDirectory, Path scratchDirectory) throws IOException, SQLException {
         tables = TableDefinition.parseAll(schemaSql);
+        siteTables = tables.keySet().stream()
+                .filter(table -> !Files.exists(dataDirectory.resolve("site_0").resolve(table + ".parquet")))
+                .toList();
         temporaryDirectory = Files.createTempDirectory(scratchDirectory, "oracle");
         connection = DriverManager.getConnection("jdbc:duckdb:" + temporaryDirectory.resolve("oracle.duckdb"))
                 .unwrap(DuckDBConnection.class);
@@ -115,9 +121,17 @@ public final class Oracle implements AutoCloseable {
 
     /** Returns the query's rows after the changes that were applied so far. */
     public List<List<@Nullable Object>> queryRows(String sql) throws SQLException {
+        return queryRows(sql, List.of());
+    }
+
+    private List<List<@Nullable Object>> queryRows(String sql, List<Integer> excludedSites) throws SQLException {
         try (Connection reader = connection.duplicate();
-                Statement statement = reader.createStatement();
-                ResultSet result = statement.executeQuery(sql)) {
+                Statement statement = reader.createStatement()) {
+            for (String table : excludedSites.isEmpty() ? List.<String>of() : siteTables) {
+                statement.execute("CREATE TEMP VIEW %1$s AS FROM oracle.main.%1$s WHERE site_id NOT IN %2$s"
+                        .formatted(SqlText.quoteIdentifier(table), excludedSites));
+            }
+            ResultSet result = statement.executeQuery(sql);
             List<List<@Nullable Object>> rows = new ArrayList<>();
             while (result.next()) {
                 List<@Nullable Object> row = new ArrayList<>();
@@ -148,7 +162,7 @@ public final class Oracle implements AutoCloseable {
             List<List<List<@Nullable String>>> unmatchedAnswers = new ArrayList<>(check.answers());
             List<List<@Nullable Object>> expectedRows = List.of();
             for (String sql : check.possibleTexts()) {
-                List<List<@Nullable Object>> rows = queryRows(sql);
+                List<List<@Nullable Object>> rows = queryRows(sql, check.excludedSites());
                 unmatchedAnswers.removeIf(
                         answer -> RowComparator.findDifference(rows, answer).isEmpty());
                 if (unmatchedAnswers.isEmpty()) {

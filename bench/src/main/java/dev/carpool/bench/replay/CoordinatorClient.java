@@ -1,5 +1,6 @@
 package dev.carpool.bench.replay;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
@@ -15,7 +16,14 @@ public final class CoordinatorClient {
     private final List<URI> coordinators;
     private int coordinatorIndex;
 
-    private record QueryRequest(String sql, String idempotencyKey, long timeoutMs, long minVersion) {}
+    private record QueryRequest(
+            String sql,
+            String idempotencyKey,
+            long timeoutMs,
+            long minVersion,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String unavailableSites) {}
 
     public CoordinatorClient(ApiClient client, List<URI> coordinators, int coordinatorIndex) {
         this.client = client;
@@ -27,8 +35,21 @@ public final class CoordinatorClient {
     public ApiClient.Response submitQuery(
             String sql, String idempotencyKey, Duration timeout, long minVersion, long deadlineNanos)
             throws InterruptedException {
+        return submitQuery(sql, idempotencyKey, timeout, minVersion, false, deadlineNanos);
+    }
+
+    ApiClient.Response submitQuery(
+            String sql,
+            String idempotencyKey,
+            Duration timeout,
+            long minVersion,
+            boolean excludesSites,
+            long deadlineNanos)
+            throws InterruptedException {
         return sendWithRetries(
-                "/v1/queries", new QueryRequest(sql, idempotencyKey, timeout.toMillis(), minVersion), deadlineNanos);
+                "/v1/queries",
+                new QueryRequest(sql, idempotencyKey, timeout.toMillis(), minVersion, excludesSites ? "exclude" : null),
+                deadlineNanos);
     }
 
     /** Polls until the query has finished, a request has failed or deadlineNanos has passed. */

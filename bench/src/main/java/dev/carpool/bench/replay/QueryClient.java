@@ -42,7 +42,12 @@ final class QueryClient {
         history.append(submission);
         deadlineNanos = System.nanoTime() + timeout.toNanos();
         ApiClient.Response response = client.submitQuery(
-                submission.query().sql(), submission.key(), timeout, submission.minVersion(), deadlineNanos);
+                submission.query().sql(),
+                submission.key(),
+                timeout,
+                submission.minVersion(),
+                submission.query().excludesSites(),
+                deadlineNanos);
         if (response.status() != 202) {
             recordFailure(response.status(), response.description());
             return;
@@ -111,14 +116,15 @@ final class QueryClient {
                 firstPage.path("completed_at_ms").asLong(),
                 firstPage.path("staleness_ms").asLong(),
                 firstPage.path("stale").asBoolean(),
-                firstPage
-                        .path("lagging_sites")
-                        .valueStream()
-                        .map(JsonNode::asInt)
-                        .toList(),
+                readSiteIds(firstPage.path("lagging_sites")),
+                readSiteIds(firstPage.path("excluded_sites")),
                 firstPage.path("row_count").asLong(),
                 rows,
                 System.currentTimeMillis()));
+    }
+
+    private static List<Integer> readSiteIds(JsonNode array) {
+        return array.valueStream().map(JsonNode::asInt).toList();
     }
 
     private void recordFailure(int status, String message) {

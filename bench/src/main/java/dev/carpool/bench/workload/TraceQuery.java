@@ -2,6 +2,8 @@ package dev.carpool.bench.workload;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.carpool.bench.JsonLinesFormat;
 import java.time.Instant;
 import java.util.Objects;
@@ -11,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * One line of a trace: a query that is due timeMs after the start. A line may leave out the phase and the kind.
  *
  * @param kind the sort of dashboard or user that sends the query; only the dashboards workload has it
+ * @param excludesSites whether the query leaves out unavailable sites
  */
 public record TraceQuery(
         long timeMs,
@@ -18,7 +21,10 @@ public record TraceQuery(
         @JsonProperty("class") QueryClass queryClass,
         String sql,
         TracePhase phase,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String kind) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String kind,
+
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        boolean excludesSites) {
     public static final JsonLinesFormat<TraceQuery> FILE_FORMAT =
             new JsonLinesFormat<>("carpool-trace", 1, TraceQuery.class);
 
@@ -30,7 +36,7 @@ public record TraceQuery(
     }
 
     public TraceQuery(long timeMs, String template, QueryClass queryClass, String sql) {
-        this(timeMs, template, queryClass, sql, TracePhase.BETWEEN_BURSTS, null);
+        this(timeMs, template, queryClass, sql, TracePhase.BETWEEN_BURSTS, null, false);
     }
 
     /** The template and the class: the unit that a sampled check must cover. */
@@ -51,11 +57,11 @@ public record TraceQuery(
         Instant dueAt = Instant.ofEpochMilli(scheduledAtMs);
         Instant origin = dueAt.minusMillis((long) ((scheduledAtMs - writerStartedAtMs) * speed));
         String boundSql = ClockLiterals.bindTimestamps(ClockLiterals.bindDates(sql, dueAt), origin);
-        return new TraceQuery(timeMs, template, queryClass, boundSql, phase, kind);
+        return new TraceQuery(timeMs, template, queryClass, boundSql, phase, kind, excludesSites);
     }
 
     TraceQuery withKind(String newKind) {
-        return new TraceQuery(timeMs, template, queryClass, sql, phase, newKind);
+        return new TraceQuery(timeMs, template, queryClass, sql, phase, newKind, excludesSites);
     }
 
     public TraceQuery withTime(long newTimeMs) {
@@ -63,6 +69,6 @@ public record TraceQuery(
     }
 
     TraceQuery withArrival(long newTimeMs, TracePhase newPhase) {
-        return new TraceQuery(newTimeMs, template, queryClass, sql, newPhase, kind);
+        return new TraceQuery(newTimeMs, template, queryClass, sql, newPhase, kind, excludesSites);
     }
 }

@@ -51,7 +51,7 @@ class BudgetedSampleTest {
                                 .toList())
                         .toList();
                 events.add(new HistoryEvent.Submission(key, query, 0, 0));
-                events.add(new HistoryEvent.Answer(key, 1, 0, 0, false, List.of(), rows.size(), rows, 0));
+                events.add(new HistoryEvent.Answer(key, 1, 0, 0, false, List.of(), List.of(), rows.size(), rows, 0));
             }
         }
 
@@ -75,7 +75,8 @@ class BudgetedSampleTest {
         }
 
         events.replaceAll(event -> event instanceof HistoryEvent.Answer answer
-                ? new HistoryEvent.Answer(answer.key(), 1, 0, 0, false, List.of(), 1, List.of(List.of("wrong")), 0)
+                ? new HistoryEvent.Answer(
+                        answer.key(), 1, 0, 0, false, List.of(), List.of(), 1, List.of(List.of("wrong")), 0)
                 : event);
         assertThat(checkHistory(events).violations()).hasSize(result.comparedCount());
     }

@@ -14,6 +14,7 @@ import dev.carpool.bench.history.HistoryEvent.Submission;
 import dev.carpool.bench.history.HistoryEvent.Write;
 import dev.carpool.bench.history.RecordedChange;
 import dev.carpool.bench.workload.QueryClass;
+import dev.carpool.bench.workload.TracePhase;
 import dev.carpool.bench.workload.TraceQuery;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -100,6 +101,15 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void acceptsAnExcludedSiteOnlyIfTheQueryRequestsItAndTheAnswerLacksItsRows() throws Exception {
+        addPartialAnswer(true, 40, "2", "101.00");
+        assertViolations();
+        addPartialAnswer(true, 41, "4", "1111.00");
+        addPartialAnswer(false, 42, "2", "101.00");
+        assertViolations(Kind.WRONG_ANSWER, Kind.WRONG_ANSWER);
+    }
+
+    @Test
     void catchesAMixedVersion() throws Exception {
         // Site 1 at version 20 and site 2 at version 40.
         addAnswer(SUM_SQL, 20, "3", "1011.00");
@@ -138,7 +148,16 @@ class HistoryCheckerTest {
     @Test
     void catchesAMissingPage() throws Exception {
         events.add(new Answer(
-                addSubmission("SELECT 1", 0), 40, NOW_MS, 0, false, List.of(), 2, List.of(List.of("1")), NOW_MS));
+                addSubmission("SELECT 1", 0),
+                40,
+                NOW_MS,
+                0,
+                false,
+                List.of(),
+                List.of(),
+                2,
+                List.of(List.of("1")),
+                NOW_MS));
         assertViolations(Kind.INCOMPLETE_ANSWER);
     }
 
@@ -196,6 +215,15 @@ class HistoryCheckerTest {
         events.add(createAnswer(addSubmission(sql, 0), version, NOW_MS, true, row));
     }
 
+    /** Adds an answer that names site 2 as excluded. */
+    private void addPartialAnswer(boolean excludesSites, long version, String... row) {
+        String key = "q" + events.size();
+        TraceQuery query =
+                new TraceQuery(0, "test", QueryClass.ROLL_UP, SUM_SQL, TracePhase.BETWEEN_BURSTS, null, excludesSites);
+        events.add(new Submission(key, query, 0, NOW_MS));
+        events.add(new Answer(key, version, NOW_MS, 0, false, List.of(), List.of(2), 1, List.of(List.of(row)), NOW_MS));
+    }
+
     /** The query is scheduled 1.5 s before a midnight, and acknowledged 1.5 s after it. Each has its own version. */
     private void addMidnightAnswer(String date, String timestamp) {
         String key = "q" + events.size();
@@ -207,7 +235,16 @@ class HistoryCheckerTest {
 
     private static Answer createAnswer(String key, long version, long stalenessMs, boolean isStale, String... row) {
         return new Answer(
-                key, version, NOW_MS, stalenessMs, isStale, List.of(), 1, List.of(Arrays.asList(row)), NOW_MS);
+                key,
+                version,
+                NOW_MS,
+                stalenessMs,
+                isStale,
+                List.of(),
+                List.of(),
+                1,
+                List.of(Arrays.asList(row)),
+                NOW_MS);
     }
 
     private static RecordedChange createSale(int siteId, int receiptId, String netAmount) {

@@ -16,8 +16,10 @@ class OutcomeCollectorTest {
         OutcomeCollector collector = new OutcomeCollector(Duration.ofMinutes(5), false);
         List.of("fresh", "stale", "refused", "failed")
                 .forEach(key -> collector.addEvent(new HistoryEvent.Submission(key, query, 0, 1000)));
-        collector.addEvent(new HistoryEvent.Answer("fresh", 1, 1010, 500, false, List.of(), 0, List.of(), 1020));
-        collector.addEvent(new HistoryEvent.Answer("stale", 1, 1010, 61_000, true, List.of(), 0, List.of(), 1020));
+        collector.addEvent(
+                new HistoryEvent.Answer("fresh", 1, 1010, 500, false, List.of(), List.of(), 0, List.of(), 1020));
+        collector.addEvent(
+                new HistoryEvent.Answer("stale", 1, 1010, 61_000, true, List.of(), List.of(), 0, List.of(), 1020));
         collector.addEvent(new HistoryEvent.RequestFailure("refused", 429, "overloaded"));
         collector.addEvent(new HistoryEvent.QueryError("failed", "53200", "out of memory", 1020));
 
