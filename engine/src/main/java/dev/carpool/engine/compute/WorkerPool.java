@@ -1,19 +1,16 @@
 package dev.carpool.engine.compute;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.carpool.core.fairness.FairExecutor;
+import dev.carpool.core.fairness.Share;
+import dev.carpool.core.fairness.WorkOwner;
 import dev.carpool.storage.DuckDbThreads;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -21,12 +18,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a hub's CPU-bound work on a bounded number of threads, cheap work first. A task is ordered by the arrival of its
- * query plus a bounded delay that grows with its cost, so expensive work cannot starve. Each queued task has a blocked
- * caller, so admission bounds the queues.
- *
- * <p>An interactive task never waits for a bulk task: it starts on a further thread, and bulk tasks then start only as
- * the total allows. Bulk tasks keep a quarter of the workers, since interactive queries can depend on shared bulk work.
+ * Runs a node's CPU-bound work for the calling thread's {@link WorkOwner}, fairly by user. A user's tasks are ordered by the
+ * arrival of their query plus a bounded delay that grows with their cost, so cheap work goes first and expensive work cannot
+ * starve. Each queued task has a blocked caller, so admission bounds the queues.
  */
 public final class WorkerPool implements AutoCloseable {
     private static final long MAX_DELAY_NANOS = Duration.ofSeconds(20).toNanos();
@@ -42,15 +36,7 @@ public final class WorkerPool implements AutoCloseable {
 
     private final int workerCount;
     private final long startNanos = System.nanoTime();
-    private final ExecutorService threads = Executors.newCachedThreadPool(DuckDbThreads.createBuilder("hub-worker-")
-            .inheritInheritableThreadLocals(false)
-            .factory());
-
-    @GuardedBy("this")
-    private final TaskQueue interactive = new TaskQueue();
-
-    @GuardedBy("this")
-    private final TaskQueue bulk = new TaskQueue();
+    private final FairExecutor executor;
 
     @GuardedBy("this")
     private int longTaskCount;
@@ -63,27 +49,9 @@ public final class WorkerPool implements AutoCloseable {
      */
     public record Priority(boolean isInteractive, long arrivalNanos, long baseRowCount) {}
 
-    private static final class TaskQueue {
-        final Queue<QueuedWork<?>> waiting = new PriorityQueue<>(Comparator.comparingLong(QueuedWork::rank));
-        int runningCount;
-
-        int countTasks() {
-            return runningCount + waiting.size();
-        }
-    }
-
-    private record QueuedWork<T>(TaskQueue queue, long rank, Supplier<T> work, CompletableFuture<T> result) {
-        void run() {
-            try {
-                result.complete(work.get());
-            } catch (RuntimeException | Error e) {
-                result.completeExceptionally(e);
-            }
-        }
-    }
-
     public WorkerPool(int workerCount) {
         this.workerCount = workerCount;
+        executor = new FairExecutor(workerCount, DuckDbThreads.createBuilder("hub-worker-"));
     }
 
     /** Runs {@code body}. The work that it and the threads that it starts submit has the given priority. */
@@ -104,7 +72,8 @@ public final class WorkerPool implements AutoCloseable {
         long ageNanos = Math.min(nowNanos - priority.arrivalNanos(), MAX_DELAY_NANOS);
         double rowCount = (double) priority.baseRowCount() + (double) inputRowCount;
         long delayNanos = (long) ((double) MAX_DELAY_NANOS * rowCount / (rowCount + HALF_DELAY_ROW_COUNT));
-        return addTask(nowNanos - startNanos - ageNanos + delayNanos, work);
+        return executor.submit(
+                WorkOwner.getCurrent(), isCallerBulk(), nowNanos - startNanos - ageNanos + delayNanos, work);
     }
 
     /** Blocks the calling thread until the work has run. */
@@ -133,27 +102,32 @@ public final class WorkerPool implements AutoCloseable {
         });
     }
 
-    /** Runs work for each input ahead of the other tasks in its queue, on at most maxWorkerCount workers. All calls end, even if one fails. */
+    /**
+     * Runs work for each input ahead of its user's other tasks, on at most maxWorkerCount workers. Without a user, it counts as
+     * maintenance. All calls end, even if one fails.
+     */
     public <T, R> List<R> callEach(List<T> inputs, int maxWorkerCount, Function<T, R> work) {
+        WorkOwner caller = WorkOwner.getCurrent();
+        WorkOwner owner = caller.share().equals(Share.BACKGROUND) ? new WorkOwner(Share.MAINTENANCE) : caller;
         Semaphore permits = new Semaphore(Math.max(1, maxWorkerCount));
         List<CompletableFuture<R>> results = new ArrayList<>();
         for (T input : inputs) {
             permits.acquireUninterruptibly();
             long rank = Long.MIN_VALUE + (System.nanoTime() - startNanos);
-            results.add(addTask(rank, () -> work.apply(input)).whenComplete((_, _) -> permits.release()));
+            results.add(executor.submit(owner, isCallerBulk(), rank, () -> work.apply(input))
+                    .whenComplete((_, _) -> permits.release()));
         }
         await(CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new)));
         return results.stream().map(CompletableFuture::join).toList();
     }
 
-    public synchronized int getWorkerCount() {
-        return Math.min(workerCount + longTaskCount, MAX_GROWTH_FACTOR * workerCount);
+    public int getWorkerCount() {
+        return executor.getWorkerCount();
     }
 
     /** Returns how many more tasks of the calling thread would start at once. */
-    public synchronized int getIdleCount() {
-        int bulkCount = getCallerQueue() == bulk ? bulk.countTasks() : 0;
-        return Math.max(0, getWorkerCount() - interactive.countTasks() - bulkCount);
+    public int getIdleCount() {
+        return executor.countIdleWorkers(WorkOwner.getCurrent().share(), isCallerBulk());
     }
 
     /** Waits for a future, and rethrows its failure without the wrapper. */
@@ -167,67 +141,16 @@ public final class WorkerPool implements AutoCloseable {
 
     @Override
     public void close() {
-        List<QueuedWork<?>> abandoned = new ArrayList<>();
-        synchronized (this) {
-            threads.shutdownNow();
-            for (TaskQueue queue : List.of(interactive, bulk)) {
-                abandoned.addAll(queue.waiting);
-                queue.waiting.clear();
-            }
-        }
-        abandoned.forEach(task -> task.result().cancel(false));
+        executor.close();
     }
 
     private synchronized void addLongTasks(int count) {
         longTaskCount += count;
-        startWorkers();
+        executor.setWorkerCount(Math.min(workerCount + longTaskCount, MAX_GROWTH_FACTOR * workerCount));
     }
 
-    private synchronized <T> CompletableFuture<T> addTask(long rank, Supplier<T> work) {
-        if (threads.isShutdown()) {
-            throw new RejectedExecutionException("The worker pool is closed");
-        }
-        QueuedWork<T> task = new QueuedWork<>(getCallerQueue(), rank, work, new CompletableFuture<>());
-        task.queue().waiting.add(task);
-        startWorkers();
-        return task.result();
-    }
-
-    @GuardedBy("this")
-    private TaskQueue getCallerQueue() {
+    private static boolean isCallerBulk() {
         Priority priority = PRIORITY.get();
-        return priority != null && priority.isInteractive() ? interactive : bulk;
-    }
-
-    @GuardedBy("this")
-    private void startWorkers() {
-        for (QueuedWork<?> next = pollTask(); next != null; next = pollTask()) {
-            QueuedWork<?> first = next;
-            threads.execute(() -> {
-                for (QueuedWork<?> task = first; task != null; task = finishTask(task)) {
-                    task.run();
-                }
-            });
-        }
-    }
-
-    /** Returns the next task for the same thread. */
-    private synchronized @Nullable QueuedWork<?> finishTask(QueuedWork<?> task) {
-        task.queue().runningCount--;
-        return pollTask();
-    }
-
-    /** Removes a task that may start, and counts it as running. */
-    @GuardedBy("this")
-    private @Nullable QueuedWork<?> pollTask() {
-        int limit = getWorkerCount();
-        QueuedWork<?> task = interactive.runningCount < limit ? interactive.waiting.poll() : null;
-        if (task == null && bulk.runningCount < Math.max(limit - interactive.runningCount, Math.ceilDiv(limit, 4))) {
-            task = bulk.waiting.poll();
-        }
-        if (task != null) {
-            task.queue().runningCount++;
-        }
-        return task;
+        return priority == null || !priority.isInteractive();
     }
 }

@@ -5,30 +5,37 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.carpool.core.config.HubComputeSettings;
 import dev.carpool.core.config.Settings;
-import java.util.ArrayDeque;
+import dev.carpool.core.fairness.FairQueue;
+import dev.carpool.core.fairness.WorkOwner;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongBiFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The hub's heap budget. Running work reserves bytes, and the caches share what is not reserved. It is thread-safe.
  *
- * <p>Each {@link Purpose} has its own first-in, first-out queue, and a purpose that holds no reservation is always
+ * <p>Each {@link Purpose} has its own {@link FairQueue}, and a purpose that holds no reservation is always
  * granted one, whatever its size. Work that holds a reservation may wait only for a purpose that is declared later.
  * The last purpose therefore always makes progress, and by induction so do the others.
  */
 public final class MemoryPool {
+
+    /** A user without a reservation gets this fraction of the pool beyond the limits, so that it does not wait for another's. */
+    private static final int FIRST_RESERVATION_DIVISOR = 64;
 
     private final long capacityBytes;
     private final CacheBudget caches;
 
     @GuardedBy("this")
     private final Map<Purpose, Usage> usages = new EnumMap<>(Purpose.class);
+
+    /** The memory that belongs to no purpose. */
+    private final Usage unassigned = new Usage();
 
     @GuardedBy("this")
     private long reservedBytes;
@@ -46,7 +53,7 @@ public final class MemoryPool {
     }
 
     private static final class Usage {
-        final Deque<PendingReservation> queue = new ArrayDeque<>();
+        final FairQueue<PendingReservation> queue = new FairQueue<>(System::nanoTime);
         long byteCount;
         int reservationCount;
     }
@@ -58,11 +65,13 @@ public final class MemoryPool {
     /** Reserved bytes. Closing it again has no effect. */
     public final class Reservation implements AutoCloseable {
         private final Usage usage;
+        private final FairQueue<PendingReservation>.@Nullable Entry entry;
         private long byteCount;
         private boolean isClosed;
 
-        private Reservation(Usage usage, long byteCount) {
+        private Reservation(Usage usage, FairQueue<PendingReservation>.@Nullable Entry entry, long byteCount) {
             this.usage = usage;
+            this.entry = entry;
             this.byteCount = byteCount;
         }
 
@@ -86,6 +95,9 @@ public final class MemoryPool {
                 byteCount = newByteCount;
                 isClosed = shouldClose;
                 usage.reservationCount -= shouldClose ? 1 : 0;
+                if (shouldClose && entry != null) {
+                    usage.queue.finish(entry);
+                }
             }
             grantRequests();
         }
@@ -119,7 +131,7 @@ public final class MemoryPool {
     public CompletableFuture<Reservation> reserveAsync(Purpose purpose, long byteCount) {
         PendingReservation request = new PendingReservation(byteCount, new CompletableFuture<>());
         synchronized (this) {
-            getUsage(purpose).queue.add(request);
+            getUsage(purpose).queue.add(WorkOwner.getCurrent().share(), false, 0, request);
         }
         var _ = request.result().whenComplete((_, error) -> {
             if (error != null) {
@@ -132,7 +144,7 @@ public final class MemoryPool {
 
     /** Counts memory that is already in use. It belongs to no purpose, so it never keeps one from its first reservation. */
     public Reservation account(long byteCount) {
-        Reservation reservation = new Reservation(new Usage(), 0);
+        Reservation reservation = new Reservation(unassigned, null, 0);
         reservation.resize(byteCount);
         return reservation;
     }
@@ -142,10 +154,10 @@ public final class MemoryPool {
         Reservation reservation;
         synchronized (this) {
             Usage usage = getUsage(purpose);
-            if (!usage.queue.isEmpty() || !canGrant(usage, byteCount)) {
+            if (usage.queue.getWaitingCount() > 0 || !canGrant(usage, byteCount)) {
                 return Optional.empty();
             }
-            reservation = createReservation(usage, byteCount);
+            reservation = createReservation(usage, null, byteCount);
         }
         caches.rebalance();
         return Optional.of(reservation);
@@ -167,15 +179,17 @@ public final class MemoryPool {
         List<Grant> granted = new ArrayList<>();
         synchronized (this) {
             for (Usage usage : usages.values()) {
-                while (!usage.queue.isEmpty()) {
-                    PendingReservation request = usage.queue.getFirst();
-                    if (!request.result().isDone()) {
-                        if (!canGrant(usage, request.byteCount())) {
-                            break;
-                        }
-                        granted.add(new Grant(request, createReservation(usage, request.byteCount())));
+                for (FairQueue<PendingReservation>.Entry entry;
+                        usage.queue.getWaitingCount() > 0 && (entry = usage.queue.findFirst()) != null; ) {
+                    PendingReservation request = entry.getTask();
+                    if (request.result().isDone()) {
+                        usage.queue.remove(entry);
+                    } else if (canGrant(usage, request.byteCount()) || isSmallFirstReservation(usage, entry)) {
+                        usage.queue.start(entry);
+                        granted.add(new Grant(request, createReservation(usage, entry, request.byteCount())));
+                    } else {
+                        break;
                     }
-                    usage.queue.removeFirst();
                 }
             }
         }
@@ -199,10 +213,19 @@ public final class MemoryPool {
     }
 
     @GuardedBy("this")
-    private Reservation createReservation(Usage usage, long byteCount) {
+    private boolean isSmallFirstReservation(Usage usage, FairQueue<PendingReservation>.Entry entry) {
+        long byteCount = entry.getTask().byteCount();
+        return entry.getRunningPeerCount() == 0
+                && byteCount <= capacityBytes / FIRST_RESERVATION_DIVISOR
+                && usage.byteCount + byteCount <= capacityBytes * 3 / 4;
+    }
+
+    @GuardedBy("this")
+    private Reservation createReservation(
+            Usage usage, FairQueue<PendingReservation>.@Nullable Entry entry, long byteCount) {
         usage.reservationCount++;
         usage.byteCount += byteCount;
         reservedBytes += byteCount;
-        return new Reservation(usage, byteCount);
+        return new Reservation(usage, entry, byteCount);
     }
 }

@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.carpool.core.fairness.Share;
+import dev.carpool.core.fairness.WorkOwner;
 import dev.carpool.engine.memory.MemoryPool.Purpose;
 import dev.carpool.engine.memory.MemoryPool.Reservation;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -78,5 +82,20 @@ class MemoryPoolTest {
             Thread.sleep(1);
         }
         assertThat(cache.estimatedSize()).isBetween(300L, 320L);
+    }
+
+    @Test
+    void firstSmallReservationOfAUserDoesNotWaitBehindAnotherUsers() {
+        MemoryPool memory = new MemoryPool(6400);
+        MemoryPool.Purpose purpose = MemoryPool.Purpose.FRAGMENT;
+        WorkOwner flood = new WorkOwner(Share.forUser("flood", Share.DEFAULT_WEIGHT));
+        WorkOwner other = new WorkOwner(Share.forUser("other", Share.DEFAULT_WEIGHT));
+        assertThat(flood.call(() -> memory.reserveAsync(purpose, 3200))).isCompleted();
+        assertThat(flood.call(() -> memory.reserveAsync(purpose, 100))).isNotDone();
+        // The usage of the first user must grow by one update of the queue.
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5));
+
+        assertThat(other.call(() -> memory.reserveAsync(purpose, 100))).isCompleted();
+        assertThat(other.call(() -> memory.reserveAsync(purpose, 100))).isNotDone();
     }
 }

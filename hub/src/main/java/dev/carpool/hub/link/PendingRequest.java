@@ -1,6 +1,7 @@
 package dev.carpool.hub.link;
 
 import dev.carpool.core.CarpoolException;
+import dev.carpool.core.fairness.WorkOwner;
 import dev.carpool.engine.memory.MemoryPool;
 import dev.carpool.transport.protocol.SiteReply;
 import dev.carpool.transport.protocol.SiteRequest;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** A request to a site, with the part of its payload that has arrived. It outlives connections. Its channel guards it. */
 final class PendingRequest {
     private final SiteRequest request;
+    private final WorkOwner owner = WorkOwner.getCurrent();
     private final LongPredicate shouldDownload;
     private final CompletableFuture<Response> response = new CompletableFuture<>();
     private final long createdAtNanos = System.nanoTime();
@@ -44,6 +46,15 @@ final class PendingRequest {
 
     SiteRequest getRequest() {
         return request;
+    }
+
+    WorkOwner getOwner() {
+        return owner;
+    }
+
+    /** Returns whether the site orders the request by its user. */
+    boolean isScheduledByUser() {
+        return request instanceof Fetch || request instanceof SiteRequest.FetchColumns;
     }
 
     CompletableFuture<Response> getResponse() {

@@ -7,6 +7,7 @@ import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.config.ClusterStateSettings;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeConfig;
+import dev.carpool.core.fairness.WorkOwner;
 import dev.carpool.core.statistics.TableStatistics;
 import dev.carpool.protocol.CopyOrder;
 import dev.carpool.protocol.CopyReport;
@@ -193,13 +194,14 @@ final class RemoteSiteGateway implements SiteGateway {
                 ? CompletableFuture.completedFuture(ReferenceStamp.NONE)
                 : references.createStamp(projections, Math.max(fromVersion, toVersion));
         CompletableFuture<Transfer> result = new CompletableFuture<>();
+        WorkOwner owner = WorkOwner.getCurrent();
         var _ = stamped.thenCompose(stamp -> {
                     TransferKey key = new TransferKey(definition, dates, fromVersion, toVersion, stamp);
-                    CompletableFuture<Transfer> submitted = sites.submitRequest(
+                    CompletableFuture<Transfer> submitted = owner.call(() -> sites.submitRequest(
                             siteId,
                             new SiteRequest.Fetch(key, chargedQueryIds),
                             shouldDownload,
-                            RemoteSiteGateway::decodeTransfer);
+                            RemoteSiteGateway::decodeTransfer));
                     var _ = result.whenComplete((_, _) -> submitted.cancel(false));
                     return submitted;
                 })

@@ -2,6 +2,7 @@ package dev.carpool.hub.link;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.fairness.Share;
 import dev.carpool.engine.memory.MemoryPool;
 import dev.carpool.transport.protocol.LinkProtocol;
 import dev.carpool.transport.protocol.LinkProtocol.SegmentRequest;
@@ -14,6 +15,7 @@ import dev.carpool.transport.rpc.Empty;
 import dev.carpool.transport.rpc.Priority;
 import dev.carpool.transport.rpc.RpcConnection;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -51,6 +53,7 @@ final class SiteSession {
     private final CreditWindow backgroundWindow = new CreditWindow(Priority.BULK);
     private final LinkMeter meter;
     private ChangeStreamReader changeStream = new ChangeStreamReader();
+    private Share share = Share.BACKGROUND;
     private long nextRequestId;
     private long nextSequenceNumber;
     private long silentSinceNanos;
@@ -84,14 +87,20 @@ final class SiteSession {
         if (sentRequests.isEmpty()) {
             silentSinceNanos = clock.getNanos();
         }
+        List<SiteRequest> encoded = new ArrayList<>();
         for (PendingRequest pending : requests) {
+            if (pending.isScheduledByUser() && !pending.getOwner().share().equals(share)) {
+                share = pending.getOwner().share();
+                encoded.add(new SiteRequest.SetShare(share));
+                nextRequestId++;
+            }
+            encoded.add(assignChangeStream(pending));
             pending.markSent(nextRequestId++);
             if (!(pending.getRequest() instanceof SiteRequest.Cancel)) {
                 sentRequests.put(pending.getRequestId(), pending);
             }
         }
-        byte[] bytes =
-                codec.encode(requests.stream().map(this::assignChangeStream).toList());
+        byte[] bytes = codec.encode(encoded);
         LinkMeter.addPayload("requests", bytes.length);
         WireWriter packet = new WireWriter();
         packet.writeUnsigned(nextSequenceNumber++);
@@ -123,7 +132,12 @@ final class SiteSession {
                 continue;
             }
             switch (reply) {
-                case SiteReply.Inline inline -> completeRequest(pending, inline.payload());
+                case SiteReply.CpuTime time ->
+                    pending.getOwner().transferMeter().addSiteCpuMicros(1000 * time.cpuMs());
+                case SiteReply.Inline inline -> {
+                    pending.getOwner().transferMeter().addLinkBytes(inline.payload().length);
+                    completeRequest(pending, inline.payload());
+                }
                 case SiteReply.Spooled spooled -> startDownloadIfApproved(pending, spooled);
                 case SiteReply.Failed failed -> {
                     // A site that cannot serve reads is the same to a query as one that cannot be reached.
@@ -317,6 +331,7 @@ final class SiteSession {
                     throw CarpoolException.from(Objects.requireNonNull(error));
                 }
                 meter.addSegment(segment.length);
+                pending.getOwner().transferMeter().addLinkBytes(segment.length);
                 download.addSegment(index, segment).ifPresent(payload -> completeRequest(pending, payload));
             } catch (CarpoolException e) {
                 if (e.getCode() == ErrorCode.CONNECTION_FAILURE) {

@@ -225,6 +225,7 @@ public final class HubLinks implements AutoCloseable {
             history.reportCommits();
             healthReporter.reportValue(sourceHealth.get());
             producer.interruptAbandonedScans();
+            sessions.values().forEach(HubSession::reportCpuTimes);
         } catch (RuntimeException e) {
             LOG.warn("Link maintenance failed", e);
         }

@@ -2,6 +2,8 @@ package dev.carpool.site.transfer;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.fairness.Share;
+import dev.carpool.core.fairness.WorkOwner;
 import dev.carpool.site.ledger.ByteLedger;
 import dev.carpool.transport.protocol.ChangeStream;
 import dev.carpool.transport.protocol.LinkProtocol;
@@ -25,7 +27,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
@@ -35,6 +36,7 @@ import org.slf4j.LoggerFactory;
 final class HubSession {
     private static final Logger LOG = LoggerFactory.getLogger(HubSession.class);
     private static final long MAX_UNSENT_INLINE_BYTES = 1 << 20;
+    private static final long MIN_INTERIM_CPU_MS = 200;
     private static final Duration PROJECTION_TIMEOUT = Duration.ofMinutes(10);
 
     private final RpcConnection connection;
@@ -46,10 +48,11 @@ final class HubSession {
     private final ReplySender scanSender;
     private final RequestCodec codec = new RequestCodec();
     private final Map<Long, byte[]> earlyPackets = new HashMap<>();
-    private final Set<Long> pendingRequestIds = ConcurrentHashMap.newKeySet();
+    private final Map<Long, SessionRequester> pendingRequests = new ConcurrentHashMap<>();
     private final LinkedHashMap<Long, LongConsumer> spooledByteCounters = new LinkedHashMap<>();
     private long nextSequenceNumber;
     private long nextRequestId;
+    private Share share = Share.BACKGROUND;
     private ChangeStream changeStream = ChangeStream.createEncoder();
     private volatile long lastActivityNanos = System.nanoTime();
 
@@ -64,7 +67,7 @@ final class HubSession {
     }
 
     boolean isIdleFor(Duration duration) {
-        return pendingRequestIds.isEmpty() && System.nanoTime() - lastActivityNanos > duration.toNanos();
+        return pendingRequests.isEmpty() && System.nanoTime() - lastActivityNanos > duration.toNanos();
     }
 
     /** Starts the requests of a packet, after those of all earlier packets. */
@@ -77,17 +80,27 @@ final class HubSession {
             for (SiteRequest request : codec.decode(bytes)) {
                 long requestId = nextRequestId++;
                 if (request instanceof Cancel cancel) {
-                    pendingRequestIds.remove(cancel.requestId());
+                    pendingRequests.remove(cancel.requestId());
+                } else if (request instanceof SiteRequest.SetShare(Share next)) {
+                    share = next;
                 } else {
-                    pendingRequestIds.add(requestId);
                     if (request instanceof Advance advance && advance.transfersRows() && !advance.continuesStream()) {
                         changeStream = ChangeStream.createEncoder();
                     }
-                    requests.put(new SessionRequester(requestId, changeStream), request);
+                    SessionRequester requester = new SessionRequester(requestId, changeStream, new WorkOwner(share));
+                    pendingRequests.put(requestId, requester);
+                    requests.put(requester, request);
                 }
             }
             requests.forEach((requester, request) -> Thread.startVirtualThread(() -> serveRequest(requester, request)));
         }
+    }
+
+    /** Reports the CPU time of long requests, so that a query that is cancelled or over its limit is charged for it. */
+    void reportCpuTimes() {
+        pendingRequests
+                .values()
+                .forEach(requester -> requester.reportCpuTime(scanSender, MIN_INTERIM_CPU_MS, ledger::addControlBytes));
     }
 
     byte[] readSegment(SegmentRequest request, RpcCall call) {
@@ -106,7 +119,7 @@ final class HubSession {
         SiteReply reply;
         try {
             producer.checkReadable(request);
-            PayloadProducer.Result result = produceResult(requester, request);
+            PayloadProducer.Result result = requester.owner.call(() -> produceResult(requester, request));
             // Closing the version may have revealed that the source has lost a column.
             producer.checkReadable(request);
             sender.awaitResponsiveHub();
@@ -119,11 +132,12 @@ final class HubSession {
             reply = new SiteReply.Failed(requestId, error.getCode(), error.getMessage());
             byteCounter = ledger::addControlBytes;
         }
-        if (pendingRequestIds.contains(requestId)) {
+        if (pendingRequests.containsKey(requestId)) {
+            requester.reportCpuTime(sender, 0, byteCounter);
             sender.add(reply, byteCounter);
-            pendingRequestIds.remove(requestId);
+            pendingRequests.remove(requestId);
         }
-        if (pendingRequestIds.isEmpty()) {
+        if (pendingRequests.isEmpty()) {
             deltaSender.flush();
             scanSender.flush();
         }
@@ -137,7 +151,8 @@ final class HubSession {
             case SiteRequest.FetchColumns fetch -> producer.produceColumns(fetch, requester);
             case SiteRequest.GetColumnCosts(String table) -> producer.produceColumnCosts(table, requester);
             case GetStatistics _ -> producer.produceStatistics();
-            case Cancel _ -> throw new IllegalArgumentException("A cancellation has no result");
+            case Cancel _, SiteRequest.SetShare _ ->
+                throw new IllegalArgumentException("The request has no result: " + request);
         };
     }
 
@@ -182,10 +197,22 @@ final class HubSession {
     private final class SessionRequester implements PayloadProducer.Requester {
         private final long requestId;
         private final ChangeStream stream;
+        private final WorkOwner owner;
+        private long reportedCpuMs;
 
-        SessionRequester(long requestId, ChangeStream stream) {
+        SessionRequester(long requestId, ChangeStream stream, WorkOwner owner) {
             this.stream = stream;
             this.requestId = requestId;
+            this.owner = owner;
+        }
+
+        /** Sends the CPU time that has not been reported, if it exceeds {@code minMs}. */
+        synchronized void reportCpuTime(ReplySender sender, long minMs, LongConsumer byteCounter) {
+            long cpuMs = Math.round(owner.meter().getCpuNanos() / 1e6) - reportedCpuMs;
+            if (cpuMs > minMs) {
+                reportedCpuMs += cpuMs;
+                sender.add(new SiteReply.CpuTime(requestId, cpuMs), byteCounter);
+            }
         }
 
         @Override
@@ -195,7 +222,7 @@ final class HubSession {
 
         @Override
         public boolean isAbandoned() {
-            return !connection.isOpen() || !pendingRequestIds.contains(requestId);
+            return !connection.isOpen() || !pendingRequests.containsKey(requestId);
         }
 
         @Override

@@ -260,7 +260,10 @@ final class PayloadProducer {
                                 Stream.concat(columns.givenColumns().stream(), columns.addedColumns().stream())
                                         .toList()),
                         columns.version());
-            case SiteRequest.GetColumnCosts _, SiteRequest.GetStatistics _, SiteRequest.Cancel _ -> {}
+            case SiteRequest.GetColumnCosts _,
+                    SiteRequest.GetStatistics _,
+                    SiteRequest.Cancel _,
+                    SiteRequest.SetShare _ -> {}
         }
     }
 

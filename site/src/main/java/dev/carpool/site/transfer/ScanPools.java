@@ -1,5 +1,8 @@
 package dev.carpool.site.transfer;
 
+import dev.carpool.core.fairness.FairExecutor;
+import dev.carpool.core.fairness.FairQueue;
+import dev.carpool.core.fairness.WorkOwner;
 import dev.carpool.storage.DuckDbThreads;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -19,13 +22,15 @@ final class ScanPools implements AutoCloseable {
     private final ThreadPoolExecutor closePool = createPool("close", 1);
     private final ThreadPoolExecutor changePool = createPool("changes", 1);
     private final ThreadPoolExecutor tablePool = createPool("tables", 1);
-    private final ThreadPoolExecutor diffPool = createPool("diff", DIFF_THREAD_COUNT);
-    private final ThreadPoolExecutor columnPool = createPool("columns", 2);
+    private final ThreadPoolExecutor diffPool = createPool("diff", FairQueue.getMaxRunningCount(DIFF_THREAD_COUNT));
+    private final FairExecutor columnPool = new FairExecutor(2, DuckDbThreads.createBuilder("site-columns-"));
     private final ThreadPoolExecutor backgroundPool = createPool("background", 1);
     private final ThreadPoolExecutor scanPool;
+    private final int scanThreadCount;
 
     ScanPools(int scanThreadCount) {
-        scanPool = createPool("scan", scanThreadCount);
+        this.scanThreadCount = scanThreadCount;
+        scanPool = createPool("scan", FairQueue.getMaxRunningCount(scanThreadCount));
     }
 
     /** Returns the executor that closes versions, which may wait for the source. */
@@ -54,7 +59,12 @@ final class ScanPools implements AutoCloseable {
 
     /** Returns the executor of the column transfers that queries await. A short one can overtake a long one. */
     Executor getColumnExecutor() {
-        return columnPool;
+        return task -> {
+            var _ = columnPool.submit(WorkOwner.getCurrent(), () -> {
+                task.run();
+                return true;
+            });
+        };
     }
 
     /** Returns the executor of the other column transfers. */
@@ -64,8 +74,8 @@ final class ScanPools implements AutoCloseable {
 
     /** Returns whether any work runs for which a query may wait. */
     boolean isServingQueries() {
-        return Stream.of(changePool, tablePool, diffPool, scanPool, columnPool)
-                .anyMatch(pool -> pool.getActiveCount() > 0);
+        return columnPool.getRunningCount() > 0
+                || Stream.of(changePool, tablePool, diffPool, scanPool).anyMatch(pool -> pool.getActiveCount() > 0);
     }
 
     boolean isScanning() {
@@ -77,12 +87,13 @@ final class ScanPools implements AutoCloseable {
     }
 
     int getScanThreadCount() {
-        return scanPool.getCorePoolSize();
+        return scanThreadCount;
     }
 
     @Override
     public void close() {
-        List.of(closePool, changePool, tablePool, diffPool, scanPool, columnPool, backgroundPool)
+        columnPool.close();
+        List.of(closePool, changePool, tablePool, diffPool, scanPool, backgroundPool)
                 .forEach(ThreadPoolExecutor::shutdownNow);
     }
 
@@ -93,7 +104,9 @@ final class ScanPools implements AutoCloseable {
                 1,
                 TimeUnit.MINUTES,
                 new LinkedBlockingQueue<>(),
-                DuckDbThreads.createBuilder("site-" + name + "-").factory());
+                DuckDbThreads.createBuilder("site-" + name + "-")
+                        .inheritInheritableThreadLocals(false)
+                        .factory());
         pool.allowCoreThreadTimeOut(true);
         return pool;
     }

@@ -4,6 +4,10 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.Checksums;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
+import dev.carpool.core.fairness.CostMeter;
+import dev.carpool.core.fairness.FairQueue;
+import dev.carpool.core.fairness.Share;
+import dev.carpool.core.fairness.WorkOwner;
 import dev.carpool.site.reference.ReferenceView;
 import dev.carpool.site.scan.ScanRoute;
 import dev.carpool.site.scan.ScanTask;
@@ -19,14 +23,11 @@ import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
@@ -42,10 +43,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Computes each aggregate transfer once for all its requesters. A worker takes the task with the earliest deadline, and
- * with it the queued tasks of the same batch and a similar cost. The deadline is the submission time plus a bounded delay
- * that grows with the CPU time for each waiting query, so cheap tasks overtake, but none starves. The sessions bound the
- * queue by limiting their pending requests.
+ * Computes each aggregate transfer once for all its requesters. The users take turns in a {@link FairQueue}. A worker takes its
+ * user's task with the earliest deadline, and with it that user's queued tasks of the same batch and a similar cost. The deadline
+ * is the submission time plus a bounded delay that grows with the CPU time for each waiting query, so cheap tasks overtake, but
+ * none starves. The sessions bound the queue by limiting their pending requests.
  */
 final class ScanQueue {
     private static final Logger LOG = LoggerFactory.getLogger(ScanQueue.class);
@@ -78,11 +79,9 @@ final class ScanQueue {
     private final BooleanSupplier isApplyingChanges;
     private final long createdAtNanos;
     private final Map<SpoolKey, Task> tasksByKey = new HashMap<>();
-    private final NavigableSet<Task> queuedTasks = new TreeSet<>(
-            Comparator.<Task>comparingLong(task -> task.deadlineNanos).thenComparingLong(task -> task.sequenceNumber));
+    private final FairQueue<Task> queue;
     private final Set<Run> runs = new HashSet<>();
-    private int workerCount;
-    private long taskCount;
+    private int threadCount;
 
     /** What the queues of one site share. Each SQL scan holds {@code statementLock}, normally for reading.
      *
@@ -123,19 +122,37 @@ final class ScanQueue {
 
     /** The tasks that one worker computes together. */
     private static final class Run {
+        final FairQueue<Task>.Entry entry;
         final List<Task> tasks;
         final ScanRoute route;
+        final WorkOwner owner;
         final CompletableFuture<Boolean> interruption = new CompletableFuture<>();
         long requiredAtNanos;
+        private long chargedNanos;
 
-        Run(List<Task> tasks, long nowNanos) {
+        Run(FairQueue<Task>.Entry entry, List<Task> tasks, long nowNanos) {
+            this.entry = entry;
             this.requiredAtNanos = nowNanos;
             this.tasks = tasks;
             this.route = tasks.getFirst().route;
+            this.owner = new WorkOwner(entry.getShare());
+        }
+
+        /** Divides the CPU time since the last call among the unfinished tasks, by their estimates. */
+        synchronized void chargeTasks() {
+            long cpuNanos = owner.meter().getCpuNanos() - chargedNanos;
+            chargedNanos += cpuNanos;
+            List<Task> unfinished =
+                    tasks.stream().filter(task -> !task.payload.isDone()).toList();
+            double totalEstimate = unfinished.stream()
+                    .mapToDouble(task -> task.route.estimatedNanos() + 1.0)
+                    .sum();
+            unfinished.forEach(task ->
+                    task.meter.addCpuNanos((long) (cpuNanos * (task.route.estimatedNanos() + 1.0) / totalEstimate)));
         }
     }
 
-    /** {@code executor} must be able to run {@code maxWorkerCount} workers at once. */
+    /** {@code executor} must be able to run {@link FairQueue#getMaxRunningCount} threads at once. */
     ScanQueue(Context context, Executor executor, int maxWorkerCount) {
         this.database = context.database();
         this.statementLock = context.statementLock();
@@ -147,11 +164,15 @@ final class ScanQueue {
         this.areCoresShared = context.coreCount() < maxWorkerCount;
         this.isApplyingChanges = context.isApplyingChanges();
         this.createdAtNanos = nanoClock.getAsLong();
+        this.queue = new FairQueue<>(nanoClock);
         this.executor = executor;
         this.maxWorkerCount = maxWorkerCount;
     }
 
-    /** Joins the computation of a transfer, or queues it. */
+    /**
+     * Joins the computation of a transfer, or queues it for the calling thread's {@link WorkOwner}. The first requester is charged
+     * for it. A task that several users await starts at the first turn of any of them.
+     */
     CompletableFuture<Payload> submit(
             SpoolKey key, ReferenceView references, int queryCount, BooleanSupplier isAbandoned) {
         long definitionId = key.definitionDigest().longValue();
@@ -159,12 +180,15 @@ final class ScanQueue {
         ScanRoute route = journal.isSuspect(definitionId) ? new ScanRoute(null, cheapest.estimatedNanos()) : cheapest;
         double weight = Math.sqrt(route.estimatedNanos() / HALF_DELAY_CPU_NANOS / Math.max(1, queryCount));
         long delayNanos = (long) (MAX_DELAY_NANOS * weight / (1 + weight));
+        WorkOwner owner = WorkOwner.getCurrent();
         synchronized (this) {
             Task task = tasksByKey.get(key);
             if (task == null) {
-                task = new Task(key, definitionId, references, route, delayNanos, taskCount++);
+                task = new Task(key, definitionId, references, route, delayNanos, owner);
                 tasksByKey.put(key, task);
-                queuedTasks.add(task);
+            }
+            if (task.run == null) {
+                task.enqueue(owner.share());
             }
             task.abandonmentChecks.add(isAbandoned);
             startWorker();
@@ -172,12 +196,13 @@ final class ScanQueue {
         }
     }
 
-    /** Interrupts each run whose unfinished tasks have had no requester for a while. */
+    /** Interrupts each run whose unfinished tasks have had no requester for a while, and charges the others' CPU time so far. */
     synchronized void interruptAbandonedRuns() {
         long now = nanoClock.getAsLong();
         for (Run run : runs) {
             if (run.tasks.stream().anyMatch(task -> !task.payload.isDone() && !task.isAbandoned())) {
                 run.requiredAtNanos = now;
+                run.chargeTasks();
             } else if (now - run.requiredAtNanos > INTERRUPT_DELAY.toNanos() && !run.interruption.isDone()) {
                 run.tasks.forEach(Task::cancel);
                 run.interruption.complete(true);
@@ -186,20 +211,24 @@ final class ScanQueue {
     }
 
     private void startWorker() {
-        if (workerCount < maxWorkerCount) {
+        if (threadCount < FairQueue.getMaxRunningCount(maxWorkerCount) && findStartable() != null) {
             executor.execute(this::runWorker);
-            workerCount++;
+            threadCount++;
         }
     }
 
     private void runWorker() {
-        for (Run run; (run = takeRun()) != null; ) {
+        for (Run next; (next = takeRun()) != null; ) {
+            Run run = next;
             try {
-                if (run.route.batch() == null) {
-                    runAlone(run);
-                } else {
-                    runBatch(run, run.route.batch());
-                }
+                run.owner.callMeasured(() -> {
+                    if (run.route.batch() == null) {
+                        runAlone(run);
+                    } else {
+                        runBatch(run, run.route.batch());
+                    }
+                    return true;
+                });
             } finally {
                 finishRun(run);
             }
@@ -252,58 +281,85 @@ final class ScanQueue {
                 }));
     }
 
-    /** Returns null, and counts the worker as ended, if no task may start. Heavy runs leave one worker to the others. */
+    /** A user's heavy runs leave one worker to its light ones. */
+    private FairQueue<Task>.@Nullable Entry findStartable() {
+        List<Share> heavyShares = runs.stream()
+                .filter(run -> run.route.isHeavy())
+                .map(run -> run.owner.share())
+                .toList();
+        int maxHeavyCount = Math.max(1, maxWorkerCount - 1);
+        return queue.findStartable(
+                maxWorkerCount,
+                (share, task) -> !task.route.isHeavy()
+                        || heavyShares.size() < maxHeavyCount
+                        || (heavyShares.size() == maxHeavyCount && !heavyShares.contains(share)));
+    }
+
+    /** Returns null, and counts the thread as ended, if no task may start. */
     private synchronized @Nullable Run takeRun() {
-        boolean allowsHeavy =
-                runs.stream().filter(run -> run.route.isHeavy()).count() < Math.max(1, maxWorkerCount - 1);
-        while (true) {
-            Task first = queuedTasks.stream()
-                    .filter(task -> allowsHeavy || !task.route.isHeavy())
-                    .findFirst()
-                    .orElse(null);
-            if (first == null) {
-                workerCount--;
-                return null;
+        for (FairQueue<Task>.Entry entry; (entry = findStartable()) != null; ) {
+            Task first = entry.getTask();
+            if (first.isAbandoned()) {
+                first.dequeue();
+                first.cancel();
+                continue;
             }
-            ScanRoute.Batch batch = first.route.batch();
-            List<Task> candidates = batch == null
-                    ? List.of(first)
-                    : queuedTasks.stream()
-                            .filter(task -> batch.equals(task.route.batch())
-                                    && task.route.isHeavy() == first.route.isHeavy()
-                                    && task.delayNanos <= first.delayNanos + BATCH_SLACK_NANOS)
-                            .toList();
-            List<Task> tasks = new ArrayList<>();
-            long remainingNanos = first.route.isHeavy() ? Long.MAX_VALUE : MAX_LIGHT_RUN_NANOS;
-            for (Task task : candidates) {
-                if (remainingNanos <= 0) {
-                    break;
-                }
-                remainingNanos -= task.route.estimatedNanos();
-                queuedTasks.remove(task);
-                if (task.isAbandoned()) {
-                    task.cancel();
-                } else {
-                    task.startNanos = nanoClock.getAsLong();
-                    tasks.add(task);
-                }
+            queue.start(entry);
+            first.dequeue();
+
+            Run run = new Run(entry, takeBatch(entry), nanoClock.getAsLong());
+            for (Task task : run.tasks) {
+                task.run = run;
+                task.startNanos = nanoClock.getAsLong();
             }
-            if (!tasks.isEmpty()) {
-                Run run = new Run(tasks, nanoClock.getAsLong());
-                runs.add(run);
-                return run;
+            runs.add(run);
+            startWorker();
+            return run;
+        }
+        threadCount--;
+        return null;
+    }
+
+    /** Returns a started task, and then those that share its pass, which it removes from the queue. */
+    private List<Task> takeBatch(FairQueue<Task>.Entry entry) {
+        Task first = entry.getTask();
+        ScanRoute.Batch batch = first.route.batch();
+        List<Task> candidates = batch == null
+                ? List.of()
+                : entry.getWaitingPeers().stream()
+                        .map(FairQueue.Entry::getTask)
+                        .filter(task -> batch.equals(task.route.batch())
+                                && task.route.isHeavy() == first.route.isHeavy()
+                                && task.delayNanos <= first.delayNanos + BATCH_SLACK_NANOS)
+                        .toList();
+        List<Task> tasks = new ArrayList<>(List.of(first));
+        long remainingNanos =
+                first.route.isHeavy() ? Long.MAX_VALUE : MAX_LIGHT_RUN_NANOS - first.route.estimatedNanos();
+        for (Task task : candidates) {
+            if (remainingNanos <= 0) {
+                break;
+            }
+            remainingNanos -= task.route.estimatedNanos();
+            task.dequeue();
+            if (task.isAbandoned()) {
+                task.cancel();
+            } else {
+                tasks.add(task);
             }
         }
+        return tasks;
     }
 
     /** Queues each task that a batch left unfinished to run by itself, with its original deadline. */
     private synchronized void finishRun(Run run) {
         runs.remove(run);
+        queue.finish(run.entry);
+        run.chargeTasks();
         for (Task task : run.tasks) {
             if (!task.payload.isDone()) {
                 task.route = new ScanRoute(null, task.route.estimatedNanos());
-                queuedTasks.add(task);
-                startWorker();
+                task.run = null;
+                task.enqueue(run.owner.share());
             }
         }
     }
@@ -318,11 +374,15 @@ final class ScanQueue {
         final ReferenceView references;
         final long delayNanos;
         final long deadlineNanos;
-        final long sequenceNumber;
+        final CostMeter meter;
+        final Map<Share, FairQueue<Task>.Entry> entries = new HashMap<>();
         final List<BooleanSupplier> abandonmentChecks = new CopyOnWriteArrayList<>();
         final CompletableFuture<Payload> payload = new CompletableFuture<>();
         ScanRoute route;
         long startNanos;
+
+        @Nullable
+        Run run;
 
         Task(
                 SpoolKey key,
@@ -330,14 +390,23 @@ final class ScanQueue {
                 ReferenceView references,
                 ScanRoute route,
                 long delayNanos,
-                long sequenceNumber) {
+                WorkOwner owner) {
             this.key = key;
             this.definitionId = definitionId;
             this.references = references;
             this.route = route;
             this.delayNanos = delayNanos;
             this.deadlineNanos = nanoClock.getAsLong() - createdAtNanos + delayNanos;
-            this.sequenceNumber = sequenceNumber;
+            this.meter = owner.meter();
+        }
+
+        void enqueue(Share share) {
+            entries.computeIfAbsent(share, _ -> queue.add(share, false, deadlineNanos, this));
+        }
+
+        void dequeue() {
+            entries.values().forEach(queue::remove);
+            entries.clear();
         }
 
         @Override
@@ -406,6 +475,9 @@ final class ScanQueue {
 
         private void unregister() {
             synchronized (ScanQueue.this) {
+                if (run != null) {
+                    run.chargeTasks();
+                }
                 tasksByKey.remove(key, this);
             }
         }

@@ -8,6 +8,8 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.fairness.Share;
+import dev.carpool.core.fairness.WorkOwner;
 import dev.carpool.site.reference.ReferenceView;
 import dev.carpool.site.scan.ScanRoute;
 import dev.carpool.site.scan.ScanTask;
@@ -112,6 +114,40 @@ class ScanQueueTest implements TaskScanner {
         workers.remove().run();
 
         assertThat(runs).containsExactly(List.of(0), List.of(2), List.of(1));
+    }
+
+    @Test
+    void taskOfAnotherUserOvertakesAFloodThatIsPastItsDeadline() {
+        onScan = id -> {
+            nowNanos += TimeUnit.MINUTES.toNanos(1);
+            if (id == 0) {
+                var _ = submitAs("other", 100, HEAVY);
+            }
+        };
+        for (int id = 0; id < 5; id++) {
+            var _ = submitAs("flood", id, HEAVY);
+        }
+
+        workers.remove().run();
+
+        assertThat(runs.get(1)).containsExactly(100);
+    }
+
+    @Test
+    void taskThatTwoUsersAwaitStartsAtTheEarlierTurn() {
+        onScan = id -> {
+            nowNanos += TimeUnit.MINUTES.toNanos(1);
+            if (id == 0) {
+                var _ = submitAs("other", 4, HEAVY);
+            }
+        };
+        for (int id = 0; id < 5; id++) {
+            var _ = submitAs("flood", id, HEAVY);
+        }
+
+        workers.remove().run();
+
+        assertThat(runs).containsExactly(List.of(0), List.of(4), List.of(1), List.of(2), List.of(3));
     }
 
     @Test
@@ -250,5 +286,9 @@ class ScanQueueTest implements TaskScanner {
                 TransferKey.ReferenceStamp.NONE);
         return queue.submit(
                 new ScanQueue.SpoolKey(1, key), new ReferenceView(Catalog.of(List.of()), List.of()), 1, () -> false);
+    }
+
+    private CompletableFuture<Spool.Payload> submitAs(String userName, int id, ScanRoute route) {
+        return new WorkOwner(Share.forUser(userName, Share.DEFAULT_WEIGHT)).call(() -> submit(id, route));
     }
 }

@@ -2,6 +2,7 @@ package dev.carpool.transport.protocol;
 
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.fairness.Share;
 import dev.carpool.transport.protocol.SiteRequest.Advance;
 import dev.carpool.transport.protocol.SiteRequest.Cancel;
 import dev.carpool.transport.protocol.SiteRequest.CopyReferenceTables;
@@ -22,7 +23,8 @@ public final class RequestCodec {
     private static final int FETCH_COLUMNS = 4;
     private static final int GET_COLUMN_COSTS = 5;
     private static final int CONTINUED_ADVANCE = 6;
-    private static final int CANCEL = 7;
+    private static final int SET_SHARE = 7;
+    private static final int CANCEL = 8;
     private static final int CAPACITY = 1024;
 
     private DefinitionCodec definitions = new DefinitionCodec();
@@ -34,6 +36,8 @@ public final class RequestCodec {
     private final InternTable<ReferenceStamp> stamps = new InternTable<>(CAPACITY, this::writeStamp, this::readStamp);
     private final InternTable<VersionRange> versionRanges =
             new InternTable<>(CAPACITY, this::writeVersionRange, this::readVersionRange);
+    private final InternTable<Share> shares =
+            new InternTable<>(CAPACITY, RequestCodec::writeShare, RequestCodec::readShare);
     private final PacketCompressor compressor = new PacketCompressor();
     private long previousVersion;
     private long previousQueryId;
@@ -93,6 +97,10 @@ public final class RequestCodec {
                 definitions.getStrings().write(output, table);
             }
             case GetStatistics _ -> output.writeUnsigned(GET_STATISTICS);
+            case SiteRequest.SetShare(Share share) -> {
+                output.writeUnsigned(SET_SHARE);
+                shares.write(output, share);
+            }
             case Cancel(long requestId) -> {
                 output.writeUnsigned(CANCEL);
                 output.writeUnsigned(requestId);
@@ -132,6 +140,7 @@ public final class RequestCodec {
             case GET_COLUMN_COSTS ->
                 new SiteRequest.GetColumnCosts(definitions.getStrings().read(input));
             case GET_STATISTICS -> new GetStatistics();
+            case SET_SHARE -> new SiteRequest.SetShare(shares.read(input));
             default -> new Cancel(input.readUnsigned());
         };
     }
@@ -174,5 +183,14 @@ public final class RequestCodec {
 
     private ReferenceStamp readStamp(WireReader input) {
         return new ReferenceStamp(incarnations.read(input), input.readList(versions::read));
+    }
+
+    private static void writeShare(WireWriter output, Share share) {
+        output.writeSigned(share.id());
+        output.writeUnsigned(share.weight());
+    }
+
+    private static Share readShare(WireReader input) {
+        return new Share(Math.toIntExact(input.readSigned()), input.readIndex(Integer.MAX_VALUE));
     }
 }

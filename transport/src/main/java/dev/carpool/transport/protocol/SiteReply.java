@@ -25,6 +25,9 @@ public sealed interface SiteReply {
     /** The failure of this request alone. */
     record Failed(long requestId, ErrorCode code, String message) implements SiteReply {}
 
+    /** More CPU time that the site has spent on a request. Any number of these precede the final reply. */
+    record CpuTime(long requestId, long cpuMs) implements SiteReply {}
+
     /** Appends this reply to a packet. Its id is relative to the previous reply's, or to 0 for the first. */
     default void write(WireWriter output, long previousRequestId) {
         output.writeSigned(requestId() - previousRequestId);
@@ -39,8 +42,12 @@ public sealed interface SiteReply {
                 output.writeUnsigned(spooled.attemptId());
                 output.writeUnsigned(spooled.byteCount());
             }
+            case CpuTime time -> {
+                output.writeUnsigned(2);
+                output.writeUnsigned(time.cpuMs());
+            }
             case Inline inline -> {
-                output.writeUnsigned(2L + inline.payload().length);
+                output.writeUnsigned(3L + inline.payload().length);
                 output.writeRawBytes(inline.payload());
             }
         }
@@ -57,7 +64,8 @@ public sealed interface SiteReply {
                     switch (tag) {
                         case 0 -> new Failed(requestId, ErrorCode.valueOf(input.readString()), input.readString());
                         case 1 -> new Spooled(requestId, input.readUnsigned(), input.readUnsigned());
-                        default -> new Inline(requestId, input.readRawBytes(tag - 2));
+                        case 2 -> new CpuTime(requestId, input.readUnsigned());
+                        default -> new Inline(requestId, input.readRawBytes(tag - 3));
                     });
         }
         return replies;

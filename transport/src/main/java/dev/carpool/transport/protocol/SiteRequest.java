@@ -1,11 +1,12 @@
 package dev.carpool.transport.protocol;
 
+import dev.carpool.core.fairness.Share;
 import java.util.List;
 import java.util.Map;
 
 /**
  * A request from a hub to a site. Its id is its position among the requests of its connection, and is not transmitted.
- * The site answers each request except {@link Cancel} with one {@link SiteReply}.
+ * The site answers each request except {@link Cancel} and {@link SetShare} with one final {@link SiteReply}.
  */
 public sealed interface SiteRequest {
     /** The queries that the site's byte ledger charges for the reply. */
@@ -62,4 +63,7 @@ public sealed interface SiteRequest {
 
     /** Withdraws an earlier request, which may then go unanswered. */
     record Cancel(long requestId) implements SiteRequest {}
+
+    /** Names the user of the later requests of the connection. At its start, that is {@link Share#BACKGROUND}. */
+    record SetShare(Share share) implements SiteRequest {}
 }

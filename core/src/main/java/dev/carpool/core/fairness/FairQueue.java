@@ -1,0 +1,265 @@
+package dev.carpool.core.fairness;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.BiPredicate;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Orders the waiting work of several users, at coordinators, hubs and sites. Its owner provides the locking.
+ *
+ * <p>The user with the least recent <i>usage</i> for its weight goes first. Usage is the time for which the user's tasks have
+ * run, plus what {@link #charge} adds, and it decays. Within a user, interactive tasks precede bulk ones, and then the least
+ * rank goes first.
+ *
+ * <p>Tasks cannot be preempted. So a task does not wait for the workers that run its own user's bulk tasks, or those of a user
+ * with over twice the usage: it starts on a further thread, and those tasks start only as the total allows. A quarter as many
+ * threads again are reserved for the users that would otherwise run nothing, since others can depend on their shared work.
+ */
+public final class FairQueue<T> {
+    /** Usage falls to 37% in this time. A burst is over sooner, so it overtakes a sustained load. */
+    private static final double DECAY_NANOS = Duration.ofSeconds(15).toNanos();
+
+    /** Usage is brought up to date at most this often, which keeps the cost of short tasks independent of the user count. */
+    private static final long UPDATE_INTERVAL_NANOS = Duration.ofMillis(1).toNanos();
+
+    /** A smaller difference in usage starts no further thread. An idle user with a hundredth of it is forgotten. */
+    private static final double SIGNIFICANT_NANOS = Duration.ofMillis(50).toNanos();
+
+    private final LongSupplier nanoClock;
+    private final Map<Integer, Account> accounts = new HashMap<>();
+    private final Set<Lane> waitingLanes = new LinkedHashSet<>();
+    private final List<Lane> runningLanes = new ArrayList<>();
+    private int waitingCount;
+    private int runningCount;
+    private long addedCount;
+    private long updatedAtNanos;
+
+    /** A task, from {@link #add} until {@link #finish} or {@link #remove}. */
+    public final class Entry {
+        private final Lane lane;
+        private final long rank;
+        private final long sequenceNumber = addedCount++;
+        private final T task;
+
+        private Entry(Lane lane, long rank, T task) {
+            this.lane = lane;
+            this.rank = rank;
+            this.task = task;
+        }
+
+        public T getTask() {
+            return task;
+        }
+
+        public Share getShare() {
+            return lane.account.share;
+        }
+
+        /** Returns the waiting tasks of the same user and kind, in their order. */
+        public SortedSet<Entry> getWaitingPeers() {
+            return Collections.unmodifiableSortedSet(lane.waiting);
+        }
+
+        /** Returns the number of running tasks of the same user and kind. */
+        public int getRunningPeerCount() {
+            return lane.runningCount;
+        }
+    }
+
+    private final class Account {
+        final Lane interactive = new Lane(this, false);
+        final Lane bulk = new Lane(this, true);
+        Share share;
+
+        /** Scaled to the default weight. */
+        double usageNanos;
+
+        Account(Share share) {
+            this.share = share;
+        }
+
+        void addUsage(double nanos) {
+            usageNanos += nanos * Share.DEFAULT_WEIGHT / share.weight();
+        }
+
+        boolean isNegligible() {
+            return usageNanos < SIGNIFICANT_NANOS / 100 && interactive.countTasks() + bulk.countTasks() == 0;
+        }
+    }
+
+    private final class Lane {
+        final Account account;
+        final boolean isBulk;
+        final NavigableSet<Entry> waiting = new TreeSet<>(
+                Comparator.<Entry>comparingLong(entry -> entry.rank).thenComparingLong(entry -> entry.sequenceNumber));
+        int runningCount;
+
+        Lane(Account account, boolean isBulk) {
+            this.account = account;
+            this.isBulk = isBulk;
+        }
+
+        int countTasks() {
+            return runningCount + waiting.size();
+        }
+
+        boolean precedes(Lane other) {
+            return account == other.account ? !isBulk : account.usageNanos < other.account.usageNanos;
+        }
+
+        boolean overtakes(Lane other) {
+            return account == other.account
+                    ? !isBulk && other.isBulk
+                    : other.account.usageNanos > 2 * account.usageNanos + SIGNIFICANT_NANOS;
+        }
+    }
+
+    public FairQueue(LongSupplier nanoClock) {
+        this.nanoClock = nanoClock;
+        updatedAtNanos = nanoClock.getAsLong();
+    }
+
+    /** Returns the most tasks that {@link #findStartable} lets run at once. */
+    public static int getMaxRunningCount(int workerCount) {
+        return 2 * workerCount + countReservedThreads(workerCount);
+    }
+
+    public Entry add(Share share, boolean isBulk, long rank, T task) {
+        Entry entry = new Entry(getLane(share, isBulk), rank, task);
+        entry.lane.waiting.add(entry);
+        waitingLanes.add(entry.lane);
+        waitingCount++;
+        return entry;
+    }
+
+    /** Returns the first waiting task, or null. */
+    public @Nullable Entry findFirst() {
+        return findFirst(_ -> true, (_, _) -> true);
+    }
+
+    /** Returns the first waiting task that passes the filter and for which a thread is free, or null. */
+    public @Nullable Entry findStartable(int workerCount, BiPredicate<Share, T> filter) {
+        return findFirst(lane -> hasFreeThread(lane, workerCount), filter);
+    }
+
+    /** Counts a waiting task as running. */
+    public void start(Entry entry) {
+        updateUsage();
+        remove(entry);
+        runningCount++;
+        if (entry.lane.runningCount++ == 0) {
+            runningLanes.add(entry.lane);
+        }
+    }
+
+    /** Ends a running task. */
+    public void finish(Entry entry) {
+        updateUsage();
+        runningCount--;
+        if (--entry.lane.runningCount == 0) {
+            runningLanes.remove(entry.lane);
+        }
+    }
+
+    /** Removes a task if it is waiting. */
+    public void remove(Entry entry) {
+        if (entry.lane.waiting.remove(entry)) {
+            waitingCount--;
+            if (entry.lane.waiting.isEmpty()) {
+                waitingLanes.remove(entry.lane);
+            }
+        }
+    }
+
+    /** Adds the usage of work that does not run as a task of this queue. */
+    public void charge(Share share, long nanos) {
+        updateUsage();
+        getLane(share, false).account.addUsage((double) nanos);
+    }
+
+    public int getWaitingCount() {
+        return waitingCount;
+    }
+
+    public int getRunningCount() {
+        return runningCount;
+    }
+
+    /** Returns how many more tasks of a user would start at once, without the reserved threads. */
+    public int countIdleWorkers(Share share, boolean isBulk, int workerCount) {
+        Lane lane = getLane(share, isBulk);
+        int idleCount = workerCount - countCompetingTasks(lane);
+        for (Lane other : waitingLanes) {
+            idleCount -= lane.overtakes(other) ? 0 : other.waiting.size();
+            if (idleCount <= 0) {
+                break;
+            }
+        }
+        return Math.max(0, idleCount);
+    }
+
+    private @Nullable Entry findFirst(Predicate<Lane> laneFilter, BiPredicate<Share, T> taskFilter) {
+        updateUsage();
+        Entry first = null;
+        for (Lane lane : waitingLanes) {
+            if ((first == null || lane.precedes(first.lane)) && laneFilter.test(lane)) {
+                for (Entry entry : lane.waiting) {
+                    if (taskFilter.test(lane.account.share, entry.task)) {
+                        first = entry;
+                        break;
+                    }
+                }
+            }
+        }
+        return first;
+    }
+
+    private boolean hasFreeThread(Lane lane, int workerCount) {
+        int reservedCount = countReservedThreads(workerCount);
+        int usableCount = lane.runningCount < reservedCount ? reservedCount : 0;
+        return runningCount < 2 * workerCount + usableCount && countCompetingTasks(lane) < workerCount + usableCount;
+    }
+
+    private int countCompetingTasks(Lane lane) {
+        int taskCount = 0;
+        for (Lane other : runningLanes) {
+            taskCount += lane.overtakes(other) ? 0 : other.runningCount;
+        }
+        return taskCount;
+    }
+
+    private static int countReservedThreads(int workerCount) {
+        return Math.ceilDiv(workerCount, 4);
+    }
+
+    private Lane getLane(Share share, boolean isBulk) {
+        Account account = accounts.computeIfAbsent(share.id(), _ -> new Account(share));
+        account.share = share;
+        return isBulk ? account.bulk : account.interactive;
+    }
+
+    private void updateUsage() {
+        long elapsedNanos = nanoClock.getAsLong() - updatedAtNanos;
+        if (elapsedNanos < UPDATE_INTERVAL_NANOS) {
+            return;
+        }
+        updatedAtNanos += elapsedNanos;
+        double decay = Math.exp(-elapsedNanos / DECAY_NANOS);
+        accounts.values().forEach(account -> account.usageNanos *= decay);
+        runningLanes.forEach(lane -> lane.account.addUsage(lane.runningCount * DECAY_NANOS * (1 - decay)));
+        accounts.values().removeIf(Account::isNegligible);
+    }
+}
