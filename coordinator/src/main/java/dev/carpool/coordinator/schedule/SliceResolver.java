@@ -6,11 +6,11 @@ import dev.carpool.coordinator.loop.HubCalls;
 import dev.carpool.coordinator.schedule.FilterCache.Resolution;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.Lists;
 import dev.carpool.core.aggregate.Fragment;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.config.Membership;
 import dev.carpool.core.config.SiteLink;
-import dev.carpool.core.expression.Expression;
 import dev.carpool.core.query.FragmentFilter;
 import dev.carpool.core.query.FragmentFilter.Domain;
 import dev.carpool.protocol.Failure;
@@ -32,7 +32,6 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** Turns fragments into slices, by evaluating their site and date filters at a hub at the window's version. */
 final class SliceResolver {
@@ -50,8 +49,8 @@ final class SliceResolver {
 
     private final FilterCache cache = new FilterCache();
 
-    /** A fragment's filters. One without conjuncts is null. */
-    private record Filters(FilterCache.@Nullable Entry sites, FilterCache.@Nullable Entry dates) {}
+    /** A fragment's filters. It reads those of {@code listedSites} and of its dates that pass all of them. */
+    private record Filters(IntRanges listedSites, List<FilterCache.Entry> sites, List<FilterCache.Entry> dates) {}
 
     SliceResolver(
             EventLoop loop,
@@ -168,9 +167,7 @@ final class SliceResolver {
                 filtersByAttempt.put(
                         attempt,
                         attempt.key.compiled().fragments().stream()
-                                .map(fragment -> new Filters(
-                                        findEntry(Domain.SITES, fragment.siteFilter()),
-                                        findEntry(Domain.DATES, fragment.dateFilter())))
+                                .map(this::findFilters)
                                 .toList());
                 for (FilterCache.Entry entry : getEntries(attempt)) {
                     Resolution cached = cache.findResolution(entry, remaining.version());
@@ -207,17 +204,25 @@ final class SliceResolver {
             }
         }
 
-        private FilterCache.@Nullable Entry findEntry(Domain domain, List<Expression> conjuncts) {
-            return conjuncts.isEmpty()
-                    ? null
-                    : cache.getEntry(new FragmentFilter(domain, conjuncts), snapshotSites, loop.getNanos());
+        private Filters findFilters(Fragment fragment) {
+            SiteFilterParts parts = SiteFilterParts.splitFilter(fragment.siteFilter());
+            return new Filters(
+                    parts.listedSites(),
+                    Lists.map(parts.filters(), this::getEntry),
+                    fragment.dateFilter().isEmpty()
+                            ? List.of()
+                            : List.of(getEntry(new FragmentFilter(Domain.DATES, fragment.dateFilter()))));
+        }
+
+        private FilterCache.Entry getEntry(FragmentFilter filter) {
+            return cache.getEntry(filter, snapshotSites, loop.getNanos());
         }
 
         private List<FilterCache.Entry> getEntries(Attempt attempt) {
             List<FilterCache.Entry> entries = new ArrayList<>();
             for (Filters filters : Objects.requireNonNull(filtersByAttempt.get(attempt))) {
-                Optional.ofNullable(filters.sites()).ifPresent(entries::add);
-                Optional.ofNullable(filters.dates()).ifPresent(entries::add);
+                entries.addAll(filters.sites());
+                entries.addAll(filters.dates());
             }
             return entries;
         }
@@ -270,8 +275,8 @@ final class SliceResolver {
                 Fragment fragment = attempt.key.compiled().fragments().get(slices.size());
                 slices.add(new Slice(
                         fragment.definition(),
-                        applyFilter(attempt, snapshotSites.subtract(attempt.key.excludedSites()), filters.sites()),
-                        applyFilter(attempt, fragment.dates(), filters.dates())));
+                        applyFilters(attempt, snapshotSites.intersect(filters.listedSites()).subtract(attempt.key.excludedSites()), filters.sites()),
+                        applyFilters(attempt, fragment.dates(), filters.dates())));
             }
             return slices;
         }
@@ -290,17 +295,18 @@ final class SliceResolver {
                                             sites.stream().boxed().toList())));
         }
 
-        private IntRanges applyFilter(Attempt attempt, IntRanges candidates, FilterCache.@Nullable Entry entry) {
-            if (entry == null) {
-                return candidates;
+        private IntRanges applyFilters(Attempt attempt, IntRanges candidates, List<FilterCache.Entry> entries) {
+            IntRanges selected = candidates;
+            for (FilterCache.Entry entry : entries) {
+                Resolution resolution = getResolution(entry);
+                FilterCache.ReferenceState references = resolution.references();
+                if (references != null) {
+                    attempt.hasReferenceLookup = true;
+                    attempt.applyConfirmation(references.confirmation(), references.sentAtNanos());
+                }
+                selected = selected.intersect(resolution.selection().values());
             }
-            Resolution resolution = getResolution(entry);
-            FilterCache.ReferenceState references = resolution.references();
-            if (references != null) {
-                attempt.hasReferenceLookup = true;
-                attempt.applyConfirmation(references.confirmation(), references.sentAtNanos());
-            }
-            return candidates.intersect(resolution.selection().values());
+            return selected;
         }
 
         private Resolution getResolution(FilterCache.Entry entry) {
