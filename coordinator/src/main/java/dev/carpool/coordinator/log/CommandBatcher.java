@@ -13,22 +13,30 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.IntSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Group commit: the commands that arrive during one request to the leader form the next request. */
+/**
+ * Group commit: the commands that arrive during one request to the leader form the next request. A request costs more CPU
+ * time than ten commands, so under load the requests are also a few milliseconds apart.
+ */
 final class CommandBatcher implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CommandBatcher.class);
     private static final int MAX_QUEUE_LENGTH = 100_000;
     /** With one command of the maximum size on top, an entry stays below Ratis's limit of 4 MiB. */
     private static final int TARGET_ENTRY_BYTES = 512 << 10;
 
+    private static final int FULL_BATCH_SIZE = 128;
     private static final int MAX_COMMAND_BYTES = 3 << 20;
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(20);
+    private static final Duration INTERVAL_PER_QUERY = Duration.ofNanos(20_000);
+    private static final Duration MAX_INTERVAL = Duration.ofMillis(8);
 
     private final BlockingQueue<PendingCommand> queue = new LinkedBlockingQueue<>(MAX_QUEUE_LENGTH);
     private final RaftNode raft;
     private final Sender sender;
+    private final IntSupplier activeQueryCount;
     private final Thread thread;
 
     /** Sends one request, which is an append or a read, and returns its log index. */
@@ -45,14 +53,15 @@ final class CommandBatcher implements AutoCloseable {
         }
     }
 
-    CommandBatcher(RaftNode raft, String threadName, Sender sender) {
+    CommandBatcher(RaftNode raft, String threadName, IntSupplier activeQueryCount, Sender sender) {
+        this.activeQueryCount = activeQueryCount;
         this.raft = raft;
         this.sender = sender;
         thread = Thread.ofPlatform().daemon().name(threadName).start(this::appendBatches);
     }
 
-    /** Returns the log index at which the command committed. It is retried through leader changes until the timeout. */
-    CompletableFuture<Long> append(Command command, Duration timeout) {
+    /** Returns the log index at which the command committed. It is retried through leader changes until the caller cancels the future. */
+    CompletableFuture<Long> append(Command command) {
         PendingCommand pending;
         try {
             pending = new PendingCommand(LogFormat.encodeCommand(command));
@@ -72,7 +81,7 @@ final class CommandBatcher implements AutoCloseable {
             return CompletableFuture.failedFuture(new CarpoolException(
                     ErrorCode.CANNOT_CONNECT_NOW, "%d commands are waiting for the query log".formatted(queue.size())));
         }
-        return pending.index.orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS);
+        return pending.index;
     }
 
     @Override
@@ -85,7 +94,10 @@ final class CommandBatcher implements AutoCloseable {
         try {
             while (true) {
                 fillBatch(batch);
-                if (!batch.isEmpty() && !tryAppend(batch)) {
+                long sentAtNanos = System.nanoTime();
+                if (tryAppend(batch)) {
+                    awaitInterval(sentAtNanos);
+                } else {
                     Thread.sleep(RETRY_INTERVAL);
                 }
             }
@@ -96,7 +108,16 @@ final class CommandBatcher implements AutoCloseable {
         }
     }
 
-    /** Replaces the committed and timed-out commands of the batch with queued ones. */
+    /** A long queue fills an entry without a wait. */
+    private void awaitInterval(long sentAtNanos) throws InterruptedException {
+        if (queue.size() < FULL_BATCH_SIZE) {
+            long intervalNanos =
+                    Math.min(MAX_INTERVAL.toNanos(), INTERVAL_PER_QUERY.toNanos() * activeQueryCount.getAsInt());
+            TimeUnit.NANOSECONDS.sleep(sentAtNanos + intervalNanos - System.nanoTime());
+        }
+    }
+
+    /** Replaces the committed and cancelled commands of the batch with queued ones. */
     private void fillBatch(List<PendingCommand> batch) throws InterruptedException {
         batch.removeIf(command -> command.index.isDone());
         long byteCount =

@@ -127,8 +127,9 @@ public final class QueryLog implements AutoCloseable {
                 marker,
                 isRestored);
         restoreDetector.renewStamp();
-        batcher = new CommandBatcher(raft, "query-log-batcher", raft::append);
-        readBatcher = new CommandBatcher(raft, "query-log-reader", (leaderName, _) -> raft.readIndex(leaderName));
+        batcher = new CommandBatcher(raft, "query-log-batcher", table::getActiveCount, raft::append);
+        readBatcher =
+                new CommandBatcher(raft, "query-log-reader", () -> 0, (leaderName, _) -> raft.readIndex(leaderName));
     }
 
     /** Opens the log in the node's data directory and starts catching up with the other coordinators. */
@@ -171,11 +172,12 @@ public final class QueryLog implements AutoCloseable {
     }
 
     private CompletableFuture<?> submitCommand(CommandBatcher target, Command command) {
-        return target.append(command, appendTimeout)
-                .thenCompose(this::awaitApplied)
+        CompletableFuture<Long> index = target.append(command);
+        return index.thenCompose(this::awaitApplied)
                 .orTimeout(appendTimeout.toNanos(), TimeUnit.NANOSECONDS)
                 .exceptionally(error -> {
-                    if (error instanceof TimeoutException || error.getCause() instanceof TimeoutException) {
+                    index.cancel(false);
+                    if (error instanceof TimeoutException) {
                         throw new CarpoolException(
                                 ErrorCode.CANNOT_CONNECT_NOW,
                                 Objects.requireNonNullElse(

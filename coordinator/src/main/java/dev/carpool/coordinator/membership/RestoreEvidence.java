@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Compares the changes that the hubs and their sites have stored with those of the query log. */
 final class RestoreEvidence {
@@ -23,13 +24,23 @@ final class RestoreEvidence {
     private final Map<String, CommitIndexStore.Reply> repliesByHub = new ConcurrentHashMap<>();
     private volatile boolean hasHubAwaitedSites;
 
+    /** The arguments with which {@link #findLostChange} has found nothing in the present replies. Each outcome calls it. */
+    private @Nullable Check passedCheck;
+
+    private record Check(RestoreState state, long topologyVersion) {}
+
     RestoreEvidence(String nodeName, LiveTopology topology) {
         this.nodeName = nodeName;
         this.topology = topology;
     }
 
-    void addHubReply(String hubName, CommitIndexStore.Reply reply) {
-        repliesByHub.put(hubName, reply);
+    synchronized void addHubReply(String hubName, CommitIndexStore.Reply reply) {
+        CommitIndexStore.Reply previous = repliesByHub.put(hubName, reply);
+        if (previous == null
+                || !previous.change().equals(reply.change())
+                || !previous.uncheckedChangesBySite().equals(reply.uncheckedChangesBySite())) {
+            passedCheck = null;
+        }
         if (!reply.isAwaitingSites()) {
             hasHubAwaitedSites = true;
         }
@@ -45,8 +56,13 @@ final class RestoreEvidence {
     }
 
     /** Returns the report of a change that the log lacks, if a node has one. */
-    Optional<Command.ReportChange> findLostChange(RestoreState state) {
-        return streamChanges().filter(report -> !state.coversReport(report)).findFirst();
+    synchronized Optional<Command.ReportChange> findLostChange(RestoreState state) {
+        Check check = new Check(state, topology.getVersioned().version());
+        Optional<Command.ReportChange> lost = check.equals(passedCheck)
+                ? Optional.empty()
+                : streamChanges().filter(report -> !state.coversReport(report)).findFirst();
+        passedCheck = lost.isEmpty() ? check : null;
+        return lost;
     }
 
     /** Returns the nodes whose reported change satisfies isAhead. */

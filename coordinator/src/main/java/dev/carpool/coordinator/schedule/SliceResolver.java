@@ -275,7 +275,10 @@ final class SliceResolver {
                 Fragment fragment = attempt.key.compiled().fragments().get(slices.size());
                 slices.add(new Slice(
                         fragment.definition(),
-                        applyFilters(attempt, snapshotSites.intersect(filters.listedSites()).subtract(attempt.key.excludedSites()), filters.sites()),
+                        applyFilters(
+                                attempt,
+                                snapshotSites.intersect(filters.listedSites()).subtract(attempt.key.excludedSites()),
+                                filters.sites()),
                         applyFilters(attempt, fragment.dates(), filters.dates())));
             }
             return slices;

@@ -8,6 +8,8 @@ import dev.carpool.protocol.HubCaller;
 import dev.carpool.protocol.PartialResult;
 import dev.carpool.protocol.RunPartition;
 import dev.carpool.protocol.RunQuery;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -18,7 +20,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Both ends of running a step of a {@link PartitionedResidual}. Each hub that holds aggregate rows of the step pulls some
+ * Both ends of running a step of a {@link PartitionedResidual}. Some of the hubs that hold aggregate rows of the step each pull
  * partitions of them from all the others, so no hub receives or hashes more than its share.
  */
 final class PartitionedMerge {
@@ -67,11 +69,13 @@ final class PartitionedMerge {
                 .sorted()
                 .toList();
         // An aggregate without keys returns a row even if it has no input.
-        List<String> hubs = sourceHubs.isEmpty() ? List.of(hubName) : sourceHubs;
+        List<String> hubs = new ArrayList<>(sourceHubs.isEmpty() ? List.of(hubName) : sourceHubs);
+        Collections.rotate(hubs, -Math.max(0, hubs.indexOf(hubName)));
+        RunQuery.Partitioning partitioning = Objects.requireNonNull(request.partitioning());
         // A deferred input is likely to have about as many rows as the other.
         long aggregateRowCount = countPartitionedAggregateRows(step, announced)
                 * (step.findDeferredInput().isPresent() ? 2 : 1);
-        if (runsWhole(step, aggregateRowCount, hubs.size(), Objects.requireNonNull(request.partitioning()))) {
+        if (runsWhole(step, aggregateRowCount, hubs.size(), partitioning)) {
             List<List<PartialResult>> partialResults = step.inputs().stream()
                     .map(input -> announced.get(input.fragmentIndex()).stream()
                             .map(whole -> whole.partialResult()
@@ -93,9 +97,16 @@ final class PartitionedMerge {
 
         PartialResult.Format format =
                 step.isDistinctCount() ? PartialResult.Format.DISTINCT_VALUES : PartialResult.Format.AGGREGATE_ROWS;
-        int partitionCount = hubs.size()
+        // Each partition is a message from every source hub, so only a large input is spread over all hubs.
+        int runningHubCount = Math.clamp(
+                Math.ceilDiv(
+                        aggregateRowCount * (step.isDistinctCount() ? DISTINCT_ROW_WEIGHT : 1),
+                        Math.max(1, partitioning.minAggregateRowCount())),
+                1,
+                hubs.size());
+        int partitionCount = runningHubCount
                 * Math.clamp(
-                        Math.ceilDiv(aggregateRowCount, hubs.size() * PARTITION_AGGREGATE_ROWS),
+                        Math.ceilDiv(aggregateRowCount, runningHubCount * PARTITION_AGGREGATE_ROWS),
                         1,
                         step.operator() instanceof PartitionedResidual.Operator.Sql
                                 ? MAX_PARTITIONS_PER_HUB
@@ -116,7 +127,7 @@ final class PartitionedMerge {
                             .toList();
                     return callPartition(
                             window,
-                            hubs.get(index % hubs.size()),
+                            hubs.get(index % runningHubCount),
                             new RunPartition(
                                     request.term(),
                                     request.windowId(),
@@ -221,13 +232,14 @@ final class PartitionedMerge {
                 .orElse(null);
     }
 
-    /** Aggregate rows that may be in any partition are in the first one of their own hub. */
+    /** Aggregate rows that may be in any partition are in the first one of their own hub, if that runs one. */
     private static List<PartialResult> selectPartialResults(
             List<PartialResultData> input, PartialResult.Partition partition, List<String> hubs) {
         Stream<PartialResult> partialResults = input.stream().map(PartialResultData::partialResult);
         return partition.keyIndexes().isEmpty()
                 ? partialResults
-                        .filter(partialResult -> hubs.indexOf(partialResult.hub()) == partition.index())
+                        .filter(partialResult ->
+                                hubs.indexOf(partialResult.hub()) % partition.count() == partition.index())
                         .toList()
                 : partialResults
                         .map(partialResult -> partialResult.withPartition(partition))

@@ -14,10 +14,14 @@ import dev.carpool.protocol.RunTasks;
 import dev.carpool.transport.rpc.Empty;
 import dev.carpool.transport.rpc.RpcCall;
 import dev.carpool.transport.rpc.RpcHandlers;
+import java.time.Duration;
 import java.util.Map;
 
 /** Serves the requests that run and release the tasks of windows, and that exchange their partial results. */
 final class WindowHandler {
+    /** An outcome of a burst waits this long for others of its window, with which it can share a reply. */
+    private static final Duration BURST_LINGER = Duration.ofMillis(25);
+
     private final WindowRegistry windows;
     private final HubWindow.Services windowServices;
     private final QueryExecution.Services services;
@@ -63,7 +67,8 @@ final class WindowHandler {
     }
 
     private static RunTasks.Reply awaitOutcomes(HubWindow window) throws InterruptedException {
-        Map<String, RunQuery.Reply> outcomes = window.queries.takeOutcomes();
+        Map<String, RunQuery.Reply> outcomes =
+                window.queries.takeOutcomes(window.request.isBurst() ? BURST_LINGER : Duration.ZERO);
         window.checkOpen();
         return new RunTasks.Reply(outcomes);
     }

@@ -2,6 +2,7 @@ package dev.carpool.hub.execute;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.carpool.protocol.RunQuery;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 
 /** The queries of a window that this hub merges, and their outcomes until the leader has taken them. It is thread-safe. */
 final class WindowQueries {
@@ -52,10 +54,14 @@ final class WindowQueries {
         cancelled.forEach(QueryExecution::cancel);
     }
 
-    /** Blocks until there is an unreported outcome, or no query is running. */
-    synchronized Map<String, RunQuery.Reply> takeOutcomes() throws InterruptedException {
+    /** Blocks until no query is running, or for {@code linger} after the first unreported outcome. */
+    synchronized Map<String, RunQuery.Reply> takeOutcomes(Duration linger) throws InterruptedException {
         while (outcomes.isEmpty() && runningCount > 0) {
             wait();
+        }
+        long deadlineNanos = System.nanoTime() + linger.toNanos();
+        while (runningCount > 0 && deadlineNanos - System.nanoTime() > 0) {
+            TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
         }
         Map<String, RunQuery.Reply> taken = Map.copyOf(outcomes);
         outcomes.clear();
@@ -73,6 +79,8 @@ final class WindowQueries {
     private synchronized void addOutcome(String resultId, RunQuery.Reply outcome) {
         runningCount--;
         outcomes.put(resultId, outcome);
-        notifyAll();
+        if (outcomes.size() == 1 || runningCount == 0) {
+            notifyAll();
+        }
     }
 }

@@ -48,6 +48,7 @@ import dev.carpool.protocol.ReleaseWindow;
 import dev.carpool.protocol.RequestPartialResults;
 import dev.carpool.protocol.ResolveFilters;
 import dev.carpool.protocol.ResultPage;
+import dev.carpool.protocol.RunPartition;
 import dev.carpool.protocol.RunQuery;
 import dev.carpool.protocol.RunTasks;
 import dev.carpool.sql.function.ExpressionFactory;
@@ -366,6 +367,26 @@ class HubExecutorTest {
                 .anyMatch(slice -> slice.sites().contains(3));
     }
 
+    /** The hubs have 3 aggregate rows in all. */
+    @ParameterizedTest
+    @CsvSource({"2, true", "3, false"})
+    void runsPartitionsOnOneHubForEachThresholdOfRows(long minAggregateRowCount, boolean runsOnSecondHub) {
+        partitioning = createPartitioning(minAggregateRowCount);
+        List<Object> requests = new CopyOnWriteArrayList<>();
+        HubCaller connections = peers.get("hub-1");
+        peers.put("hub-1", new HubCaller() {
+            @Override
+            public <Q, R> CompletableFuture<R> call(String hub, RpcMethod<Q, R> method, Q request, Duration timeout) {
+                requests.add(request);
+                return connections.call(hub, method, request, timeout);
+            }
+        });
+        openWindow(1, IntRanges.of(3));
+
+        assertThat(readRows(startQuery(1, SUM_SQL, null).join())).containsExactly(List.of("3 3"));
+        assertThat(requests.stream().anyMatch(RunPartition.class::isInstance)).isEqualTo(runsOnSecondHub);
+    }
+
     /** hub-2 announces its aggregate rows, and then its only worker is blocked, so every partition waits for it. */
     @ParameterizedTest
     @CsvSource({"hub-1, 3, 3", "hub-4, 3, 3", "hub-4, " + TestingHub.LARGE_SITE_ID + ", 1000002"})
@@ -373,15 +394,7 @@ class HubExecutorTest {
             throws InterruptedException {
         addHubs("hub-4");
         openWindow(2, IntRanges.of(siteId));
-        PartitionedResidual.Step step = new PartitionedResidual.Step(
-                List.of(
-                        new PartitionedResidual.Input(0, List.of(0), List.of(0), false),
-                        new PartitionedResidual.Input(0, List.of(), List.of(0), false)),
-                "SELECT count(DISTINCT row_count), (SELECT count(*) FROM \"$fragment1\") FROM \"$fragment0\"",
-                List.of(new Column("c0", SqlType.BIGINT), new Column("c1", SqlType.BIGINT)),
-                new PartitionedResidual.Operator.Sql());
-        String finalSql = "SELECT sum(c0) || ' ' || sum(c1) FROM \"$fragment1\"";
-        partitioning = new RunQuery.Partitioning(new PartitionedResidual(List.of(step), finalSql, List.of(1)), 0);
+        partitioning = createPartitioning(0);
         TestingHub failedHub = hubs.get("hub-2");
         CompletableFuture<Boolean> gate = new CompletableFuture<>();
         resources.push(() -> gate.complete(true));
@@ -484,6 +497,20 @@ class HubExecutorTest {
         assertThat(later.lastChanges())
                 .extracting(ResolveFilters.LastChange::version)
                 .containsExactly(VERSION + 1, VERSION + 1);
+    }
+
+    /** Returns a step that counts the distinct row counts by partition, and the aggregate rows in any partition. */
+    private static RunQuery.Partitioning createPartitioning(long minAggregateRowCount) {
+        PartitionedResidual.Step step = new PartitionedResidual.Step(
+                List.of(
+                        new PartitionedResidual.Input(0, List.of(0), List.of(0), false),
+                        new PartitionedResidual.Input(0, List.of(), List.of(0), false)),
+                "SELECT count(DISTINCT row_count), (SELECT count(*) FROM \"$fragment1\") FROM \"$fragment0\"",
+                List.of(new Column("c0", SqlType.BIGINT), new Column("c1", SqlType.BIGINT)),
+                new PartitionedResidual.Operator.Sql());
+        String finalSql = "SELECT sum(c0) || ' ' || sum(c1) FROM \"$fragment1\"";
+        return new RunQuery.Partitioning(
+                new PartitionedResidual(List.of(step), finalSql, List.of(1)), minAggregateRowCount);
     }
 
     private void addHubs(String... names) {

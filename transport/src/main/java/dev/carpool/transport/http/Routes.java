@@ -2,6 +2,7 @@ package dev.carpool.transport.http;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.Lists;
 import dev.carpool.core.config.User;
 import dev.carpool.transport.security.Credentials;
 import io.micrometer.core.instrument.Metrics;
@@ -9,6 +10,7 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +18,6 @@ import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The route table of an {@link HttpServer}. The first matching route applies. */
@@ -146,12 +147,14 @@ public final class Routes {
 
     /** Returns the routes of any method that match rawPath. */
     List<Match> findMatches(String rawPath) {
-        List<String> segments = Stream.of(rawPath.split("/", -1))
-                .map(segment -> QueryStringDecoder.decodeComponent(segment.replace("+", "%2B")))
-                .toList();
-        return routes.stream()
-                .flatMap(route -> matchRoute(route, segments).stream())
-                .toList();
+        List<String> segments = Lists.map(
+                List.of(rawPath.split("/", -1)),
+                segment -> QueryStringDecoder.decodeComponent(segment.replace("+", "%2B")));
+        List<Match> matches = new ArrayList<>();
+        for (Route route : routes) {
+            matchRoute(route, segments).ifPresent(matches::add);
+        }
+        return matches;
     }
 
     private static Optional<Match> matchRoute(Route route, List<String> segments) {
