@@ -186,10 +186,15 @@ final class PlacedWindow {
         for (int index = 0; index < attempt.slices.size(); index++) {
             Slice slice = attempt.slices.get(index);
             if (Attempt.readsData(slice)) {
-                FragmentUse use = residual == null
+                FragmentUse inputUse = residual == null
                         ? FragmentUse.ALL_ROWS
                         : residual.findUse(attempt.key.compiled().getInputIndex(index), slice.definition());
-                inputs.next().forEach(fragmentIndex -> usesByFragment.merge(fragmentIndex, use, FragmentUse::merge));
+                List<Integer> fragmentIndexes = inputs.next();
+                FragmentUse use = (fragmentIndexes.size() == 1
+                                && attempt.key.compiled().edgeInputs().isEmpty())
+                        ? inputUse
+                        : inputUse.toPartial();
+                fragmentIndexes.forEach(fragmentIndex -> usesByFragment.merge(fragmentIndex, use, FragmentUse::merge));
             }
         }
     }

@@ -21,7 +21,7 @@ public record PartitionedResidual(List<Step> steps, String finalSql, List<Intege
         return steps.stream().noneMatch(step -> step.operator() instanceof Operator.Sql);
     }
 
-    /** Returns what the query needs of one of its fragments, given that steps which {@link #gainsOnOneHub} always run. */
+    /** Returns what the query needs of one of its inputs, given that steps which {@link #gainsOnOneHub} always run. */
     public FragmentUse findUse(int fragmentIndex, AggregateDefinition definition) {
         List<Step> readers = steps.stream()
                 .filter(step -> step.inputs().stream().anyMatch(input -> input.fragmentIndex() == fragmentIndex))
@@ -40,7 +40,8 @@ public record PartitionedResidual(List<Step> steps, String finalSql, List<Intege
                 isCounted ? first.keyIndexes().getFirst() : -1,
                 step.findDeferredInput()
                         .filter(input -> input.fragmentIndex() == fragmentIndex)
-                        .isPresent());
+                        .isPresent(),
+                isCounted);
     }
 
     /** A SELECT of the given columns, which reads input {@code i} as fragment {@code i}, and reference tables. */

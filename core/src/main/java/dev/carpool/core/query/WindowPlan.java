@@ -46,7 +46,12 @@ public record WindowPlan(
 
         /** Returns this fragment on other sites or dates. */
         public FragmentPlan withSlice(Slice newSlice) {
-            return new FragmentPlan(newSlice, sharedAggregateIndex, queryCount, unsharedBytesPerSite, use);
+            return new FragmentPlan(
+                    newSlice,
+                    sharedAggregateIndex,
+                    queryCount,
+                    unsharedBytesPerSite,
+                    newSlice.equals(slice) ? use : use.toPartial());
         }
 
         public FragmentPlan withUse(FragmentUse newUse) {

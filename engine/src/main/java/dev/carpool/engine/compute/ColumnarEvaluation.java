@@ -124,13 +124,7 @@ final class ColumnarEvaluation {
     }
 
     private int countTasks(ScanPlan plan) {
-        long cost = plan.getCost();
-        long idleTaskCount =
-                cost < 2 * sizes.minTaskRows() ? 1 : Math.min(cost / sizes.minTaskRows(), tasks.getIdleWorkerCount());
-        return Math.clamp(
-                Math.max(Math.ceilDiv(cost, sizes.maxTaskRows()), idleTaskCount),
-                1,
-                Math.max(1, plan.scans().size()));
+        return sizes.countTasks(plan.getCost(), plan.scans().size(), tasks.getIdleWorkerCount());
     }
 
     /** Assigns each scan, from the most expensive one, to the cheapest group. */

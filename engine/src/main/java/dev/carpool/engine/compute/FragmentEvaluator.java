@@ -12,6 +12,7 @@ import dev.carpool.core.config.HubComputeSettings;
 import dev.carpool.core.config.PlannerSettings;
 import dev.carpool.core.config.Settings;
 import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.core.query.FragmentUse;
 import dev.carpool.engine.aggregate.DifferenceScan;
 import dev.carpool.engine.aggregate.Inputs;
 import dev.carpool.engine.memory.DatabaseMemory;
@@ -190,7 +191,15 @@ public final class FragmentEvaluator implements AutoCloseable {
      * call it on a virtual thread. It throws CancellationException once isCancelled is true.
      */
     public List<byte[]> evaluate(Request request, BooleanSupplier isCancelled) {
-        RequestTasks tasks = new RequestTasks(workers, isCancelled, maxResultMib);
+        return evaluate(request, FragmentUse.ALL_ROWS, new RequestTasks(workers, isCancelled, maxResultMib));
+    }
+
+    List<byte[]> evaluate(Request request, FragmentUse use, RequestTasks tasks) {
+        List<byte[]> chunks = use.countedKey() < 0 ? null : findDistinctValues(request, use, tasks);
+        return chunks != null ? chunks : evaluateRows(request, tasks);
+    }
+
+    private List<byte[]> evaluateRows(Request request, RequestTasks tasks) {
         List<byte[]> chunks;
         try {
             chunks = evaluateInJava(request, tasks);
@@ -202,14 +211,14 @@ public final class FragmentEvaluator implements AutoCloseable {
                     ? evaluateInSql(request, request.rows(), request.aggregateRows(), tasks)
                     : AggregateRowMerge.concatenateLists(
                             evaluateInSql(request, request.rows(), List.of(), tasks),
-                            evaluate(
+                            evaluateRows(
                                     new Request(
                                             request.fragment(),
                                             List.of(),
                                             request.sharedAggregate(),
                                             request.aggregateRows(),
                                             request.references()),
-                                    isCancelled));
+                                    tasks));
         }
         if (LOG.isDebugEnabled()) {
             LOG.debug(
@@ -222,23 +231,28 @@ public final class FragmentEvaluator implements AutoCloseable {
     }
 
     /**
-     * Like {@link #evaluate}, for a reader that only counts the distinct values of one integer key by the other keys. Some
-     * chunks may then hold {@link GroupedValues} instead of aggregate rows.
+     * Like {@link #evaluate(Request, BooleanSupplier)}, for readers that may need less. With a counted key, some chunks may
+     * hold {@link GroupedValues} instead of aggregate rows.
      */
-    public List<byte[]> evaluateDistinctValues(Request request, int valueIndex, BooleanSupplier isCancelled) {
-        List<byte[]> chunks = null;
+    public List<byte[]> evaluate(Request request, FragmentUse use, BooleanSupplier isCancelled) {
+        return evaluate(request, use, new RequestTasks(workers, isCancelled, maxResultMib));
+    }
+
+    private @Nullable List<byte[]> findDistinctValues(Request request, FragmentUse use, RequestTasks tasks) {
         try {
-            chunks = GroupedValueScan.findChunks(
-                    new ComputeContext(catalog, aggregator, caches, request.references()),
-                    request,
-                    valueIndex,
-                    new RequestTasks(workers, isCancelled, maxResultMib),
-                    sizes,
-                    maxAggregationBytes / 4);
+            return new GroupedValueScan(
+                            new ComputeContext(catalog, aggregator, caches, request.references()),
+                            request,
+                            use.countedKey(),
+                            tasks,
+                            sizes,
+                            maxAggregationBytes / 4)
+                    .findChunks(use.isSoleInput());
         } catch (UnsupportedAggregationException e) {
             LOG.debug("A distinct count reads aggregate rows: {}", e.getMessage());
+            tasks.restart();
+            return null;
         }
-        return chunks != null ? chunks : evaluate(request, isCancelled);
     }
 
     /**

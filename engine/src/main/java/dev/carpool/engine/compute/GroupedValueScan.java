@@ -1,6 +1,8 @@
 package dev.carpool.engine.compute;
 
 import dev.carpool.core.aggregate.Source;
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.expression.Expression;
 import dev.carpool.engine.compute.FragmentEvaluator.Request;
 import dev.carpool.engine.scan.ComputeContext;
 import dev.carpool.engine.scan.ComputeMetrics;
@@ -12,6 +14,7 @@ import dev.carpool.storage.columnar.AggregationPlan;
 import dev.carpool.storage.columnar.Block;
 import dev.carpool.storage.columnar.GroupedValues;
 import dev.carpool.storage.columnar.UnsupportedAggregationException;
+import dev.carpool.storage.columnar.ValueSets;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -20,58 +23,124 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Computes the {@link GroupedValues} of a fragment whose only reader counts the distinct values of one key. */
 final class GroupedValueScan {
+    private static final Logger LOG = LoggerFactory.getLogger(GroupedValueScan.class);
+
     /** A task passes its values on after a site once they no longer fit a core's cache. */
     private static final long MAX_SHARED_BYTES = 2 << 20;
 
+    /** Without a variable key or filter, a scan reads one code for each run of rows. */
+    private static final int ROWS_PER_RUN = 8;
+
+    /** The input of a larger count may be partitioned, which needs its values. */
+    private static final int MAX_COUNTED_GROUPS = 100_000;
+
+    private final ComputeContext context;
+    private final Request request;
+    private final int valueIndex;
     private final RequestTasks tasks;
+    private final TaskSizes sizes;
     private final long maxBytes;
     private final List<SiteScan> sites = new ArrayList<>();
 
-    private record SiteScan(AggregationPlan plan, ScanSource source, SiteBlocks blocks) {}
+    /** {@code rowPlan} yields the fragment's aggregate rows. */
+    private record SiteScan(AggregationPlan rowPlan, ScanSource source, SiteBlocks blocks) {}
 
-    private GroupedValueScan(RequestTasks tasks, long maxBytes) {
-        this.tasks = tasks;
-        this.maxBytes = maxBytes;
-    }
-
-    /**
-     * Returns chunks, in which groups and values may repeat. It returns null if the key has few values, so that aggregate
-     * rows are cheaper. Throws {@link UnsupportedAggregationException} if only DuckDB can compute the fragment.
-     *
-     * @param maxBytes the size at which a task passes its values on
-     */
-    static @Nullable List<byte[]> findChunks(
+    /** {@code maxBytes} is the size at which a task passes its hashed values on. */
+    GroupedValueScan(
             ComputeContext context,
             Request request,
             int valueIndex,
             RequestTasks tasks,
             TaskSizes sizes,
             long maxBytes) {
-        GroupedValueScan scan = new GroupedValueScan(tasks, Math.min(maxBytes, sizes.maxFlushBytes()));
-        if (!tasks.runStageFirst(List.of(request), _ -> scan.planSites(context, request, valueIndex))
-                .getFirst()) {
+        this.context = context;
+        this.request = request;
+        this.valueIndex = valueIndex;
+        this.tasks = tasks;
+        this.sizes = sizes;
+        this.maxBytes = Math.min(maxBytes, sizes.maxFlushBytes());
+    }
+
+    /**
+     * Returns chunks, in which groups and values may repeat. It returns null if the key has few values, so that aggregate
+     * rows are cheaper. Throws {@link UnsupportedAggregationException} if only DuckDB can compute the fragment.
+     *
+     * @param isSoleInput whether the reader has no other values, so that their counts may replace them
+     */
+    @Nullable
+    List<byte[]> findChunks(boolean isSoleInput) {
+        if (!tasks.runStageFirst(List.of(request), _ -> planSites()).getFirst() || sites.isEmpty()) {
             return null;
         }
         long rowCount =
-                scan.sites.stream().mapToLong(site -> site.blocks().countRows()).sum();
-        int sitesPerTask = Math.clamp(
-                scan.sites.size() * sizes.minTaskRows() / Math.max(1, rowCount), 1, Math.max(1, scan.sites.size()));
-        return tasks
-                .runStage(
-                        scan.sites.stream()
-                                .gather(Gatherers.windowFixed(sitesPerTask))
-                                .toList(),
-                        rowCount / 8,
-                        scan::scanSites)
-                .stream()
+                sites.stream().mapToLong(site -> site.blocks().countRows()).sum();
+        try {
+            long cost = context.aggregator()
+                            .planValueSets(sites.getFirst().rowPlan(), valueIndex)
+                            .hasVariableKeys()
+                    ? rowCount
+                    : rowCount / ROWS_PER_RUN;
+            List<ValueSets> parts = tasks.runStage(divideSites(cost), cost / 8, this::collectCodes).stream()
+                    .flatMap(List::stream)
+                    .toList();
+            return parts.isEmpty()
+                    ? List.of()
+                    : tasks.runStageFirst(List.of(parts), _ -> encodeSets(parts, isSoleInput));
+        } catch (UnsupportedAggregationException e) {
+            LOG.debug("A distinct count hashes its values: {}", e.getMessage());
+            tasks.restart();
+        }
+        return tasks.runStage(divideSites(rowCount * ROWS_PER_RUN), rowCount / 8, this::hashValues).stream()
                 .flatMap(List::stream)
                 .toList();
     }
 
-    private boolean planSites(ComputeContext context, Request request, int valueIndex) {
+    private List<List<SiteScan>> divideSites(long cost) {
+        int taskCount = sizes.countTasks(cost, sites.size(), tasks.getIdleWorkerCount());
+        return sites.stream()
+                .gather(Gatherers.windowFixed(Math.ceilDiv(sites.size(), taskCount)))
+                .toList();
+    }
+
+    private List<ValueSets> collectCodes(List<SiteScan> group) {
+        Map<AggregationPlan, Aggregation> aggregations = new LinkedHashMap<>();
+        for (SiteScan site : group) {
+            Aggregation aggregation = aggregations.computeIfAbsent(
+                    site.rowPlan(),
+                    plan -> context.aggregator().planValueSets(plan, valueIndex).startValueSets());
+            listSplits(site).forEach(split -> addSplit(aggregation, split));
+        }
+        return aggregations.values().stream().map(Aggregation::finishValueSets).toList();
+    }
+
+    private byte[] encodeSets(List<ValueSets> parts, boolean isSoleInput) {
+        List<SqlType> groupTypes = new ArrayList<>(
+                request.fragment().keys().stream().map(Expression::type).toList());
+        groupTypes.remove(valueIndex);
+        ValueSets union = ValueSets.unite(groupTypes, parts);
+        return tasks.accountChunk(
+                (isSoleInput && union.getGroupCount() <= MAX_COUNTED_GROUPS)
+                        ? GroupedValues.encodeCounts(union.toCounts())
+                        : union.toValues().encodeChunk());
+    }
+
+    private static List<Split> listSplits(SiteScan site) {
+        return Objects.requireNonNull(site.source().findPatchedSplits(site.blocks()));
+    }
+
+    private void addSplit(Aggregation aggregation, Split split) {
+        tasks.throwIfStopped();
+        Block block = split.block().get();
+        ComputeMetrics.SCANNED_ROWS.increment(block.getDateRuns().countRows(split.dates()));
+        aggregation.add(block, split.dates());
+    }
+
+    private boolean planSites() {
         Map<ScanSource, List<SiteBlocks>> sitesBySource = new LinkedHashMap<>();
         if (!request.aggregateRows().isEmpty()) {
             ScanSource source = new ScanSource.SharedAggregateRows(context, request.sharedAggregate());
@@ -97,23 +166,23 @@ final class GroupedValueScan {
             if (!rowPlan.hashesKey(valueIndex)) {
                 return false;
             }
-            AggregationPlan plan = context.aggregator().planGroupedValues(rowPlan, valueIndex);
-            entry.getValue().forEach(blocks -> sites.add(new SiteScan(plan, entry.getKey(), blocks)));
+            entry.getValue().forEach(blocks -> sites.add(new SiteScan(rowPlan, entry.getKey(), blocks)));
         }
         return true;
     }
 
-    private List<byte[]> scanSites(List<SiteScan> group) {
+    private List<byte[]> hashValues(List<SiteScan> group) {
         List<byte[]> chunks = new ArrayList<>();
         Map<AggregationPlan, Aggregation> aggregations = new LinkedHashMap<>();
         for (SiteScan site : group) {
-            for (Split split : Objects.requireNonNull(site.source().findPatchedSplits(site.blocks()))) {
-                tasks.throwIfStopped();
-                Block block = split.block().get();
-                ComputeMetrics.SCANNED_ROWS.increment(block.getDateRuns().countRows(split.dates()));
-                aggregations
-                        .computeIfAbsent(site.plan(), AggregationPlan::startGroupedValues)
-                        .add(block, split.dates());
+            for (Split split : listSplits(site)) {
+                addSplit(
+                        aggregations.computeIfAbsent(
+                                site.rowPlan(),
+                                plan -> context.aggregator()
+                                        .planGroupedValues(plan, valueIndex)
+                                        .startGroupedValues()),
+                        split);
                 flushValues(aggregations, maxBytes, chunks);
             }
             flushValues(aggregations, MAX_SHARED_BYTES, chunks);

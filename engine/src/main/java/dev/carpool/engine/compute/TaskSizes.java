@@ -19,4 +19,10 @@ public record TaskSizes(
         long maxSharedBytes) {
 
     static final TaskSizes DEFAULT = new TaskSizes(300_000, 1_500_000, 24_000_000, 100_000, 32 << 20, 3 << 20);
+
+    /** Returns the number of tasks for work of a cost that has some indivisible parts. */
+    public int countTasks(long cost, int partCount, int idleWorkerCount) {
+        long idleTaskCount = cost < 2 * minTaskRows ? 1 : Math.min(cost / minTaskRows, idleWorkerCount);
+        return Math.clamp(Math.max(Math.ceilDiv(cost, maxTaskRows), idleTaskCount), 1, Math.max(1, partCount));
+    }
 }

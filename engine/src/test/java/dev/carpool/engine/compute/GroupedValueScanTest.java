@@ -7,6 +7,7 @@ import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.core.query.FragmentUse;
 import dev.carpool.engine.compute.TestingReads.Read;
 import dev.carpool.storage.ChunkScan;
 import dev.carpool.storage.columnar.GroupedValueUnion;
@@ -65,16 +66,17 @@ class GroupedValueScanTest {
         List<Column> columns = new ArrayList<>(groupIndexes.stream()
                 .map(AggregateRows.getColumns(fragment)::get)
                 .toList());
-        GroupedValueUnion union =
-                new GroupedValueUnion(columns.stream().map(Column::type).toList());
+        List<SqlType> groupTypes = columns.stream().map(Column::type).toList();
         String groupsSql = columns.stream().map(column -> column.name() + ", ").collect(Collectors.joining());
         columns.add(AggregateRows.ROW_COUNT);
 
-        List<byte[]> chunks =
-                reads.evaluator.evaluateDistinctValues(reads.createRequest(read, snapshot), valueIndex, () -> false);
-        chunks.forEach(chunk -> union.addChunk(chunk, valueIndex, groupIndexes));
+        List<byte[]> chunks = reads.evaluator.evaluate(
+                reads.createRequest(read, snapshot),
+                new FragmentUse(valueIndex, false, random.nextInt(4) == 0),
+                () -> false);
 
-        try (ChunkScan counts = ChunkScan.openDecoded(columns, List.of(union.toCounts()))) {
+        try (ChunkScan counts = ChunkScan.openDecoded(
+                columns, List.of(GroupedValueUnion.countValues(chunks, valueIndex, groupIndexes, groupTypes)))) {
             assertThat(reads.readRows("FROM " + counts.getRelationSql()))
                     .as("%s", read)
                     .isEqualTo(reads.readRows("SELECT %s count(DISTINCT k%d) FROM (%s) GROUP BY ALL HAVING count(*) > 0"

@@ -1,26 +1,25 @@
 package dev.carpool.engine.compute;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.management.OperatingSystemMXBean;
 import dev.carpool.core.IntRanges;
-import dev.carpool.core.Json;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Fragment;
 import dev.carpool.core.aggregate.Rollup;
+import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.config.Settings;
 import dev.carpool.core.query.FragmentFilter;
-import dev.carpool.core.query.QueryContext;
 import dev.carpool.engine.compute.FragmentEvaluator.Request;
 import dev.carpool.engine.compute.FragmentEvaluator.RowInput;
+import dev.carpool.engine.compute.TestingTrace.Read;
 import dev.carpool.engine.memory.MemoryPool;
 import dev.carpool.engine.scan.ComputeCaches;
 import dev.carpool.engine.scan.ComputeContext;
 import dev.carpool.engine.sql.SqlEvaluator;
-import dev.carpool.sql.SqlCompiler;
 import dev.carpool.storage.ChunkScan;
 import dev.carpool.storage.FilterQuery;
 import dev.carpool.storage.columnar.ColumnAggregator;
+import dev.carpool.storage.columnar.GroupedValueUnion;
 import dev.carpool.storage.segment.Segment;
 import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.ColumnBatch;
@@ -30,25 +29,22 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Replays the fragments of a trace on one hub that holds all columns, without a cluster. A burst is submitted at once, and
@@ -59,7 +55,7 @@ public final class TestingEvaluatorBenchmark {
     private static final int VERSION_INTERVAL_S = 10;
 
     /** After this much of the trace, the replay waits for the aggregates that would have been built meanwhile. */
-    private static final int SELECTION_INTERVAL_S = 80;
+    private static final int SELECTION_INTERVAL_S = 30;
 
     private static final OperatingSystemMXBean SYSTEM =
             (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
@@ -74,31 +70,30 @@ public final class TestingEvaluatorBenchmark {
     private final Map<String, Double> previousCounts = new HashMap<>();
     private final FragmentEvaluator evaluator;
     private long version;
+    private long startSecond;
     private long maintenanceNanos;
     private long commitNanos;
 
-    private record Read(String template, String sql, Fragment fragment, long second) {}
-
-    private record Answer(Read read, double waitSeconds, long aggregateRowCount) {}
+    private record Answer(Read read, double waitSeconds, double workerSeconds, long aggregateRowCount) {}
 
     private TestingEvaluatorBenchmark(Path dataDirectory, Path workDirectory, Settings settings) throws IOException {
         Metrics.addRegistry(meters);
         this.settings = settings;
-        data = new TestingHubData(dataDirectory, workDirectory, getOption("copy_count", 4));
+        data = new TestingHubData(dataDirectory, workDirectory, getOption("copy_count", 1));
         evaluator = createEvaluator();
     }
 
-    /** The arguments are the data directory, a work directory, a trace, and settings as key=value. */
+    /** The arguments are the data directory, a work directory, the traces of two seeds, and settings as key=value. */
     public static void main(String[] arguments) throws IOException {
         Settings settings = new Settings(Arrays.stream(arguments)
-                .skip(3)
+                .skip(4)
                 .map(pair -> pair.split("=", 2))
                 .collect(Collectors.toMap(pair -> pair[0], pair -> pair[1])));
         new TestingEvaluatorBenchmark(Path.of(arguments[0]), Path.of(arguments[1]), settings)
-                .replayTrace(Path.of(arguments[2]));
+                .replayTraces(Path.of(arguments[2]), Path.of(arguments[3]));
     }
 
-    private void replayTrace(Path trace) throws IOException {
+    private void replayTraces(Path firstFile, Path secondFile) throws IOException {
         List<Segment> sales = data.segments.entrySet().stream()
                 .filter(entry -> entry.getKey().table().equals("sales"))
                 .flatMap(entry -> entry.getValue().stream())
@@ -112,44 +107,27 @@ public final class TestingEvaluatorBenchmark {
                                 .mapToLong(segment -> segment.getBytes().byteSize())
                                 .sum()
                         / rowCount);
-        SqlCompiler compiler = new SqlCompiler(data.catalog);
-        Map<String, List<Read>> phases = new LinkedHashMap<>();
-        for (String line : Files.readAllLines(trace).stream().skip(1).toList()) {
-            JsonNode query = Json.MAPPER.readTree(line);
-            long second = query.get("time_ms").asLong() / 1000;
-            if (second < getOption("duration_s", 3600)) {
-                String sql = query.get("sql").asText();
-                List<Read> reads = phases.computeIfAbsent(
-                        query.get("phase").asText() + " " + second / 900, _ -> new ArrayList<>());
-                for (Fragment fragment : compiler.compile(sql, new QueryContext(0, "UTC", List.of()))
-                        .fragments()) {
-                    reads.add(new Read(
-                            query.get("template").asText(), sql, fragment, second - second % VERSION_INTERVAL_S));
-                }
-            }
+        TestingTrace first = new TestingTrace(data.catalog, firstFile);
+        List<Read> newBurst = new TestingTrace(data.catalog, secondFile).listBurst(0);
+        int gapSeconds = getOption("gap_s", 90);
+        int burstCount = getOption("burst_count", 4);
+        for (int index = 0; index < burstCount; index++) {
+            runStep("burst-" + (index + 1), first.listBurst(index), 0);
+            runStep("traffic-" + (index + 1), first.listTraffic(index, gapSeconds), gapSeconds);
         }
-        Pattern skipped = Pattern.compile(settings.values().getOrDefault("skip", "^$"));
-        phases.values()
-                .forEach(reads -> reads.removeIf(read -> skipped.matcher(
-                                read.template() + read.fragment().definition().keys())
-                        .find()));
-        phases.forEach((name, reads) -> runPhase(
-                name,
-                reads,
-                name.startsWith("between")
-                        ? getOption("client_count", 2)
-                        : getOption("burst_client_count", reads.size())));
-        List<Read> allReads = phases.values().stream().flatMap(List::stream).toList();
+        runStep("new-burst", newBurst, 0);
+        runStep("traffic", first.listTraffic(burstCount, gapSeconds), gapSeconds);
+        runStep("repeated-burst", newBurst, 0);
+        int periodSeconds = getOption("period_s", 0);
+        if (periodSeconds > 0) {
+            runStep("period", first.listTraffic(burstCount + 1, periodSeconds), periodSeconds);
+            runStep("period-burst", first.listBurst(burstCount + 2), 0);
+        }
         long checkCount = getOption("check_count", 0);
-        long wrongCount =
-                random
-                        .ints(checkCount, allReads.size() * 3 / 4, allReads.size())
-                        .mapToObj(allReads::get)
-                        .toList()
-                        .stream()
-                        .map(this::createRequest)
-                        .filter(request -> !matchesSql(request))
-                        .count();
+        long wrongCount = random.ints(checkCount, 0, newBurst.size())
+                .mapToObj(newBurst::get)
+                .filter(read -> !matchesSql(createRequest(read)))
+                .count();
         System.out.printf("checked=%d wrong=%d%n", checkCount, wrongCount);
         evaluator.close();
     }
@@ -183,7 +161,10 @@ public final class TestingEvaluatorBenchmark {
         }
     }
 
-    private void runPhase(String name, List<Read> reads, int clientCount) {
+    /** A burst has the duration 0. */
+    private void runStep(String name, List<Read> reads, int durationSeconds) {
+        int clientCount = durationSeconds > 0 ? 2 : getOption("burst_client_count", reads.size());
+        advance(startSecond, true);
 
         long startMillis = System.currentTimeMillis();
         long startCpuNanos = SYSTEM.getProcessCpuTime();
@@ -191,19 +172,27 @@ public final class TestingEvaluatorBenchmark {
         maintenanceNanos = 0;
         commitNanos = 0;
         List<Answer> answers = new ArrayList<>();
-        reads.stream()
-                .collect(Collectors.groupingBy(Read::second, TreeMap::new, Collectors.toList()))
-                .forEach((second, versionReads) -> {
-                    advance(second, name.startsWith("between") && second % SELECTION_INTERVAL_S == 0);
-                    answers.addAll(runReads(versionReads, clientCount));
-                });
+        for (int second = 0; second < Math.max(1, durationSeconds); second += VERSION_INTERVAL_S) {
+            int step = second / VERSION_INTERVAL_S;
+            advance(startSecond + second, second % SELECTION_INTERVAL_S == 0);
+            answers.addAll(runReads(
+                    reads.stream()
+                            .filter(read -> read.second() / VERSION_INTERVAL_S == step)
+                            .toList(),
+                    clientCount));
+        }
+        if (durationSeconds > 0) {
+            startSecond += durationSeconds;
+            advance(startSecond, true);
+        }
         answers.sort(Comparator.comparingDouble(Answer::waitSeconds));
         System.out.printf(
-                "%-16s fragments=%d wall=%.2fs cpu=%.1fs maintenance=%.1fs aggregates=%dMB p50=%.3fs p99=%.3fs max=%.2fs cells=%dM load=%.0f millis=%d..%d",
+                "%-16s fragments=%d wall=%.2fs cpu=%.1fs workers=%.1fs maintenance=%.1fs aggregates=%dMB p50=%.3fs p99=%.3fs max=%.2fs cells=%dM load=%.0f millis=%d..%d",
                 name,
                 answers.size(),
                 (System.nanoTime() - startNanos) / 1e9,
                 (SYSTEM.getProcessCpuTime() - startCpuNanos - commitNanos) / 1e9,
+                answers.stream().mapToDouble(Answer::workerSeconds).sum(),
                 maintenanceNanos / 1e9,
                 evaluator.getAggregateBytes() >> 20,
                 answers.get(answers.size() / 2).waitSeconds(),
@@ -227,9 +216,7 @@ public final class TestingEvaluatorBenchmark {
                 });
         System.out.println();
 
-        if (clientCount < reads.size()) {
-            printSlowest(answers, getOption("slowest_count", 0));
-        }
+        printSlowest(answers, getOption("slowest_count", 0));
     }
 
     private void advance(long second, boolean awaitsSelection) {
@@ -262,19 +249,48 @@ public final class TestingEvaluatorBenchmark {
             pending.add(CompletableFuture.supplyAsync(
                             () -> WorkerPool.callWithPriority(
                                     new WorkerPool.Priority(false, submitNanos, 0),
-                                    () -> evaluator.evaluate(request, () -> false)),
+                                    () -> runRead(read, request, submitNanos)),
                             Thread::startVirtualThread)
-                    .thenApply(chunks ->
-                            new Answer(read, (System.nanoTime() - submitNanos) / 1e9, ChunkCodec.getRowCount(chunks)))
                     .whenComplete((_, _) -> clients.release()));
         }
         return pending.stream().map(CompletableFuture::join).toList();
     }
 
+    /** It also unites distinct values, as the step of their query does. */
+    private Answer runRead(Read read, Request request, long submitNanos) {
+        RequestTasks tasks = new RequestTasks(workers, () -> false, Integer.MAX_VALUE);
+        List<byte[]> chunks = evaluator.evaluate(
+                request,
+                getOption("is_sole_hub", 1) == 1 ? read.use() : read.use().toPartial(),
+                tasks);
+        if (read.use().countedKey() >= 0) {
+            List<SqlType> types = AggregateRows.getTypes(request.fragment());
+            List<Integer> groupIndexes = IntStream.range(
+                            0, request.fragment().keys().size())
+                    .filter(index -> index != read.use().countedKey())
+                    .boxed()
+                    .toList();
+            var _ = tasks.runStageFirst(
+                    List.of(chunks),
+                    _ -> GroupedValueUnion.countValues(
+                            chunks,
+                            read.use().countedKey(),
+                            groupIndexes,
+                            groupIndexes.stream().map(types::get).toList()));
+        }
+        return new Answer(
+                read,
+                (System.nanoTime() - submitNanos) / 1e9,
+                tasks.getWorkerNanos() / 1e9,
+                ChunkCodec.getRowCount(chunks));
+    }
+
     private static void printSlowest(List<Answer> answers, long count) {
         answers.stream()
                 .collect(Collectors.groupingBy(
-                        answer -> answer.read().template(), Collectors.summarizingDouble(Answer::waitSeconds)))
+                        answer ->
+                                answer.read().template() + (answer.read().use().countedKey() < 0 ? "" : " (values)"),
+                        Collectors.summarizingDouble(Answer::workerSeconds)))
                 .entrySet()
                 .stream()
                 .sorted(Comparator.comparingDouble(entry -> -entry.getValue().getSum()))
@@ -282,18 +298,19 @@ public final class TestingEvaluatorBenchmark {
                 .forEach(entry -> System.out.printf(
                         "  %.2fs %d %s%n",
                         entry.getValue().getSum(), entry.getValue().getCount(), entry.getKey()));
-        answers.reversed().stream()
+        answers.stream()
+                .sorted(Comparator.comparingDouble(answer -> -answer.workerSeconds()))
                 .limit(count)
                 .forEach(answer -> System.out.printf(
                         "  %.2fs cells=%d %s%n",
-                        answer.waitSeconds(),
+                        answer.workerSeconds(),
                         answer.aggregateRowCount(),
                         answer.read().sql()));
     }
 
     private Request createRequest(Read read) {
         Fragment fragment = read.fragment();
-        long readVersion = read.second() + 1;
+        long readVersion = version;
         TestingHubData.References references = data.findReferences(readVersion);
         AggregateDefinition definition = fragment.definition();
         IntRanges dates = evaluateFilter(

@@ -46,7 +46,7 @@ import java.util.stream.Stream;
 
 /**
  * The data of {@link TestingEvaluatorBenchmark}: the segments of several copies of a generated chain's sites, with the
- * commits of a peak hour. A product and a store are reassigned every 15 seconds.
+ * commits of a peak hour. A store, and a product that is drawn by its sales, are reassigned every 15 seconds.
  */
 final class TestingHubData implements ReplicaSource {
     private static final Set<String> REFERENCE_TABLES =
@@ -125,7 +125,8 @@ final class TestingHubData implements ReplicaSource {
                 CREATE OR REPLACE TABLE products AS
                 SELECT *, row_number() OVER w - 1 AS step, lead(category) OVER w AS next_category,
                     lead(subcategory) OVER w AS next_subcategory, lead(department) OVER w AS next_department
-                FROM products WINDOW w AS (ORDER BY hash(product_id))""".formatted(COPY_ID_STEP, copyCount));
+                FROM products LEFT JOIN (SELECT product_id, count(*) AS sale_count FROM %s GROUP BY 1) USING (product_id)
+                WINDOW w AS (ORDER BY -ln((1 + hash(product_id) %% 1000000) / 1e6) / sale_count)""".formatted(COPY_ID_STEP, copyCount, getFileSql(new SiteTable(1, "sales"))));
         siteIds = IntRanges.from(database.query("SELECT site_id FROM sites", row -> row.getInt(1)).stream()
                 .mapToInt(siteId -> siteId));
         siteIds.stream()

@@ -59,6 +59,17 @@ record TestingQueries(Random random) {
             "s.ratio = 0",
             "s.delay = interval '1 day'",
             "s.customer = 5000000035");
+
+    /** The compiler moves these out of a WHERE clause, but they stay in a measure or a key. */
+    private static final List<String> SITE_AND_DATE_CONDITIONS = List.of(
+            "s.site_id = 2",
+            "s.site_id IN (1, 3)",
+            "s.site_id < ?",
+            "t.region = 'r1'",
+            "(s.site_id = 1 OR s.channel = 'ch?')",
+            "s.day >= DATE '2024-11-1?'",
+            "(s.day < DATE '2024-10-2?' AND t.region <> 'r0')");
+
     private static final List<String> MEASURES = List.of(
             "sum(s.amount)",
             "sum(s.amount)",
@@ -145,7 +156,13 @@ record TestingQueries(Random random) {
         String condition = choose(CONDITIONS.subList(0, 5));
         String measure = choose(List.of("sum(s.amount)", "max(s.amount)", "count(DISTINCT (s.site_id, s.receipt))"));
         return Stream.generate(() -> fillTemplate("SELECT %s, %s, %s %s WHERE %s GROUP BY 1"
-                .formatted(key, measure, random.nextBoolean() ? "count(*)" : choose(MEASURES), JOINS, condition)));
+                .formatted(
+                        key,
+                        measure,
+                        choose(List.of(
+                                "count(*)", choose(MEASURES), String.join(", ", createRelatedMeasures(measure)))),
+                        JOINS,
+                        condition)));
     }
 
     private String fillTemplate(String template) {
@@ -166,11 +183,28 @@ record TestingQueries(Random random) {
             outputs.add(choose(measures)
                     + (random.nextInt(5) == 0 ? " FILTER (WHERE %s)".formatted(choose(CONDITIONS)) : ""));
         }
+        if (random.nextInt(3) == 0) {
+            outputs.addAll(createRelatedMeasures(choose(measures)));
+        }
         return "SELECT " + String.join(", ", outputs) + JOINS
                 + Stream.generate(() -> " AND " + choose(CONDITIONS))
                         .limit(random.nextInt(3))
                         .collect(Collectors.joining("", " WHERE true", ""))
                 + (keys.isEmpty() ? "" : " GROUP BY " + String.join(", ", keys));
+    }
+
+    /** Returns a measure, and others that an aggregate could derive from it and from its keys. */
+    private List<String> createRelatedMeasures(String measure) {
+        String condition = choose(random.nextBoolean() ? SITE_AND_DATE_CONDITIONS : CONDITIONS);
+        return List.of(
+                measure,
+                "%s FILTER (WHERE %s)".formatted(measure, condition),
+                choose(List.of(
+                        "%s FILTER (WHERE %s AND %s)".formatted(measure, condition, choose(SITE_AND_DATE_CONDITIONS)),
+                        "sum(s.quantity), sum(s.quantity * s.site_id)",
+                        "sum(s.quantity), sum(s.quantity * p.list_price)",
+                        "sum(CASE WHEN %s THEN s.amount END), sum(s.amount)".formatted(condition),
+                        "max(s.site_id), count(*) FILTER (WHERE %s)".formatted(condition))));
     }
 
     /** A subquery may return either of two equal keys, such as 0 and -0, so it has no such key. */

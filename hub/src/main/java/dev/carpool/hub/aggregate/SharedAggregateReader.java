@@ -206,9 +206,7 @@ final class SharedAggregateReader implements ShardReader.SharedAggregateLease {
                 inputs.stream().flatMap(input -> input.aggregateRows().stream()).toList();
         FragmentEvaluator.Request request = new FragmentEvaluator.Request(
                 slice.definition(), rows, readSharedAggregate, aggregateRows, references, sites.getReplicas());
-        List<byte[]> chunks = fragment.use().countedKey() < 0
-                ? evaluator.evaluate(request, context::isClosed)
-                : evaluator.evaluateDistinctValues(request, fragment.use().countedKey(), context::isClosed);
+        List<byte[]> chunks = evaluator.evaluate(request, fragment.use(), context::isClosed);
         String source = inputs.stream().anyMatch(SiteInput::neededSite)
                 ? "site"
                 : aggregateRows.isEmpty() ? "columns" : "aggregate";

@@ -26,19 +26,15 @@ public record DistinctCounter(int valueIndex, List<Integer> groupIndexes, List<S
 
     /** Returns the chunks of each partition. Equal values are in one partition, and each group is in at least one. */
     public List<List<byte[]>> partitionChunks(List<byte[]> chunks, int partitionCount) {
-        return uniteChunks(chunks).toValues().partition(partitionCount).stream()
+        GroupedValueUnion union = new GroupedValueUnion(groupTypes);
+        chunks.forEach(chunk -> union.addChunk(chunk, valueIndex, groupIndexes));
+        return union.toValues().partition(partitionCount).stream()
                 .map(partition -> List.of(partition.encodeChunk()))
                 .toList();
     }
 
     /** Returns one row for each group, with the count as its last column. */
     ColumnBatch countValues(List<byte[]> chunks) {
-        return uniteChunks(chunks).toCounts();
-    }
-
-    private GroupedValueUnion uniteChunks(List<byte[]> chunks) {
-        GroupedValueUnion union = new GroupedValueUnion(groupTypes);
-        chunks.forEach(chunk -> union.addChunk(chunk, valueIndex, groupIndexes));
-        return union;
+        return GroupedValueUnion.countValues(chunks, valueIndex, groupIndexes, groupTypes);
     }
 }

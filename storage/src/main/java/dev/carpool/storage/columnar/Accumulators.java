@@ -200,12 +200,17 @@ final class Accumulators {
 
     /** Adds the cursor's rows to the values of one distinct count, and replaces their positions by 1 where a value is new. */
     void addDistinctValues(ScanCursor cursor, int scope, int termIndex, long[] positions) {
+        toGroupNumbers(positions, cursor.count);
+        getDistinctValues(termIndex).addRows(cursor, scope, positions, usedGroupCount);
+    }
+
+    /** Replaces the first count positions by the numbers of their groups. */
+    void toGroupNumbers(long[] positions, int count) {
         // A position is a multiple of the stride, so this product is its exact quotient.
         long reciprocal = Math.ceilDiv(1L << Integer.SIZE, stride);
-        for (int row = 0; row < cursor.count; row++) {
+        for (int row = 0; row < count; row++) {
             positions[row] = (positions[row] * reciprocal) >>> Integer.SIZE;
         }
-        getDistinctValues(termIndex).addRows(cursor, scope, positions, usedGroupCount);
     }
 
     int getGroupCount() {

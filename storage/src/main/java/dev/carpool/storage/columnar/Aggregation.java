@@ -6,8 +6,10 @@ import dev.carpool.transport.codec.ColumnBatch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One run of a plan, for one thread at a time. Dictionaries may grow between blocks. After an {@link
@@ -26,15 +28,23 @@ public final class Aggregation extends BlockScan {
     /** Whether it only collects the values of its one distinct count, from all sites, and adds to no term. */
     private final boolean collectsValues;
 
+    /** Null unless it collects the values as the codes of an input. Its groups have the numbers of the accumulators. */
+    private final @Nullable CodeBitmaps codeBitmaps;
+
     private long constantTuples;
 
     /** The outer part of every key of the current range, or -1 if the plan has number keys. */
     private long constantKey = -1;
 
-    Aggregation(AggregationPlan plan, Predicate<String> isClustered, boolean collectsValues) {
+    Aggregation(
+            AggregationPlan plan,
+            Predicate<String> isClustered,
+            boolean collectsValues,
+            @Nullable CodeBitmaps codeBitmaps) {
         // Hashing a rejected row costs more than removing it from the selection.
         super(plan, plan.hashesKeys() ? 1 : 0.5);
         this.collectsValues = collectsValues;
+        this.codeBitmaps = codeBitmaps;
         hasDateKey = plan.findDateKey() >= 0;
 
         accumulators = new Accumulators(plan.steps.terms(), isClustered);
@@ -82,14 +92,29 @@ public final class Aggregation extends BlockScan {
 
     /** Returns the values of each group, after {@link AggregationPlan#startGroupedValues}. */
     public GroupedValues finishGroupedValues() {
-        // Such an aggregation numbers its groups from 1, and each has a row.
-        int[] groupNumbers = IntStream.range(1, accumulators.getGroupCount()).toArray();
-        int keyCount = plan.steps.keys().size();
         return new GroupedValues(
-                new ColumnBatch(
-                        groupNumbers.length,
-                        toBlock(groupNumbers, 1, -1).toBatch().columns().subList(0, keyCount)),
-                accumulators.getDistinctValues(1).toWords());
+                readGroupKeys(), accumulators.getDistinctValues(1).toWords());
+    }
+
+    /** Like {@link #finishGroupedValues}, after {@link AggregationPlan#startValueSets}. */
+    public ValueSets finishValueSets() {
+        return new ValueSets(
+                readGroupKeys(),
+                Objects.requireNonNull(plan.steps.inputs().getLast().dictionary()),
+                IntStream.range(1, accumulators.getGroupCount())
+                        .mapToObj(Objects.requireNonNull(codeBitmaps)::copyBitmap)
+                        .toList());
+    }
+
+    /** An aggregation that collects values numbers its groups from 1, and each has a row. */
+    private ColumnBatch readGroupKeys() {
+        int[] groupNumbers = IntStream.range(1, accumulators.getGroupCount()).toArray();
+        return new ColumnBatch(
+                groupNumbers.length,
+                toBlock(groupNumbers, 1, -1)
+                        .toBatch()
+                        .columns()
+                        .subList(0, plan.steps.keys().size()));
     }
 
     @Override
@@ -106,6 +131,25 @@ public final class Aggregation extends BlockScan {
             groups.startKeys(constantTuples, new long[0][], 1, scratch);
             constantKey = scratch[0];
         }
+    }
+
+    /** If all rows are of one group, it reads only the stored codes, of which a run of rows has one. */
+    @Override
+    boolean addRange(int start, int end, long[] codes, long[] keys) {
+        if (codeBitmaps == null || constantKey < 0 || !variableParts.isEmpty()) {
+            return false;
+        }
+        keys[0] = constantKey;
+        groups.findGroups(keys, 1);
+        PackedColumn column = reserveBitmaps(codeBitmaps);
+        int group = (int) keys[0] / accumulators.getStride();
+        int endIndex = column.getIndex(end - 1) + 1;
+        for (int index = column.getIndex(start); index < endIndex; index += codes.length) {
+            int count = Math.min(codes.length, endIndex - index);
+            column.widen(index, count, codes);
+            codeBitmaps.addCodes(group, codes, count);
+        }
+        return true;
     }
 
     @Override
@@ -128,11 +172,26 @@ public final class Aggregation extends BlockScan {
             }
         }
         groups.findGroups(keys, count);
-        if (collectsValues) {
+        if (codeBitmaps != null) {
+            reserveBitmaps(codeBitmaps);
+            accumulators.toGroupNumbers(keys, count);
+            cursor.read(plan.getValueInput(), codes);
+            codeBitmaps.addCodes(keys, codes, count);
+        } else if (collectsValues) {
             accumulators.addDistinctValues(cursor, 0, 1, keys);
         } else {
             accumulators.addRows(cursor, runSelection, siteId, keys, isOneGroup ? findMaximum(keys, count) : 0);
         }
+    }
+
+    /** Returns the column of the codes. */
+    private PackedColumn reserveBitmaps(CodeBitmaps bitmaps) {
+        PackedColumn column = cursor.columns[plan.getValueInput()];
+        bitmaps.reserve(
+                accumulators.getGroupCount(),
+                Objects.requireNonNull(column.dictionary).size(),
+                plan.maxBytes / 4);
+        return column;
     }
 
     private static int findMaximum(long[] positions, int count) {

@@ -79,12 +79,22 @@ public final class AggregationPlan {
 
     /** Starts an aggregation without rows. */
     public Aggregation start() {
-        return new Aggregation(this, _ -> false, false);
+        return new Aggregation(this, _ -> false, false, null);
     }
 
     /** Starts to collect the values of a result of {@link ColumnAggregator#planGroupedValues}. */
     public Aggregation startGroupedValues() {
-        return new Aggregation(this, _ -> false, true);
+        return new Aggregation(this, _ -> false, true, null);
+    }
+
+    /** Starts to collect the values of a result of {@link ColumnAggregator#planValueSets}. */
+    public Aggregation startValueSets() {
+        return new Aggregation(this, _ -> false, true, new CodeBitmaps());
+    }
+
+    /** Returns whether a key or a filter varies within a site and a date. */
+    public boolean hasVariableKeys() {
+        return hashesKeys() || !steps.parts().stream().allMatch(KeyPart::isConstant);
     }
 
     /** Returns whether a key is hashed as a number. */
@@ -116,7 +126,8 @@ public final class AggregationPlan {
                     values.collectRanges(dates, ranges);
                     return values.isClustered() && (findDateKey() >= 0 || ValueRanges.areDisjoint(ranges));
                 },
-                false);
+                false,
+                null);
         aggregation.add(block, dates);
         return aggregation;
     }
@@ -153,6 +164,11 @@ public final class AggregationPlan {
         ValueDictionary dictionary = form.dictionary();
         verifySize(dictionary == null ? 0 : dictionary.getByteCount());
         return block.getColumn(form);
+    }
+
+    /** Returns the input of the values that a result of {@link ColumnAggregator#planValueSets} collects. */
+    int getValueInput() {
+        return steps.inputs().size() - 1;
     }
 
     void verifySize(long byteCount) {

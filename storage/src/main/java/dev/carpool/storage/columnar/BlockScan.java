@@ -75,6 +75,11 @@ abstract class BlockScan {
     /** Prepares for rows whose constant parts have a result of {@link GroupTable#addConstantTuple}. */
     void startRange(long constantTuples, long[] scratch) {}
 
+    /** Returns whether it has consumed all rows of a started range at once. It may overwrite both vectors. */
+    boolean addRange(int start, int end, long[] codes, long[] keys) {
+        return false;
+    }
+
     /** Consumes the cursor's rows. It may overwrite both vectors. */
     abstract void addSelection(long[] codes, long[] keys);
 
@@ -180,6 +185,14 @@ abstract class BlockScan {
         long[] codes = ScanCursor.borrowVector();
         long[] keys = ScanCursor.borrowVector();
         startRange(constantTuples, keys);
+        if (!addRange(start, end, codes, keys)) {
+            scanVectors(start, end, codes, keys);
+        }
+        ScanCursor.returnVector(keys);
+        ScanCursor.returnVector(codes);
+    }
+
+    private void scanVectors(int start, int end, long[] codes, long[] keys) {
         RunSelection runs = runSelection;
         if (runs == null) {
             for (int row = start; row < end; row += ScanCursor.VECTOR_SIZE) {
@@ -199,8 +212,6 @@ abstract class BlockScan {
                 }
             }
         }
-        ScanCursor.returnVector(keys);
-        ScanCursor.returnVector(codes);
     }
 
     private void narrowSelection(long[] codes) {

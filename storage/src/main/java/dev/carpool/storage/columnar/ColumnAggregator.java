@@ -10,6 +10,7 @@ import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.core.expression.Expressions;
 import dev.carpool.storage.Database;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -113,5 +114,47 @@ public final class ColumnAggregator {
                     false));
         }
         return plan(new Rollup(target, predicate, keys, null, List.of(term)), plan.layout, plan.tables);
+    }
+
+    /**
+     * Like {@link #planGroupedValues}, but the plan sets a bit for each value's code, without hashing the value.
+     * All plans that count one key share a dictionary.
+     *
+     * @throws UnsupportedAggregationException unless the key is a column
+     */
+    public AggregationPlan planValueSets(AggregationPlan plan, int valueIndex) {
+        if (!(plan.rollup.keys().get(valueIndex) instanceof Column column)) {
+            throw new UnsupportedAggregationException("The counted key is not a column");
+        }
+        // The column's own dictionary would make its other scans read codes instead of numbers.
+        ValueDictionary dictionary = maps.getDictionary(new Column(
+                "$counted " + Expressions.toSql(plan.rollup.target().keys().get(valueIndex)), column.type()));
+        AggregationPlan hashing = planGroupedValues(plan, valueIndex);
+        AggregationPlan.Steps steps = plan(
+                        new Rollup(
+                                hashing.rollup.target(),
+                                hashing.rollup.predicate(),
+                                hashing.rollup.keys(),
+                                null,
+                                List.of()),
+                        plan.layout,
+                        plan.tables)
+                .steps;
+        List<ColumnForm> inputs = new ArrayList<>(steps.inputs());
+        inputs.add(new ColumnForm(column.name(), null, dictionary));
+        AggregationPlan.Term term = new AggregationPlan.Term(
+                Measure.Kind.COUNT_DISTINCT, List.of(new RowFunction.Input(inputs.size() - 1)), null);
+        return new AggregationPlan(
+                hashing.rollup,
+                plan.layout,
+                plan.tables,
+                new AggregationPlan.Steps(
+                        inputs,
+                        steps.parts(),
+                        steps.numberKeys(),
+                        steps.keys(),
+                        List.of(steps.terms().getFirst(), term),
+                        steps.restrictions()),
+                maxAggregationBytes);
     }
 }

@@ -20,6 +20,18 @@ public final class GroupedValueUnion {
         groups = new GroupDictionary(groupTypes);
     }
 
+    /** Returns {@link #toCounts} of some chunks, which may also be one result of {@link GroupedValues#encodeCounts}. */
+    public static ColumnBatch countValues(
+            List<byte[]> chunks, int valueIndex, List<Integer> groupIndexes, List<SqlType> groupTypes) {
+        ColumnBatch counts = chunks.size() == 1 ? GroupedValues.findCounts(chunks.getFirst()) : null;
+        if (counts != null) {
+            return counts;
+        }
+        GroupedValueUnion union = new GroupedValueUnion(groupTypes);
+        chunks.forEach(chunk -> union.addChunk(chunk, valueIndex, groupIndexes));
+        return union.toCounts();
+    }
+
     /** Adds a chunk of {@link GroupedValues}, or of rows with the counted value and the groups' keys in some columns. */
     public void addChunk(byte[] chunk, int valueIndex, List<Integer> groupIndexes) {
         if (GroupedValues.isChunk(chunk)) {

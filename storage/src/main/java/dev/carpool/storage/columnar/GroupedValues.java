@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The distinct integers of some groups, as a bitmap of the groups for each integer. It replaces an aggregate row for each
@@ -24,6 +25,8 @@ import java.util.stream.IntStream;
 public record GroupedValues(ColumnBatch groups, ColumnBatch words) {
     /** No format of {@link ChunkCodec} starts with this byte, so a reader of rows refuses the chunk. */
     private static final byte FORMAT = 64;
+
+    private static final byte COUNTS_FORMAT = 65;
 
     /** Collects {@link #words}. */
     static final class WordWriter {
@@ -57,6 +60,25 @@ public record GroupedValues(ColumnBatch groups, ColumnBatch words) {
     /** Returns whether a chunk is a result of {@link #encodeChunk}. */
     public static boolean isChunk(byte[] chunk) {
         return chunk[0] == FORMAT;
+    }
+
+    /** Returns a chunk that replaces all values of a distinct count. Its last column is the number of each group's values. */
+    public static byte[] encodeCounts(ColumnBatch counts) {
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        output.write(COUNTS_FORMAT);
+        Varints.write(output, counts.rowCount());
+        output.writeBytes(ChunkCodec.encode(counts, Compression.FAST));
+        return output.toByteArray();
+    }
+
+    /** Returns null unless a chunk is a result of {@link #encodeCounts}. */
+    static @Nullable ColumnBatch findCounts(byte[] chunk) {
+        if (chunk[0] != COUNTS_FORMAT) {
+            return null;
+        }
+        ByteBuffer input = ByteBuffer.wrap(chunk, 1, chunk.length - 1);
+        Varints.read(input);
+        return ChunkCodec.decode(Arrays.copyOfRange(chunk, input.position(), chunk.length));
     }
 
     public static GroupedValues decodeChunk(byte[] chunk) {

@@ -269,8 +269,13 @@ public final class PackedColumn implements Sized {
         return maximum == NULL ? 0 : Math.max(Math.abs((double) minimum), Math.abs((double) maximum));
     }
 
+    /** Returns the index of a row's stored integer. */
+    int getIndex(int row) {
+        return runs == null ? row : runs.getRun(row);
+    }
+
     long get(int row) {
-        int index = runs == null ? row : runs.getRun(row);
+        int index = getIndex(row);
         long value = base
                 + switch (width) {
                     case 0 -> 0;

@@ -38,8 +38,8 @@ public final class ValueRanges implements Sized {
         BitSet runsWithNull = new BitSet();
         boolean isClustered = true;
         for (int run = 0; run < dateRuns.getRunCount(); run++) {
-            int start = getIndex(column, dateRuns.getStart(run));
-            int end = getIndex(column, dateRuns.getStart(run + 1) - 1) + 1;
+            int start = column.getIndex(dateRuns.getStart(run));
+            int end = column.getIndex(dateRuns.getStart(run + 1) - 1) + 1;
             LongSummaryStatistics statistics = Arrays.stream(values, start, end)
                     .filter(value -> value != PackedColumn.NULL)
                     .summaryStatistics();
@@ -97,9 +97,5 @@ public final class ValueRanges implements Sized {
     @Override
     public long getByteCount() {
         return 64 + 40L * ranges.size();
-    }
-
-    private static int getIndex(PackedColumn column, int row) {
-        return column.runs == null ? row : column.runs.getRun(row);
     }
 }
