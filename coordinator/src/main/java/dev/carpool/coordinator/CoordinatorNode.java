@@ -1,5 +1,7 @@
 package dev.carpool.coordinator;
 
+import dev.carpool.coordinator.access.LoginService;
+import dev.carpool.coordinator.access.RoleService;
 import dev.carpool.coordinator.access.UserService;
 import dev.carpool.coordinator.audit.AuditLog;
 import dev.carpool.coordinator.audit.QueryHistory;
@@ -45,6 +47,7 @@ public final class CoordinatorNode implements Node {
             QueryLog log,
             MembershipService membership,
             UserService users,
+            LoginService logins,
             QueryHistory history,
             AuditLog audit,
             QueryService queries) {}
@@ -129,6 +132,8 @@ public final class CoordinatorNode implements Node {
                 components.push(new MembershipService(config, topology, log, peers, hubs, InstantSource.system()));
         components.push(new HubReachabilityCheck(log, membership, peers, hubProbe));
         UserService users = components.push(new UserService(config, topology, log, peers, hubs));
+        RoleService roles = new RoleService(config, log, membership.getCatalogService(), users);
+        LoginService logins = components.push(new LoginService(config.settings(), log, roles));
         QueryService service = components.push(new QueryService(
                 config,
                 log,
@@ -143,7 +148,7 @@ public final class CoordinatorNode implements Node {
         failureCheck = log::findFailure;
         routes.addHealth(log::findUnavailableReason);
         components.push(clientProtocols.start(
-                new Services(config, peers, log, membership, users, history, audit, service), routes));
+                new Services(config, peers, log, membership, users, logins, history, audit, service), routes));
         components.push(HttpServer.start(config, users.getLiveUsers(), routes));
     }
 }

@@ -30,7 +30,7 @@ public final class Gateway {
             new HistoryRoutes(services).addTo(routes);
             new UserRoutes(services.users(), services.audit()).addTo(routes);
         });
-        new SessionRoutes(services.users().getSessions(), services.audit()).addTo(routes);
+        new SessionRoutes(services.users().getSessions(), services.logins(), services.audit()).addTo(routes);
         ConsoleRoutes.addTo(routes);
         return PostgresServer.start(services, catalog);
     }

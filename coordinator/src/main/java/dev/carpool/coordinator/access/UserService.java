@@ -40,6 +40,7 @@ import org.slf4j.LoggerFactory;
 public final class UserService implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(UserService.class);
     private static final long PUBLISH_INTERVAL_MS = 200;
+    private static final long CONFIRMATION_TIMEOUT_MS = 5000;
 
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofVirtual().name("user-publisher").factory());
@@ -82,6 +83,7 @@ public final class UserService implements AutoCloseable {
      * expectedVersion, if that is given, or already are the requested ones.
      */
     public void replaceUsers(@Nullable Long expectedVersion, List<User> requested) {
+        checkNoRoleNames(requested);
         commitUsers(expectedVersion, getMaxSiteVersion(), requested);
     }
 
@@ -89,6 +91,18 @@ public final class UserService implements AutoCloseable {
     public long confirmUsers(List<User> requested) {
         commitUsers(null, Math.max(getUsers().version() + 1, getMaxSiteVersion()), requested);
         return users.get().version();
+    }
+
+    /** Sends the logged revocations to the other coordinators, and waits until each has them or has failed to reply. */
+    void publishToCoordinators() {
+        applyLoggedUsers();
+        CompletableFuture.allOf(peers.getPeerNames().stream()
+                        .map(name -> PublishUsers.send(
+                                (method, request, timeout) -> peers.call(name, method, request, timeout), users.get()))
+                        .toArray(CompletableFuture<?>[]::new))
+                .handle((_, _) -> true)
+                .completeOnTimeout(false, CONFIRMATION_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+                .join();
     }
 
     public ConsoleSessions getSessions() {
@@ -161,6 +175,18 @@ public final class UserService implements AutoCloseable {
         }
     }
 
+    private void checkNoRoleNames(List<User> requested) {
+        commit(new Command.Barrier());
+        for (User user : requested) {
+            if (log.getTable().getRoles().rolesByName().containsKey(user.name())
+                    && users.getAuthenticator().findUser(user.name()).isEmpty()) {
+                throw new CarpoolException(
+                        ErrorCode.DUPLICATE_OBJECT,
+                        "User %s has the name of a role; drop that role first".formatted(user.name()));
+            }
+        }
+    }
+
     private static void checkSecrets(List<User> requested, Revocations revocations) {
         List<String> names = requested.stream()
                 .filter(revocations::containsSecretOf)
@@ -213,9 +239,8 @@ public final class UserService implements AutoCloseable {
 
     private void cancelQueriesWithoutOwner() {
         List<QueryRecord.Active> queries = log.getTable().getActiveQueriesAfter(0);
-        UserState state = log.getTable().getUsers();
         for (QueryRecord.Active query : queries) {
-            if (!state.isOwner(query.getUserName(), query.queryId())) {
+            if (!log.getTable().isOwner(query.getUserName(), query.queryId())) {
                 var _ = log.append(new Command.Cancel(query.queryId(), System.currentTimeMillis()));
             }
         }

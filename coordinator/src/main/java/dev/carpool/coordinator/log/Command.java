@@ -2,6 +2,7 @@ package dev.carpool.coordinator.log;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.carpool.coordinator.roles.RoleState;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.config.ChangeId;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Command.StartSession.class),
     @JsonSubTypes.Type(Command.EndSessions.class),
     @JsonSubTypes.Type(Command.ChangeViews.class),
+    @JsonSubTypes.Type(Command.ChangeRoles.class),
     @JsonSubTypes.Type(Command.Expire.class),
     @JsonSubTypes.Type(Command.ChangeMembership.class),
     @JsonSubTypes.Type(Command.ChangeCatalog.class),
@@ -132,6 +134,18 @@ public sealed interface Command {
 
     /** Drops and stores views if they are at expectedVersion. */
     record ChangeViews(long expectedVersion, List<String> droppedNames, List<View> storedViews) implements Command {}
+
+    /**
+     * Changes roles and grants, and the views of the same transaction, if all of them and the users are at the expected
+     * versions.
+     */
+    record ChangeRoles(
+            long expectedVersion,
+            long expectedUsersVersion,
+            RoleState.Change change,
+            Revocations addedRevocations,
+            @Nullable ChangeViews views)
+            implements Command {}
 
     /** Removes the oldest finished queries, until expiredCount have been removed since the log began. */
     record Expire(long expiredCount) implements Command {}

@@ -18,7 +18,7 @@ import java.util.List;
 
 /** The stored form of log entries and snapshots: a version byte, then a sequence of CBOR values. */
 final class LogFormat {
-    private static final int VERSION = 3;
+    private static final int VERSION = 4;
 
     /** Earlier versions lack some commands and fields, such as the shards. The same reader decodes them. */
     private static final int MIN_VERSION = 1;

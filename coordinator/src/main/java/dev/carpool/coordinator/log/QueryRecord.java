@@ -1,7 +1,9 @@
 package dev.carpool.coordinator.log;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.carpool.coordinator.roles.ResultScope;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import java.util.UUID;
@@ -14,6 +16,10 @@ public sealed interface QueryRecord {
     long queryId();
 
     String getUserName();
+
+    /** Returns the rights on which the result depends; null if those are the user's own. */
+    @Nullable
+    ResultScope getScope();
 
     /** Returns the {@link Submission#computeDigest}; null for a finished query of a snapshot that predates it. */
     @Nullable
@@ -42,6 +48,13 @@ public sealed interface QueryRecord {
         }
 
         @Override
+        public @Nullable ResultScope getScope() {
+            return submission.authorization() == null
+                    ? null
+                    : submission.authorization().scope();
+        }
+
+        @Override
         public UUID requestDigest() {
             return Submission.computeDigest(
                     submission.sql(), submission.explainMode(), submission.minVersion(), submission.exclusion());
@@ -54,7 +67,16 @@ public sealed interface QueryRecord {
             String userName,
             String idempotencyKey,
             @Nullable UUID requestDigest,
-            Outcome outcome) implements QueryRecord {
+            Outcome outcome,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            ResultScope scope)
+            implements QueryRecord {
+        @Override
+        public @Nullable ResultScope getScope() {
+            return scope;
+        }
+
         @Override
         public String getUserName() {
             return userName;

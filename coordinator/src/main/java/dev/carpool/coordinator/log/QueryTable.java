@@ -2,6 +2,8 @@ package dev.carpool.coordinator.log;
 
 import dev.carpool.coordinator.log.QueryRecord.Active;
 import dev.carpool.coordinator.log.QueryRecord.Finished;
+import dev.carpool.coordinator.roles.Authorization;
+import dev.carpool.coordinator.roles.RoleState;
 import dev.carpool.coordinator.schedule.ResultHandle;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.CatalogSnapshot;
@@ -35,7 +37,8 @@ public final class QueryTable {
     private final OutcomeMemory outcomeMemory = new OutcomeMemory();
     private int activeSlotCount;
     private long nextQueryId = 1;
-    private UserState users = UserState.INITIAL;
+    private volatile UserState users = UserState.INITIAL;
+    private volatile RoleState roles = RoleState.INITIAL;
     private volatile SessionState sessions = SessionState.INITIAL;
     private ViewState views = ViewState.INITIAL;
     private volatile RestoreState restoreState = RestoreState.createInitial(0);
@@ -57,6 +60,7 @@ public final class QueryTable {
             @Nullable UserState users,
             @Nullable SessionState sessions,
             @Nullable ViewState views,
+            @Nullable RoleState roles,
             @Nullable CopyOrder copyOrder,
             @Nullable RestoreState restoreState,
             @Nullable Membership membership,
@@ -85,6 +89,10 @@ public final class QueryTable {
             }
             case Command.ChangeViews change -> {
                 views = views.apply(change);
+                yield Optional.empty();
+            }
+            case Command.ChangeRoles change -> {
+                changeRoles(change);
                 yield Optional.empty();
             }
             case Command.Expire expire -> {
@@ -162,7 +170,7 @@ public final class QueryTable {
     /** Returns the query of a key, unless it belongs to a removed user of that name, or ran with other privileges. */
     public synchronized Optional<Long> findQueryId(String userName, String idempotencyKey) {
         return Optional.ofNullable(queryIdsByKey.get(new UserKey(userName, idempotencyKey)))
-                .filter(queryId -> users.isOwner(userName, queryId));
+                .filter(queryId -> isOwner(userName, queryId));
     }
 
     /** Returns the active queries whose id exceeds queryId, in order of id. */
@@ -180,8 +188,34 @@ public final class QueryTable {
         return activeSlotCount;
     }
 
-    public synchronized UserState getUsers() {
+    public UserState getUsers() {
         return users;
+    }
+
+    public RoleState getRoles() {
+        return roles;
+    }
+
+    /** Returns whether a query that was submitted under {@code userName} belongs to the current user or login role of that name. */
+    public synchronized boolean isOwner(String userName, long queryId) {
+        return roles.findLoginRole(userName).isPresent()
+                ? queryId >= roles.getFirstOwnQueryId(userName)
+                : users.isOwner(userName, queryId);
+    }
+
+    /** Like {@link UserState#getFirstQueryId}, but also for the user of a login role. */
+    public synchronized long getFirstQueryId(User user) {
+        return roles.findLoginRole(user.name()).isPresent()
+                ? roles.getFirstOwnQueryId(user.name())
+                : users.getFirstQueryId(user);
+    }
+
+    /** Returns whether a submission was compiled with its user's current rights. */
+    public synchronized boolean isAuthorized(Submission submission) {
+        Authorization authorization = submission.authorization();
+        return authorization == null
+                ? roles.version() == 0 && users.permits(submission)
+                : authorization.rolesVersion() == roles.version() && authorization.usersVersion() == users.version();
     }
 
     /** Returns the console sessions without blocking, so an event loop may call it. */
@@ -225,6 +259,7 @@ public final class QueryTable {
                 users,
                 sessions,
                 views,
+                roles,
                 copyOrder,
                 restoreState,
                 membership,
@@ -242,6 +277,7 @@ public final class QueryTable {
         users = Objects.requireNonNullElse(snapshot.users(), UserState.INITIAL);
         sessions = Objects.requireNonNullElse(snapshot.sessions(), SessionState.INITIAL);
         views = Objects.requireNonNullElse(snapshot.views(), ViewState.INITIAL);
+        roles = Objects.requireNonNullElse(snapshot.roles(), RoleState.INITIAL);
         copyOrder = Objects.requireNonNullElse(snapshot.copyOrder(), CopyOrder.INITIAL);
         expiredCount = snapshot.expiredCount();
         latestAnsweredVersion = snapshot.latestAnsweredVersion();
@@ -273,7 +309,8 @@ public final class QueryTable {
                             query.userName(),
                             query.idempotencyKey(),
                             digests.iterator().next(),
-                            query.outcome())
+                            query.outcome(),
+                            query.scope())
                     : query;
         });
     }
@@ -284,7 +321,7 @@ public final class QueryTable {
                 ? queryIdsByKey.containsKey(new UserKey(submission.userName(), submission.idempotencyKey()))
                 : findQueryId(submission.userName(), submission.idempotencyKey())
                         .isPresent();
-        if (isKeyUsed || !users.permits(submission) || !views.permits(submission)) {
+        if (isKeyUsed || !isAuthorized(submission) || !views.permits(submission)) {
             return Optional.empty();
         }
         nextQueryId = Math.max(nextQueryId, submit.minQueryId());
@@ -304,9 +341,28 @@ public final class QueryTable {
         users = previous.apply(change, nextQueryId);
         Set<String> remainingNames = new HashSet<>(previous.entriesByName().keySet());
         remainingNames.retainAll(users.entriesByName().keySet());
+        Set<String> replacedNames = new HashSet<>(previous.entriesByName().keySet());
+        replacedNames.addAll(users.entriesByName().keySet());
+        replacedNames.removeAll(remainingNames);
+        roles = roles.followUsers(replacedNames, users.findChangedNames(previous), nextQueryId)
+                .applyRevocations(users.revocations(), nextQueryId);
+        remainingNames.addAll(roles.rolesByName().keySet());
         users.toUserList()
                 .findFirstOperator()
                 .ifPresent(operator -> views = views.reassignViews(remainingNames, operator.name()));
+    }
+
+    private void changeRoles(Command.ChangeRoles change) {
+        Command.ChangeViews viewChange = change.views();
+        if (change.expectedVersion() == roles.version()
+                && change.expectedUsersVersion() == users.version()
+                && (viewChange == null || viewChange.expectedVersion() == views.version())) {
+            users = users.addRevocations(change.addedRevocations());
+            roles = roles.apply(change.change(), nextQueryId);
+            if (viewChange != null) {
+                views = views.apply(viewChange);
+            }
+        }
     }
 
     private long getMembershipVersion() {
@@ -385,7 +441,12 @@ public final class QueryTable {
                     Math.max(latestAnsweredVersion, succeeded.answer().snapshotVersion());
         }
         Finished finished = new Finished(
-                queryId, submission.userName(), submission.idempotencyKey(), query.requestDigest(), outcome);
+                queryId,
+                submission.userName(),
+                submission.idempotencyKey(),
+                query.requestDigest(),
+                outcome,
+                query.getScope());
         finishedQueries.put(queryId, finished);
         outcomeMemory.addOutcome(outcome);
         return Optional.of(finished);

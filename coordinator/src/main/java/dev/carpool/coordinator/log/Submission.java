@@ -1,5 +1,7 @@
 package dev.carpool.coordinator.log;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.carpool.coordinator.roles.Authorization;
 import dev.carpool.coordinator.schedule.QueryScheduler.ExplainMode;
 import dev.carpool.core.Json;
 import dev.carpool.core.query.QueryContext;
@@ -7,6 +9,7 @@ import dev.carpool.core.query.SiteExclusion;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that any leader needs to run a query.
@@ -14,6 +17,7 @@ import java.util.UUID;
  * @param idempotencyKey unique for the user; generated if the client sent none, so that forwarding can be retried
  * @param sql the statement without its EXPLAIN prefix
  * @param pinnedVersion the exact snapshot version to read, or 0 for the newest
+ * @param authorization null while no role exists and none is set, when the namespace has the privileges of the user's definition
  */
 public record Submission(
         String userName,
@@ -25,7 +29,8 @@ public record Submission(
         long pinnedVersion,
         SiteExclusion exclusion,
         long timeoutMs,
-        long submittedAtMs) {
+        long submittedAtMs,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Authorization authorization) {
     private static final int CHARACTERS_PER_SLOT = 8192;
 
     public Submission {
@@ -33,6 +38,32 @@ public record Submission(
         exclusion = Objects.requireNonNullElse(exclusion, SiteExclusion.NONE);
         // Submissions in version 1 of the query log have no submitted_at_ms.
         submittedAtMs = submittedAtMs == 0 ? context.nowMicros() / 1000 : submittedAtMs;
+    }
+
+    /** Creates a submission that no role affects. */
+    public Submission(
+            String userName,
+            String idempotencyKey,
+            String sql,
+            ExplainMode explainMode,
+            QueryContext context,
+            long minVersion,
+            long pinnedVersion,
+            SiteExclusion exclusion,
+            long timeoutMs,
+            long submittedAtMs) {
+        this(
+                userName,
+                idempotencyKey,
+                sql,
+                explainMode,
+                context,
+                minVersion,
+                pinnedVersion,
+                exclusion,
+                timeoutMs,
+                submittedAtMs,
+                null);
     }
 
     /** Returns a digest of what a retry must repeat: the fields that decide which answers are right. */

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
@@ -61,6 +62,24 @@ public record UserState(
             return version == 0 ? 0 : Long.MAX_VALUE;
         }
         return entry.user().privileges().equals(user.privileges()) ? entry.firstQueryId() : Long.MAX_VALUE;
+    }
+
+    UserState addRevocations(Revocations added) {
+        return new UserState(version, entriesByName, grantVersionsByName, revocations.union(added));
+    }
+
+    /** Returns the users that are also in previous, but with another role or other privileges. */
+    Set<String> findChangedNames(UserState previous) {
+        return entriesByName.values().stream()
+                .map(Entry::user)
+                .filter(user -> {
+                    Entry old = previous.entriesByName.get(user.name());
+                    return old != null
+                            && (old.user().role() != user.role()
+                                    || !old.user().privileges().equals(user.privileges()));
+                })
+                .map(User::name)
+                .collect(Collectors.toSet());
     }
 
     /** Returns whether a submission is authorized. The coordinator that accepted it may have had outdated users. */

@@ -25,7 +25,7 @@ final class QueryStateReader {
         QueryService.checkQueryPrivilege(user);
         Predicate<QueryRecord> isVisible = query -> user.role() == UserRole.OPERATOR
                 || (query.getUserName().equals(user.name())
-                        && queryId >= log.getTable().getUsers().getFirstQueryId(user));
+                        && queryId >= log.getTable().getFirstQueryId(user));
         if (!log.hasCaughtUp() || log.getTable().findQuery(queryId).isEmpty()) {
             catalog.synchronizeWithLeader();
         }

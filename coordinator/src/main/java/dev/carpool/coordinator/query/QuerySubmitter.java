@@ -164,7 +164,7 @@ final class QuerySubmitter {
     }
 
     private CarpoolException explainIgnoredSubmission(Submission submission) {
-        if (!log.getTable().getUsers().permits(submission)) {
+        if (!log.getTable().isAuthorized(submission)) {
             return new CarpoolException(
                     ErrorCode.INSUFFICIENT_PRIVILEGE,
                     "User %s has just been removed or changed".formatted(submission.userName()));

@@ -168,9 +168,9 @@ class QueryTableTest {
     }
 
     @Test
-    void entriesAreWrittenInFormat3AndAlsoReadInFormat1() throws IOException {
+    void entriesAreWrittenInFormat4AndAlsoReadInFormat1() throws IOException {
         byte[] entry = LogFormat.encodeEntry(List.of(LogFormat.encodeCommand(new Command.Cancel(7, 1))));
-        assertThat(entry[0]).isEqualTo((byte) 3);
+        assertThat(entry[0]).isEqualTo((byte) 4);
 
         entry[0] = 1;
         assertThat(LogFormat.decodeEntry(new ByteArrayInputStream(entry))).containsExactly(new Command.Cancel(7, 1));
@@ -218,7 +218,7 @@ class QueryTableTest {
 
     @Test
     void keyWithoutADigestIsNeverTakenForARetry() {
-        QueryRecord query = new QueryRecord.Finished(7, "ann", "key", null, SUCCESS);
+        QueryRecord query = new QueryRecord.Finished(7, "ann", "key", null, SUCCESS, null);
 
         assertThatThrownBy(() -> query.checkRetry(
                         "key", Submission.computeDigest("SELECT 1", ExplainMode.NONE, 0, SiteExclusion.NONE)))

@@ -13,6 +13,7 @@ final class ClusterSettings {
                     HubComputeSettings.GROUP,
                     HubLinkSettings.GROUP,
                     HubStoreSettings.GROUP,
+                    LdapSettings.GROUP,
                     PlannerSettings.GROUP,
                     QueryLogSettings.GROUP,
                     QuerySettings.GROUP,

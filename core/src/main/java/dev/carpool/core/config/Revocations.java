@@ -7,6 +7,7 @@ import dev.carpool.core.Json;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -60,6 +61,13 @@ public final class Revocations {
                 .toList());
     }
 
+    /** Returns the revocations of rights that the keys identify, such as the grants of roles. */
+    public static Revocations ofKeys(Collection<String> keys, long version) {
+        return new Revocations(keys.stream()
+                .map(key -> new Entry(computeDigest(key), ALL_SITES, version))
+                .toList());
+    }
+
     @JsonValue
     public List<Entry> getEntries() {
         return entries;
@@ -104,6 +112,11 @@ public final class Revocations {
         return valid.stream()
                 .findFirst()
                 .map(first -> user.withVerifiers(first, valid.size() > 1 ? valid.getLast() : null));
+    }
+
+    /** Returns whether a key of {@link #ofKeys} is revoked. */
+    public boolean containsKey(String key) {
+        return containsDigest(computeDigest(key));
     }
 
     boolean containsDigest(String digest) {

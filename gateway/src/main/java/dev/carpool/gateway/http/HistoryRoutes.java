@@ -60,7 +60,8 @@ public final class HistoryRoutes {
                 throw new CarpoolException(
                         ErrorCode.INSUFFICIENT_PRIVILEGE, "Only an operator may read another user's history");
             }
-            firstQueryId = table.getUsers().getFirstQueryId(user);
+            firstQueryId =
+                    Math.max(table.getFirstQueryId(user), table.getRoles().getFirstRoleQueryId(user.name()));
         }
         return HttpResponse.json(
                 200,

@@ -16,20 +16,19 @@ final class OpenLogins {
     private static final Logger LOG = LoggerFactory.getLogger(OpenLogins.class);
     private static final Duration CLOSE_DELAY = Duration.ofSeconds(1);
 
-    private final Map<Socket, ScramExchange.Login> loginsBySocket = new ConcurrentHashMap<>();
-    private final LiveUsers users;
+    private final Map<Socket, Login> loginsBySocket = new ConcurrentHashMap<>();
 
     OpenLogins(LiveUsers users) {
-        this.users = users;
+
         users.addListener(() -> loginsBySocket.forEach((socket, login) -> {
-            if (!login.isValid(users.getAuthenticator())) {
+            if (!login.isValid().getAsBoolean()) {
                 Thread.startVirtualThread(() -> endConnection(socket));
             }
         }));
     }
 
     /** Checks the login after adding it, so that a change during the authentication is not missed. */
-    void addLogin(Socket socket, ScramExchange.Login login) {
+    void addLogin(Socket socket, Login login) {
         loginsBySocket.put(socket, login);
         checkLogin(login);
     }
@@ -39,8 +38,8 @@ final class OpenLogins {
     }
 
     /** Throws ADMIN_SHUTDOWN if the login is no longer valid. */
-    void checkLogin(ScramExchange.Login login) {
-        if (!login.isValid(users.getAuthenticator())) {
+    void checkLogin(Login login) {
+        if (!login.isValid().getAsBoolean()) {
             throw new CarpoolException(
                     ErrorCode.ADMIN_SHUTDOWN,
                     "terminating connection because user \"%s\" was removed, or its password or privileges were changed"

@@ -1,6 +1,7 @@
 package dev.carpool.gateway.postgres;
 
 import dev.carpool.coordinator.CoordinatorNode;
+import dev.carpool.coordinator.access.LoginService;
 import dev.carpool.coordinator.audit.AuditLog;
 import dev.carpool.coordinator.query.QueryService;
 import dev.carpool.core.CarpoolException;
@@ -43,6 +44,7 @@ public final class PostgresServer implements AutoCloseable {
     private final CancelRouter cancelRouter;
     private final LiveUsers users;
     private final OpenLogins logins;
+    private final LoginService loginService;
     private final AuditLog audit;
     private final Supplier<SslContext> tls;
     private final long maxConnectionCount;
@@ -55,6 +57,7 @@ public final class PostgresServer implements AutoCloseable {
         cancelRouter = new CancelRouter(services.peers());
         users = services.users().getLiveUsers();
         logins = new OpenLogins(users);
+        loginService = services.logins();
         audit = services.audit();
         tls = TlsContexts.createServerContext(config.tls());
         maxConnectionCount = config.settings().get(QuerySettings.POSTGRES_MAX_CONNECTIONS);
@@ -174,9 +177,9 @@ public final class PostgresServer implements AutoCloseable {
         }
         AuditLog.Actor actor = new AuditLog.Actor(
                 parameters.userName(), socket.getInetAddress().getHostAddress());
-        ScramExchange.Login login;
+        Login login;
         try {
-            login = ScramExchange.authenticate(stream, users.getAuthenticator(), parameters.userName());
+            login = Login.authenticate(stream, users, loginService, parameters.userName());
         } catch (CarpoolException e) {
             audit.recordRefusal(actor, "authentication_failed", e.getMessage());
             throw e;

@@ -4,7 +4,6 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.config.User;
 import dev.carpool.gateway.types.BinaryFormat;
-import dev.carpool.transport.security.Authenticator;
 import dev.carpool.transport.security.Credentials;
 import dev.carpool.transport.security.ScramVerifier;
 import java.io.IOException;
@@ -31,23 +30,8 @@ final class ScramExchange {
 
     private ScramExchange() {}
 
-    /** An authenticated user, and the verifier of the password that it has proved. */
-    record Login(User user, String scramVerifier) {
-        /** Returns whether the same password would still give the same rights. */
-        boolean isValid(Authenticator authenticator) {
-            return authenticator
-                    .findUser(user.name())
-                    .filter(current -> current.role() == user.role()
-                            && current.privileges().equals(user.privileges()))
-                    .stream()
-                    .flatMap(current -> current.listVerifiers().stream())
-                    .anyMatch(verifiers -> verifiers.scramVerifier().equals(scramVerifier));
-        }
-    }
-
-    /** Returns once the client has proved its password. An unknown user fails as a wrong password does. */
-    static Login authenticate(MessageStream stream, Authenticator authenticator, String userName) throws IOException {
-        Optional<User> user = authenticator.findUser(userName);
+    /** Returns the verifier of the password that the client has proved. An unknown user fails as a wrong password does. */
+    static String authenticate(MessageStream stream, Optional<User> user, String userName) throws IOException {
         Optional<ScramVerifier> verifier = user.map(known -> ScramVerifier.parse(known.scramVerifier()));
 
         FrontendMessage initial = exchange(stream, SASL, MECHANISM + "\0\0");
@@ -80,7 +64,7 @@ final class ScramExchange {
         String serverFinal = "v="
                 + encodeBase64(ScramVerifier.hmac(ScramVerifier.parse(proved).serverKey(), authMessage));
         stream.write(new BackendMessage('R').addInt(SASL_FINAL).addBytes(toBytes(serverFinal)));
-        return new Login(user.orElseThrow(), proved);
+        return proved;
     }
 
     private static boolean isValidProof(ScramVerifier verifier, byte[] authMessage, byte[] proof) {
@@ -91,13 +75,15 @@ final class ScramExchange {
         return MessageDigest.isEqual(ScramVerifier.sha256(clientKey), verifier.storedKey());
     }
 
-    private static FrontendMessage exchange(MessageStream stream, int requestCode, String data) throws IOException {
+    /** Sends an authentication request, and returns the client's response. */
+    static FrontendMessage exchange(MessageStream stream, int requestCode, String data) throws IOException {
         stream.write(new BackendMessage('R').addInt(requestCode).addBytes(toBytes(data)));
         stream.flush();
         FrontendMessage response = stream.readMessage();
         if (response.getType() != 'p') {
             throw new CarpoolException(
-                    ErrorCode.PROTOCOL_VIOLATION, "expected a SASL response, got message type " + response.getType());
+                    ErrorCode.PROTOCOL_VIOLATION,
+                    "expected a password response, got message type " + response.getType());
         }
         return response;
     }

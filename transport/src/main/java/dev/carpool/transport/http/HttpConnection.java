@@ -175,6 +175,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                                     new HttpRequest(
                                             current.user(),
                                             current.tokenSha256(),
+                                            authorization,
                                             address,
                                             match.pathParameters(),
                                             queryParameters,
@@ -228,7 +229,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         }
         Optional<String> digest = shared.routes().getTokenResolver().resolveToken(token);
         return new Client(
-                digest.flatMap(shared.users().getAuthenticator()::findTokenUser).orElse(null),
+                digest.flatMap(shared.users().getAuthenticator()::findTokenUser)
+                        .or(() -> digest.flatMap(shared.routes().getRoleResolver()))
+                        .orElse(null),
                 digest.orElse(null),
                 digest.isEmpty());
     }
@@ -239,7 +242,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         if (owner == null || length == 0) {
             return;
         }
-        if (!owner.equals(AUTHORITY_USER)
+        // The authority and login roles have no token, and are not among the users.
+        if (!owner.tokenSha256().isEmpty()
                 && shared.users().getAuthenticator().findUser(owner.name()).isEmpty()) {
             refuseRequest(exchange, createUnauthorizedResponse());
             return;

@@ -9,17 +9,24 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
 import dev.carpool.core.config.User;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A complete, authorized request. */
 public final class HttpRequest {
+    private static final Pattern BASIC_HEADER = Pattern.compile("(?i)basic +(\\S+) *");
+
     private final @Nullable User user;
     private final @Nullable String tokenSha256;
+    private final String authorization;
     private final String address;
     private final Map<String, String> pathParameters;
     private final Map<String, List<String>> queryParameters;
@@ -28,12 +35,14 @@ public final class HttpRequest {
     HttpRequest(
             @Nullable User user,
             @Nullable String tokenSha256,
+            String authorization,
             String address,
             Map<String, String> pathParameters,
             Map<String, List<String>> queryParameters,
             byte[] body) {
         this.user = user;
         this.tokenSha256 = tokenSha256;
+        this.authorization = authorization;
         this.address = address;
         this.pathParameters = pathParameters;
         this.queryParameters = queryParameters;
@@ -47,6 +56,20 @@ public final class HttpRequest {
     /** Returns the digest of the user's token that the request presented, or from which its session was started. */
     public String getTokenSha256() {
         return Objects.requireNonNull(tokenSha256, "A PUBLIC route has no token");
+    }
+
+    /** Returns the user name and the password of Basic authentication, which the server has not checked. */
+    public Optional<List<String>> findBasicCredentials() {
+        Matcher header = BASIC_HEADER.matcher(authorization);
+        try {
+            return Optional.of(header)
+                    .filter(Matcher::matches)
+                    .map(_ -> List.of(new String(Base64.getDecoder().decode(header.group(1)), StandardCharsets.UTF_8)
+                            .split(":", 2)))
+                    .filter(parts -> parts.size() == 2);
+        } catch (IllegalArgumentException _) {
+            return Optional.empty();
+        }
     }
 
     /** Returns the IP address of the client. */

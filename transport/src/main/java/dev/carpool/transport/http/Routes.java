@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +61,7 @@ public final class Routes {
     private final List<Route> routes = new CopyOnWriteArrayList<>();
 
     private volatile TokenResolver tokenResolver = token -> Optional.of(Credentials.digestToken(token));
+    private volatile Function<String, Optional<User>> roleResolver = _ -> Optional.empty();
     private volatile Predicate<String> authorityCheck = _ -> false;
     private volatile Observer observer = (_, _, _, _, _) -> {};
 
@@ -110,6 +112,15 @@ public final class Routes {
 
     public void setTokenResolver(TokenResolver newResolver) {
         tokenResolver = newResolver;
+    }
+
+    /** Sets the function that finds the user of a session which a role has started. It must not block. */
+    public void setRoleResolver(Function<String, Optional<User>> newResolver) {
+        roleResolver = newResolver;
+    }
+
+    Function<String, Optional<User>> getRoleResolver() {
+        return roleResolver;
     }
 
     TokenResolver getTokenResolver() {

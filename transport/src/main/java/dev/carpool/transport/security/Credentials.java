@@ -22,16 +22,14 @@ public final class Credentials {
         return HexFormat.of().formatHex(ScramVerifier.sha256(token.getBytes(StandardCharsets.UTF_8)));
     }
 
+    /** Returns the SCRAM verifier of a password, with a new salt. */
+    public static String createVerifier(String password) {
+        return ScramVerifier.create(password, generateBytes(16)).toText();
+    }
+
     public static User createUser(String name, User.UserRole role, int siteId, String token, String password) {
         return new User(
-                name,
-                role,
-                siteId,
-                digestToken(token),
-                ScramVerifier.create(password, generateBytes(16)).toText(),
-                null,
-                Map.of(),
-                Privileges.ALL);
+                name, role, siteId, digestToken(token), createVerifier(password), null, Map.of(), Privileges.ALL);
     }
 
     /** Returns the user with new secrets, and with its current ones as the previous ones. */

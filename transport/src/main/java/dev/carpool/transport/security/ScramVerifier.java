@@ -5,6 +5,8 @@ import dev.carpool.core.Checksums;
 import dev.carpool.core.ErrorCode;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.text.Normalizer;
 import java.util.Base64;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -32,12 +34,17 @@ public final class ScramVerifier {
 
     /** Derives a verifier. The password must be ASCII or already normalized with SASLprep. */
     public static ScramVerifier create(String password, byte[] salt) {
+        return create(password, salt, ITERATIONS);
+    }
+
+    private static ScramVerifier create(String password, byte[] salt, int iterations) {
         try {
             byte[] saltedPassword = SecretKeyFactory.getInstance("PBKDF2WithHmacSHA256")
-                    .generateSecret(new PBEKeySpec(password.toCharArray(), salt, ITERATIONS, 256))
+                    .generateSecret(new PBEKeySpec(
+                            Normalizer.normalize(password, Normalizer.Form.NFKC).toCharArray(), salt, iterations, 256))
                     .getEncoded();
             return new ScramVerifier(
-                    ITERATIONS,
+                    iterations,
                     salt.clone(),
                     sha256(hmac(saltedPassword, "Client Key".getBytes(StandardCharsets.UTF_8))),
                     hmac(saltedPassword, "Server Key".getBytes(StandardCharsets.UTF_8)));
@@ -77,6 +84,10 @@ public final class ScramVerifier {
 
     public static byte[] sha256(byte[] message) {
         return Checksums.createSha256().digest(message);
+    }
+
+    public boolean matchesPassword(String password) {
+        return MessageDigest.isEqual(create(password, salt, iterations).storedKey, storedKey);
     }
 
     public int iterations() {

@@ -1,0 +1,120 @@
+package dev.carpool.coordinator.roles;
+
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.config.Privileges;
+import dev.carpool.core.config.User;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The attributes of a role. A defined user has such an entry only for {@code inherits} and {@code revocationCount}.
+ *
+ * @param sites the limit on the privileges that the role holds or inherits; null for none
+ * @param scramVerifier null if the role has no password, so that only LDAP can authenticate it
+ * @param ldapGroup the distinguished name of the group whose members are members of this role
+ * @param ldapEntry the distinguished name with which the role last signed in, until the directory no longer has it
+ * @param serial a random number that changes whenever the attributes lose a right
+ * @param loginSerial a random number that changes whenever the role's sessions must end
+ * @param revocationCount the revocations that the role has caused since an operator last altered it
+ */
+public record Role(
+        String name,
+        boolean canLogin,
+        boolean inherits,
+        @Nullable IntRanges sites,
+        @Nullable String scramVerifier,
+        @Nullable String ldapGroup,
+        @Nullable String ldapEntry,
+        Map<String, String> settings,
+        long serial,
+        long loginSerial,
+        int revocationCount) {
+    /** A mutable copy of a role. */
+    static final class Builder {
+        final String name;
+        boolean canLogin;
+        boolean inherits = true;
+
+        @Nullable
+        IntRanges sites;
+
+        @Nullable
+        String scramVerifier;
+
+        @Nullable
+        String ldapGroup;
+
+        @Nullable
+        String ldapEntry;
+
+        final Map<String, String> settings = new TreeMap<>();
+        long serial;
+        long loginSerial;
+        int revocationCount;
+
+        Builder(String name) {
+            this.name = name;
+        }
+
+        Role build() {
+            return new Role(
+                    name,
+                    canLogin,
+                    inherits,
+                    sites,
+                    scramVerifier,
+                    ldapGroup,
+                    ldapEntry,
+                    Map.copyOf(settings),
+                    serial,
+                    loginSerial,
+                    revocationCount);
+        }
+    }
+
+    Builder toBuilder() {
+        Builder builder = new Builder(name);
+        builder.canLogin = canLogin;
+        builder.inherits = inherits;
+        builder.sites = sites;
+        builder.scramVerifier = scramVerifier;
+        builder.ldapGroup = ldapGroup;
+        builder.ldapEntry = ldapEntry;
+        builder.settings.putAll(settings);
+        builder.serial = serial;
+        builder.loginSerial = loginSerial;
+        builder.revocationCount = revocationCount;
+        return builder;
+    }
+
+    /** Returns the user of the role's sessions. Its definition has no token, and gives it nothing to read. */
+    public User toUser() {
+        return new User(
+                name,
+                User.UserRole.ANALYST,
+                0,
+                "",
+                Objects.toString(scramVerifier, ""),
+                null,
+                settings,
+                new Privileges(IntRanges.EMPTY, Map.of()));
+    }
+
+    IntRanges getSiteLimit() {
+        return Objects.requireNonNullElse(sites, IntRanges.ALL);
+    }
+
+    String getRevocationKey() {
+        return "role " + serial + " " + name;
+    }
+
+    public String getLoginRevocationKey() {
+        return "role login " + loginSerial + " " + name;
+    }
+
+    public String getPasswordRevocationKey() {
+        return "role password " + scramVerifier;
+    }
+}

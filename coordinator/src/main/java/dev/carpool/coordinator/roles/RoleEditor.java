@@ -1,0 +1,225 @@
+package dev.carpool.coordinator.roles;
+
+import static dev.carpool.sql.value.SqlErrors.fail;
+
+import dev.carpool.coordinator.roles.Permission.ObjectKind;
+import dev.carpool.core.ErrorCode;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A mutable copy of the roles and grants, which records its difference from the original and what it has revoked. */
+public final class RoleEditor {
+    static final int MAX_ROLE_COUNT = 20_000;
+    static final int MAX_GRANT_COUNT = 200_000;
+
+    private final RoleDirectory directory;
+    private final Map<String, Role> rolesByName;
+    private final Map<String, Map<Permission, Grant>> grantsByGrantee = new HashMap<>();
+    private final Set<String> droppedNames = new HashSet<>();
+    private final Map<Permission, Grant> addedGrants = new LinkedHashMap<>();
+    private final Set<Permission> removedPermissions = new HashSet<>();
+    private final Set<String> revokedKeys = new HashSet<>();
+
+    public RoleEditor(RoleDirectory directory) {
+        this.directory = directory;
+        rolesByName = new HashMap<>(directory.getState().rolesByName());
+    }
+
+    public RoleState.Change createChange() {
+        return new RoleState.Change(
+                createSerial(),
+                rolesByName.values().stream()
+                        .filter(role ->
+                                !role.equals(directory.getState().rolesByName().get(role.name())))
+                        .toList(),
+                Set.copyOf(droppedNames),
+                List.copyOf(addedGrants.values()),
+                Set.copyOf(removedPermissions));
+    }
+
+    /** Returns the keys of the grants, attributes and passwords that no restore may bring back. */
+    public Set<String> getRevokedKeys() {
+        return revokedKeys;
+    }
+
+    /**
+     * Records what the LDAP directory says about a login role, and creates the role if it is missing.
+     *
+     * @param entryName null if the directory has no such user, which ends the role's sessions
+     * @param roleNames the roles of its groups
+     */
+    public void setLdapUser(String name, @Nullable String entryName, Set<String> roleNames) {
+        Role.Builder role = findRole(name).map(Role::toBuilder).orElseGet(() -> {
+            Role.Builder created = createRole(name);
+            created.canLogin = true;
+            return created;
+        });
+        if (role.ldapEntry != null && !role.ldapEntry.equals(entryName)) {
+            role.loginSerial = createSerial();
+        }
+        role.ldapEntry = entryName;
+        storeRole(role);
+        removeGrants(
+                name,
+                permission ->
+                        permission.privilege() == Privilege.LDAP_MEMBER && !roleNames.contains(permission.objectId()));
+        roleNames.stream()
+                .filter(roleName -> !isMember(roleName, name))
+                .forEach(roleName -> addGrant(Permission.ofRole(name, roleName, Privilege.LDAP_MEMBER), null));
+    }
+
+    RoleDirectory getDirectory() {
+        return directory;
+    }
+
+    Optional<Role> findRole(String name) {
+        return Optional.ofNullable(rolesByName.get(name));
+    }
+
+    boolean hasRole(String name) {
+        return directory.findDefinedUser(name).isPresent() ? directory.hasRole(name) : rolesByName.containsKey(name);
+    }
+
+    /** Returns a role that is not stored yet, or throws if its name is not available. */
+    Role.Builder createRole(String name) {
+        if (name.equals(Permission.PUBLIC) || name.equals("none") || name.startsWith("pg_")) {
+            throw fail(ErrorCode.RESERVED_NAME, "role name \"%s\" is reserved", name);
+        }
+        if (rolesByName.containsKey(name) || directory.findDefinedUser(name).isPresent()) {
+            throw fail(ErrorCode.DUPLICATE_OBJECT, "role \"%s\" already exists", name);
+        }
+        if (rolesByName.size() >= MAX_ROLE_COUNT) {
+            throw fail(ErrorCode.PROGRAM_LIMIT_EXCEEDED, "a cluster has at most %d roles", MAX_ROLE_COUNT);
+        }
+        Role.Builder role = new Role.Builder(name);
+        role.serial = createSerial();
+        role.loginSerial = createSerial();
+        return role;
+    }
+
+    /** Returns a copy of an existing role, or of the default attributes of a defined user. */
+    Role.Builder editRole(String name) {
+        return findRole(name).map(Role::toBuilder).orElseGet(() -> new Role.Builder(name));
+    }
+
+    /** Stores a role, and revokes the attributes that it has lost. */
+    void storeRole(Role.Builder role) {
+        Role old = editRole(role.name).build();
+        boolean isDefinedUser = directory.findDefinedUser(role.name).isPresent();
+        boolean hasLostGroup = old.ldapGroup() != null && !old.ldapGroup().equals(role.ldapGroup);
+        if ((isDefinedUser || rolesByName.containsKey(role.name))
+                && (!role.build().getSiteLimit().containsAll(old.getSiteLimit())
+                        || (old.inherits() && !role.inherits)
+                        || hasLostGroup)) {
+            revokedKeys.add(old.getRevocationKey());
+            role.serial = createSerial();
+        }
+        if (old.canLogin() && !role.canLogin) {
+            revokedKeys.add(old.getLoginRevocationKey());
+            role.loginSerial = createSerial();
+            role.ldapEntry = null;
+        }
+        if (old.scramVerifier() != null && !old.scramVerifier().equals(role.scramVerifier)) {
+            revokedKeys.add(old.getPasswordRevocationKey());
+        }
+        if (role.scramVerifier != null) {
+            role.ldapEntry = null;
+        }
+        if (old.ldapEntry() != null && role.ldapEntry == null) {
+            removeGrants(role.name, permission -> permission.privilege() == Privilege.LDAP_MEMBER);
+        }
+        if (hasLostGroup) {
+            removeAllGrants(permission -> permission.privilege() == Privilege.LDAP_MEMBER
+                    && permission.objectId().equals(role.name));
+        }
+        rolesByName.put(role.name, role.build());
+    }
+
+    void dropRole(String name) {
+        removeAllGrants(permission -> permission.refersToRole(name));
+        revokedKeys.add(Objects.requireNonNull(rolesByName.remove(name)).getRevocationKey());
+        droppedNames.add(name);
+    }
+
+    Set<Permission> getPermissions(String grantee) {
+        return getGrants(grantee).keySet();
+    }
+
+    long countGrantsOfOwner(String ownerName) {
+        return Stream.concat(directory.getState().grants().stream(), addedGrants.values().stream())
+                .filter(grant -> ownerName.equals(grant.ownerName()))
+                .count();
+    }
+
+    void addGrant(Permission permission, @Nullable String ownerName) {
+        Grant grant = new Grant(permission, ownerName, createSerial());
+        if (getGrants(permission.grantee()).putIfAbsent(permission, grant) == null) {
+            addedGrants.put(permission, grant);
+            if (directory.getState().grants().size() + addedGrants.size() - removedPermissions.size()
+                    > MAX_GRANT_COUNT) {
+                throw fail(ErrorCode.PROGRAM_LIMIT_EXCEEDED, "a cluster has at most %d grants", MAX_GRANT_COUNT);
+            }
+        }
+    }
+
+    /** Returns whether the grantee had such a grant. The directory is read again after a restore, so its memberships need no revocation. */
+    boolean removeGrants(String grantee, Predicate<Permission> condition) {
+        List<Grant> removed = getGrants(grantee).values().stream()
+                .filter(grant -> condition.test(grant.permission()))
+                .toList();
+        for (Grant grant : removed) {
+            getGrants(grantee).remove(grant.permission());
+            if (addedGrants.remove(grant.permission()) == null) {
+                removedPermissions.add(grant.permission());
+                if (grant.permission().privilege() != Privilege.LDAP_MEMBER) {
+                    revokedKeys.add(grant.getRevocationKey());
+                }
+            }
+        }
+        return !removed.isEmpty();
+    }
+
+    /** Returns whether memberName is roleName, or a direct or indirect member of it. */
+    boolean isMember(String memberName, String roleName) {
+        Set<String> found = new HashSet<>(Set.of(memberName));
+        Deque<String> pending = new ArrayDeque<>(found);
+        while (!pending.isEmpty()) {
+            getPermissions(pending.remove()).stream()
+                    .filter(permission -> permission.kind() == ObjectKind.ROLE && found.add(permission.objectId()))
+                    .forEach(permission -> pending.add(permission.objectId()));
+        }
+        return found.contains(roleName);
+    }
+
+    private void removeAllGrants(Predicate<Permission> condition) {
+        Stream.concat(directory.getState().grants().stream().map(Grant::permission), addedGrants.keySet().stream())
+                .filter(condition)
+                .map(Permission::grantee)
+                .collect(Collectors.toSet())
+                .forEach(grantee -> removeGrants(grantee, condition));
+    }
+
+    private Map<Permission, Grant> getGrants(String grantee) {
+        return grantsByGrantee.computeIfAbsent(
+                grantee,
+                _ -> new HashMap<>(directory.getGrants(grantee).stream()
+                        .collect(Collectors.toMap(Grant::permission, grant -> grant))));
+    }
+
+    private static long createSerial() {
+        return UUID.randomUUID().getLeastSignificantBits();
+    }
+}

@@ -1,0 +1,218 @@
+package dev.carpool.coordinator.roles;
+
+import dev.carpool.core.config.Revocations;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The roles and grants in the query log. The memberships form no cycle.
+ *
+ * @param version 0 until the first change, while every user has exactly the rights of its definition
+ * @param firstQueryIds by role, object or grant, the first query after it last lost a right
+ * @param recentNonces those of the latest changes, by which a coordinator recognizes that its change has applied
+ */
+public record RoleState(
+        long version,
+        Map<String, Role> rolesByName,
+        List<Grant> grants,
+        Map<String, Long> firstQueryIds,
+        List<Long> recentNonces) {
+    public static final RoleState INITIAL = new RoleState(0, Map.of(), List.of(), Map.of(), List.of());
+    private static final int MAX_NONCE_COUNT = 1024;
+
+    /** The difference between two states. */
+    public record Change(
+            long nonce,
+            List<Role> storedRoles,
+            Set<String> droppedNames,
+            List<Grant> addedGrants,
+            Set<Permission> removedPermissions) {
+        public boolean isEmpty() {
+            return storedRoles.isEmpty()
+                    && droppedNames.isEmpty()
+                    && addedGrants.isEmpty()
+                    && removedPermissions.isEmpty();
+        }
+    }
+
+    /** Returns the role of this name if it can sign in. No defined user is such a role. */
+    public Optional<Role> findLoginRole(String name) {
+        return Optional.ofNullable(rolesByName.get(name)).filter(Role::canLogin);
+    }
+
+    /** Returns the first query of a login role. Earlier ones under its name were those of another role or user. */
+    public long getFirstOwnQueryId(String name) {
+        return firstQueryIds.getOrDefault("login " + name, 0L);
+    }
+
+    /** Returns the first query after a role last lost a membership, a site or a privilege on a source table. */
+    public long getFirstRoleQueryId(String name) {
+        return Math.max(
+                firstQueryIds.getOrDefault("role " + name, 0L),
+                firstQueryIds.getOrDefault("role " + Permission.PUBLIC, 0L));
+    }
+
+    /** Returns the first query after an object last changed its owner, or was revoked from one of the grantees. */
+    long getFirstObjectQueryId(String objectId, Set<String> grantees) {
+        return grantees.stream()
+                .mapToLong(grantee -> firstQueryIds.getOrDefault("grant " + objectId + " " + grantee, 0L))
+                .reduce(firstQueryIds.getOrDefault("object " + objectId, 0L), Math::max);
+    }
+
+    /** Returns the next state, in which results before nextQueryId are closed to whoever has lost a right. */
+    public RoleState apply(Change change, long nextQueryId) {
+        Map<String, Role> roles = new TreeMap<>(rolesByName);
+        Map<String, Long> queryIds = new HashMap<>(firstQueryIds);
+        Set<String> narrowedNames = new HashSet<>(change.droppedNames());
+        roles.keySet().removeAll(change.droppedNames());
+        for (Role role : change.storedRoles()) {
+            Role old = roles.put(role.name(), role);
+            if (old == null ? role.serial() != 0 : old.serial() != role.serial()) {
+                narrowedNames.add(role.name());
+            }
+            if (role.canLogin() && (old == null || !old.canLogin())) {
+                queryIds.put("login " + role.name(), nextQueryId);
+            }
+        }
+        for (Permission permission : change.removedPermissions()) {
+            if (permission.isMembership() || permission.kind() == Permission.ObjectKind.SOURCE_TABLE) {
+                narrowedNames.add(permission.grantee());
+            } else if (permission.privilege() == Privilege.SELECT) {
+                queryIds.put("grant " + permission.objectId() + " " + permission.grantee(), nextQueryId);
+            }
+        }
+        findHeirs(narrowedNames).forEach(name -> queryIds.put("role " + name, nextQueryId));
+        return new RoleState(
+                version + 1,
+                roles,
+                Stream.concat(
+                                grants.stream()
+                                        .filter(grant ->
+                                                !change.removedPermissions().contains(grant.permission())),
+                                change.addedGrants().stream())
+                        .toList(),
+                queryIds,
+                Stream.concat(Stream.of(change.nonce()), recentNonces.stream())
+                        .limit(MAX_NONCE_COUNT)
+                        .toList());
+    }
+
+    /**
+     * Follows a change of the defined users.
+     *
+     * @param replacedNames the users that were added or removed, which keep no attribute, grant or member
+     * @param changedNames the users whose definitions give other rights than before
+     */
+    public RoleState followUsers(Set<String> replacedNames, Set<String> changedNames, long nextQueryId) {
+        if (version == 0 || (replacedNames.isEmpty() && changedNames.isEmpty())) {
+            return this;
+        }
+        Map<String, Long> queryIds = new HashMap<>(firstQueryIds);
+        findHeirs(changedNames).forEach(name -> queryIds.put("role " + name, nextQueryId));
+        return new RoleState(version, rolesByName, grants, queryIds, recentNonces)
+                .apply(
+                        new Change(
+                                0,
+                                List.of(),
+                                replacedNames,
+                                List.of(),
+                                findPermissions(
+                                        grant -> replacedNames.stream().anyMatch(grant.permission()::refersToRole))),
+                        nextQueryId);
+    }
+
+    /**
+     * Follows a change of views, saved tables and schemas.
+     *
+     * @param reassignedIds the objects that have a new owner, and the views that read such a view. These views lose
+     *     their grants, which would otherwise run a query with the rights of a role that has not granted it.
+     */
+    public RoleState followObjects(Set<String> droppedIds, Set<String> reassignedIds, long nextQueryId) {
+        if (reassignedIds.isEmpty() && droppedIds.isEmpty()) {
+            return this;
+        }
+        List<Grant> remaining = grants.stream()
+                .filter(grant -> {
+                    Permission permission = grant.permission();
+                    return !(permission.hasOwnedObject() && droppedIds.contains(permission.objectId()))
+                            && !(permission.kind() == Permission.ObjectKind.VIEW
+                                    && reassignedIds.contains(permission.objectId()));
+                })
+                .toList();
+        if (reassignedIds.isEmpty() && remaining.size() == grants.size()) {
+            return this;
+        }
+        Map<String, Long> queryIds = new HashMap<>(firstQueryIds);
+        reassignedIds.forEach(id -> queryIds.put("object " + id, nextQueryId));
+        return new RoleState(version == 0 ? 0 : version + 1, rolesByName, remaining, queryIds, recentNonces);
+    }
+
+    /** Removes what a restored log still grants although it was revoked. A role that was narrowed or dropped loses everything. */
+    public RoleState applyRevocations(Revocations revocations, long nextQueryId) {
+        List<Role> storedRoles = new ArrayList<>();
+        Set<String> revokedNames = new HashSet<>();
+        for (Role role : rolesByName.values()) {
+            Role.Builder next = role.toBuilder();
+            if (role.serial() != 0 && revocations.containsKey(role.getRevocationKey())) {
+                revokedNames.add(role.name());
+                next.serial++;
+                next.canLogin = false;
+                next.ldapGroup = null;
+            }
+            if (role.canLogin() && revocations.containsKey(role.getLoginRevocationKey())) {
+                next.canLogin = false;
+                next.loginSerial++;
+            }
+            if (revocations.containsKey(role.getPasswordRevocationKey())) {
+                next.canLogin = false;
+                next.scramVerifier = null;
+            }
+            if (!next.build().equals(role)) {
+                storedRoles.add(next.build());
+            }
+        }
+        Change change = new Change(
+                0,
+                storedRoles,
+                Set.of(),
+                List.of(),
+                findPermissions(grant -> revocations.containsKey(grant.getRevocationKey())
+                        || revokedNames.stream().anyMatch(grant.permission()::refersToRole)));
+        return change.isEmpty() ? this : apply(change, nextQueryId);
+    }
+
+    boolean inheritsPrivileges(String name) {
+        Role role = rolesByName.get(name);
+        return role == null || role.inherits();
+    }
+
+    private Set<Permission> findPermissions(Predicate<Grant> condition) {
+        return grants.stream().filter(condition).map(Grant::permission).collect(Collectors.toSet());
+    }
+
+    /** Returns the given roles, and those that inherit their privileges. */
+    private Set<String> findHeirs(Set<String> names) {
+        Set<String> found = new HashSet<>(names);
+        for (int previousCount = 0; previousCount < found.size(); ) {
+            previousCount = found.size();
+            for (Grant grant : grants) {
+                Permission permission = grant.permission();
+                if (permission.isMembership()
+                        && found.contains(permission.objectId())
+                        && inheritsPrivileges(permission.grantee())) {
+                    found.add(permission.grantee());
+                }
+            }
+        }
+        return found;
+    }
+}

@@ -1,0 +1,277 @@
+package dev.carpool.coordinator.roles;
+
+import static dev.carpool.sql.value.SqlErrors.fail;
+
+import dev.carpool.coordinator.roles.Permission.ObjectKind;
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.config.Revocations;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** Applies the statements of one transaction to the roles, with PostgreSQL's checks and errors. */
+public final class RoleStatements {
+    /** Every node stores each revocation permanently, so an analyst's share is bounded. */
+    static final int MAX_REVOCATION_COUNT_PER_ANALYST = 5000;
+
+    static final int MAX_GRANT_COUNT_PER_ANALYST = 10_000;
+
+    private final RoleEditor editor;
+    private final RoleDirectory directory;
+    private final String userName;
+    private final Map<String, String> ownersByObjectId;
+    private final Revocations revocations;
+
+    /** {@code ownersByObjectId} has the views, saved tables and schemas that the transaction leaves. */
+    public RoleStatements(
+            RoleEditor editor, String userName, Map<String, String> ownersByObjectId, Revocations revocations) {
+        this.editor = editor;
+        directory = editor.getDirectory();
+        this.userName = userName;
+        this.ownersByObjectId = ownersByObjectId;
+        this.revocations = revocations;
+    }
+
+    /** Applies a change with the committed rights of its role, or throws. */
+    public void applyChange(RoleChange.Pending pending) {
+        Rights rights = directory.getRights(userName, pending.roleName());
+        int previousKeyCount = editor.getRevokedKeys().size();
+        switch (pending.change()) {
+            case RoleChange.Create create -> {
+                require(rights.isOperator(), "permission denied to create role");
+                storeRole(editor.createRole(create.name()), create.options());
+            }
+            case RoleChange.Alter alter -> alterRole(alter, rights);
+            case RoleChange.Drop drop -> {
+                require(rights.isOperator(), "permission denied to drop role");
+                drop.names().stream()
+                        .filter(name -> !drop.allowsMissing() || editor.hasRole(name))
+                        .forEach(this::dropRole);
+            }
+            case RoleChange.Membership change -> {
+                change.memberNames().forEach(this::checkRoleExists);
+                change.roleNames().forEach(name -> changeMembers(name, change, rights));
+            }
+            case RoleChange.ObjectPrivileges change -> {
+                change.grantees().stream()
+                        .filter(name -> !name.equals(Permission.PUBLIC))
+                        .forEach(this::checkRoleExists);
+                change.targets().forEach(target -> changePrivileges(target, change, rights));
+            }
+            case RoleChange.RevokeAll revoke -> {
+                for (String name : revoke.roleNames()) {
+                    checkRoleExists(name);
+                    require(rights.isViewOwner(name), "permission denied to drop objects");
+                    // As in PostgreSQL, only a superuser revokes what other owners have granted.
+                    editor.removeGrants(
+                            name, permission -> rights.isOperator() && permission.kind() != ObjectKind.ROLE);
+                }
+            }
+        }
+        int revokedCount = editor.getRevokedKeys().size() - previousKeyCount;
+        if (revokedCount > 0 && !directory.isOperator(userName)) {
+            Role.Builder user = editor.editRole(userName);
+            user.revocationCount += revokedCount;
+            editor.storeRole(user);
+        }
+    }
+
+    private void alterRole(RoleChange.Alter alter, Rights rights) {
+        checkRoleExists(alter.name());
+        // A member must not take over the login of a role that it has set.
+        require(
+                rights.isOperator()
+                        || (alter.name().equals(userName)
+                                && !alter.options().isEmpty()
+                                && editor.editRole(userName).ldapEntry == null
+                                && alter.options().stream()
+                                        .allMatch(option -> option instanceof RoleOption.Password(String verifier)
+                                                && verifier != null)),
+                "permission denied to alter role");
+        if (directory.findDefinedUser(alter.name()).isPresent()
+                && !alter.options().stream().allMatch(RoleOption.Inherit.class::isInstance)) {
+            throw fail(
+                    ErrorCode.FEATURE_NOT_SUPPORTED,
+                    "role \"%s\" is a defined user; change it with cluster apply, set-user or rotate-secrets",
+                    alter.name());
+        }
+        checkRevocationCount();
+        Role.Builder role = editor.editRole(alter.name());
+        if (rights.isOperator()) {
+            role.revocationCount = 0;
+        }
+        storeRole(role, alter.options());
+    }
+
+    private void storeRole(Role.Builder role, List<RoleOption> options) {
+        for (RoleOption option : options) {
+            switch (option) {
+                case RoleOption.Login login -> role.canLogin = login.canLogin();
+                case RoleOption.Inherit inherit -> role.inherits = inherit.inherits();
+                case RoleOption.Password password -> role.scramVerifier = password.scramVerifier();
+                case RoleOption.Sites sites -> role.sites = sites.sites();
+                case RoleOption.LdapGroup group -> role.ldapGroup = group.distinguishedName();
+                case RoleOption.Default setting when setting.name() == null -> role.settings.clear();
+                case RoleOption.Default setting -> role.settings.compute(setting.name(), (_, _) -> setting.value());
+            }
+        }
+        String passwordKey = role.build().getPasswordRevocationKey();
+        if (revocations.containsKey(passwordKey) || editor.getRevokedKeys().contains(passwordKey)) {
+            throw fail(
+                    ErrorCode.INVALID_PARAMETER_VALUE,
+                    "the password verifier of role \"%s\" has been revoked; compute a new one",
+                    role.name);
+        }
+        editor.storeRole(role);
+    }
+
+    private void dropRole(String name) {
+        checkRoleExists(name);
+        if (name.equals(userName)) {
+            throw fail(ErrorCode.OBJECT_IN_USE, "current user cannot be dropped");
+        }
+        if (directory.findDefinedUser(name).isPresent()) {
+            throw fail(
+                    ErrorCode.FEATURE_NOT_SUPPORTED,
+                    "role \"%s\" is a defined user; remove it with cluster apply or remove-user",
+                    name);
+        }
+        if (ownersByObjectId.containsValue(name)
+                || editor.getPermissions(name).stream()
+                        .anyMatch(permission -> permission.kind() == ObjectKind.SOURCE_TABLE
+                                || (permission.hasOwnedObject()
+                                        && ownersByObjectId.containsKey(permission.objectId())))) {
+            throw fail(
+                    ErrorCode.DEPENDENT_OBJECTS_STILL_EXIST,
+                    "role \"%s\" cannot be dropped because some objects depend on it; use REASSIGN OWNED and DROP OWNED",
+                    name);
+        }
+        editor.dropRole(name);
+    }
+
+    private void changeMembers(String roleName, RoleChange.Membership change, Rights rights) {
+        checkRoleExists(roleName);
+        require(
+                rights.isOperator() || rights.hasGrant(ObjectKind.ROLE, roleName, Privilege.ADMIN),
+                "must have admin option on role \"%s\"".formatted(roleName));
+        for (String member : change.memberNames()) {
+            if (!change.isGrant()) {
+                if (!change.hasAdminOption()
+                        && editor.getPermissions(member)
+                                .contains(Permission.ofRole(member, roleName, Privilege.LDAP_MEMBER))
+                        && !editor.getPermissions(member)
+                                .contains(Permission.ofRole(member, roleName, Privilege.MEMBER))) {
+                    throw fail(
+                            ErrorCode.INVALID_GRANT_OPERATION,
+                            "role \"%s\" is a member of role \"%s\" through its LDAP group",
+                            member,
+                            roleName);
+                }
+                editor.removeGrants(
+                        member,
+                        permission -> permission.equals(Permission.ofRole(member, roleName, Privilege.ADMIN))
+                                || (!change.hasAdminOption()
+                                        && permission.equals(Permission.ofRole(member, roleName, Privilege.MEMBER))));
+                continue;
+            }
+            if (editor.isMember(roleName, member)) {
+                throw fail(
+                        ErrorCode.INVALID_GRANT_OPERATION, "role \"%s\" is a member of role \"%s\"", roleName, member);
+            }
+            checkRevocationCount();
+            editor.addGrant(Permission.ofRole(member, roleName, Privilege.MEMBER), null);
+            if (change.hasAdminOption()) {
+                editor.addGrant(Permission.ofRole(member, roleName, Privilege.ADMIN), null);
+            }
+        }
+    }
+
+    private void changePrivileges(RoleChange.Target target, RoleChange.ObjectPrivileges change, Rights rights) {
+        String ownerName = target.ownerName();
+        // A later statement of the transaction may have changed the owner. Its check stands for this one too.
+        String currentOwnerName =
+                ownerName == null ? null : ownersByObjectId.getOrDefault(target.objectId(), ownerName);
+        require(
+                currentOwnerName == null
+                        ? rights.isOperator()
+                        : target.kind() == ObjectKind.VIEW
+                                ? rights.isViewOwner(currentOwnerName)
+                                : rights.isOwner(currentOwnerName),
+                "permission denied for %s %s"
+                        .formatted(target.kind() == ObjectKind.SCHEMA ? "schema" : "table", target.name()));
+        boolean isObsolete = ownerName != null
+                && (!ownersByObjectId.containsKey(target.objectId())
+                        || (target.kind() == ObjectKind.VIEW && !ownerName.equals(currentOwnerName)));
+        for (String grantee : change.grantees()) {
+            if (!change.isGrant()) {
+                revokePrivileges(target, grantee);
+            } else if (!isObsolete) {
+                checkRevocationCount();
+                target.privileges()
+                        .forEach(privilege -> editor.addGrant(
+                                new Permission(grantee, target.kind(), target.objectId(), target.column(), privilege),
+                                ownerName));
+            }
+        }
+        if (change.isGrant()
+                && !rights.isOperator()
+                && editor.countGrantsOfOwner(Objects.requireNonNull(ownerName)) > MAX_GRANT_COUNT_PER_ANALYST) {
+            throw fail(
+                    ErrorCode.PROGRAM_LIMIT_EXCEEDED,
+                    "the objects of role \"%s\" can have at most %d grants; grant them to a role with members",
+                    ownerName,
+                    MAX_GRANT_COUNT_PER_ANALYST);
+        }
+    }
+
+    private void revokePrivileges(RoleChange.Target target, String grantee) {
+        boolean hadGrant = editor.removeGrants(
+                grantee,
+                permission -> permission.kind() == target.kind()
+                        && permission.objectId().equals(target.objectId())
+                        && target.privileges().contains(permission.privilege())
+                        && (target.column() == null || target.column().equals(permission.column())));
+        if (!hadGrant
+                && target.kind() == ObjectKind.SOURCE_TABLE
+                && !target.privileges().isEmpty()
+                && directory
+                        .findDefinedUser(grantee)
+                        .filter(user -> user.privileges()
+                                .allowsColumns(
+                                        target.objectId(),
+                                        Stream.ofNullable(target.column()).toList()))
+                        .isPresent()) {
+            throw fail(
+                    ErrorCode.INVALID_GRANT_OPERATION,
+                    "user \"%s\" reads table %s by its definition; change its tables with cluster apply or set-user",
+                    grantee,
+                    target.name());
+        }
+    }
+
+    /** A REVOKE is never refused, so the bound applies to the statements that make further ones possible. */
+    private void checkRevocationCount() {
+        if (!directory.isOperator(userName)
+                && editor.editRole(userName).revocationCount >= MAX_REVOCATION_COUNT_PER_ANALYST) {
+            throw fail(
+                    ErrorCode.PROGRAM_LIMIT_EXCEEDED,
+                    "user \"%s\" has revoked %d grants or passwords; an operator resets the count with ALTER ROLE",
+                    userName,
+                    MAX_REVOCATION_COUNT_PER_ANALYST);
+        }
+    }
+
+    private void checkRoleExists(String name) {
+        if (!editor.hasRole(name) || name.equals(Permission.PUBLIC)) {
+            throw fail(ErrorCode.UNDEFINED_OBJECT, "role \"%s\" does not exist", name);
+        }
+    }
+
+    private static void require(boolean isPermitted, String message) {
+        if (!isPermitted) {
+            throw new CarpoolException(ErrorCode.INSUFFICIENT_PRIVILEGE, message);
+        }
+    }
+}

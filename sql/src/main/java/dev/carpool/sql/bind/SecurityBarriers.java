@@ -1,0 +1,109 @@
+package dev.carpool.sql.bind;
+
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expressions;
+import dev.carpool.sql.plan.Relation;
+import dev.carpool.sql.plan.Relation.AggregateCall;
+import dev.carpool.sql.plan.Relation.Sort;
+import dev.carpool.sql.rewrite.Predicates;
+import dev.carpool.sql.rewrite.Relations;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Keeps a reader's expressions away from the rows that a granted view, or a site limit, hides from it. Any rewrite or
+ * shared transfer may evaluate an expression on more rows than it needs, and a failure would reveal them. A barrier is a
+ * limit that no result reaches, which no rewrite crosses. It stays only if something above it can fail.
+ */
+final class SecurityBarriers {
+    /** Like the limit of {@link OptimizationFences}, no query can have it. */
+    private static final long BARRIER_LIMIT = (1L << 60) + 2;
+
+    private static final Set<String> INFALLIBLE_AGGREGATES =
+            Set.of("count", "min", "max", "bool_and", "bool_or", "grouping");
+    /** A sum has 38 digits, which fewer than 10^20 such values cannot exceed. */
+    private static final int MAX_SUMMED_PRECISION = 18;
+
+    private SecurityBarriers() {}
+
+    static Plan addBarrier(Plan plan) {
+        return plan.mapRelation(relation -> new Sort(relation, plan.order(), BARRIER_LIMIT, 0));
+    }
+
+    static Relation removeNeedlessBarriers(Relation root) {
+        if (Relations.streamNodes(root).noneMatch(SecurityBarriers::isBarrier)) {
+            return root;
+        }
+        // The select list and the order of a grouped query see only its groups.
+        Relation grouped = root;
+        while (!isBarrier(grouped) && (grouped instanceof Relation.Project || grouped instanceof Sort)) {
+            grouped = Relations.getInputs(grouped).getFirst();
+        }
+        Relation checked = grouped instanceof Relation.Aggregate ? grouped : root;
+        Set<Expression.Column> totals = Relations.streamNodes(root)
+                .flatMap(node ->
+                        node instanceof Relation.Aggregate aggregate ? aggregate.calls().stream() : Stream.empty())
+                .map(AggregateCall::output)
+                .collect(Collectors.toSet());
+        return rewrite(
+                root, List.of(), barrier -> countFallible(checked, totals) > countFallible(barrier.input(), totals));
+    }
+
+    private static boolean isBarrier(Relation relation) {
+        return relation instanceof Sort sort && sort.limit() == BARRIER_LIMIT;
+    }
+
+    /** A barrier that stays gets a copy of the conjuncts above it that cannot fail, so they still select its dates and sites. */
+    private static Relation rewrite(Relation relation, List<Expression> conjuncts, Predicate<Sort> isNeeded) {
+        List<Expression> inputConjuncts = switch (relation) {
+            case Relation.Filter filter -> Predicates.concat(conjuncts, Predicates.splitConjuncts(filter.predicate()));
+            case Relation.Join join when join.kind() == Relation.JoinKind.INNER && !join.isLateral() -> conjuncts;
+            default -> List.of();
+        };
+        Relation result = Relations.mapInputs(relation, input -> rewrite(input, inputConjuncts, isNeeded));
+        if (!isBarrier(relation) || !(result instanceof Sort barrier)) {
+            return result;
+        }
+        if (!isNeeded.test((Sort) relation)) {
+            return barrier.input();
+        }
+        List<Expression> safe = conjuncts.stream()
+                .filter(conjunct -> Predicates.isSafeOver(conjunct, barrier.getOutput()))
+                .toList();
+        return new Sort(Relations.createFilter(barrier.input(), safe), barrier.keys(), BARRIER_LIMIT, 0);
+    }
+
+    private static long countFallible(Relation relation, Set<Expression.Column> totals) {
+        return Relations.streamNodes(relation)
+                .filter(node -> canFail(node, totals))
+                .count();
+    }
+
+    /** An expression of nothing but the results of aggregates is evaluated only once these are complete. */
+    private static boolean canFail(Relation node, Set<Expression.Column> totals) {
+        return switch (node) {
+            case Relation.TableFunction _, Relation.Recursive _ -> true;
+            case Relation.Apply apply when apply.kind() == Relation.ApplyKind.SCALAR -> true;
+            case Relation.Aggregate aggregate
+            when !aggregate.calls().stream().allMatch(SecurityBarriers::isInfallible) -> true;
+            default ->
+                Relations.streamExpressions(node)
+                        .anyMatch(value -> Expressions.canFail(value)
+                                && !(Predicates.usesOnly(value, totals) && Predicates.usesAny(value, totals)));
+        };
+    }
+
+    private static boolean isInfallible(AggregateCall call) {
+        if (!call.name().equals("sum")) {
+            return INFALLIBLE_AGGREGATES.contains(call.name());
+        }
+        SqlType type = call.arguments().getFirst().type();
+        return type.kind() == SqlType.Kind.NUMERIC
+                ? type.precision() > 0 && type.precision() <= MAX_SUMMED_PRECISION
+                : type.isExactNumber();
+    }
+}
