@@ -36,13 +36,27 @@ public record Heartbeat(
      * @param sitesOfOtherHubs the sites that new windows read at other hubs
      * @param outageNanosBySite how long each unavailable site of the hub has been so. The hub keeps it for the next leader.
      * @param repairedShards the hub's shards that have temporary replicas; null until the leader has the hub's first reply
+     * @param heldVersions the last versions of the cluster's offline sites, at which the hub keeps its own sites readable
      */
     public record Control(
             IntRanges sitesOfOtherHubs,
             Map<Integer, Long> outageNanosBySite,
             @Nullable List<Shard> repairedShards,
-            boolean needsLinkReport) {
+            boolean needsLinkReport,
+            List<Long> heldVersions) {
         public static final Control EMPTY = new Control(IntRanges.EMPTY, Map.of(), null, false);
+
+        public Control(
+                IntRanges sitesOfOtherHubs,
+                Map<Integer, Long> outageNanosBySite,
+                @Nullable List<Shard> repairedShards,
+                boolean needsLinkReport) {
+            this(sitesOfOtherHubs, outageNanosBySite, repairedShards, needsLinkReport, List.of());
+        }
+
+        public Control withHeldVersions(List<Long> versions) {
+            return new Control(sitesOfOtherHubs, outageNanosBySite, repairedShards, needsLinkReport, versions);
+        }
     }
 
     /**

@@ -4,17 +4,28 @@ import dev.carpool.coordinator.cluster.ClusterState;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.config.SiteLink;
 import dev.carpool.protocol.Failure;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 
 /** The last versions of the disconnected sites, from the heartbeats. A query that reads such a site is not run at a later one. */
 final class OfflineVersions {
-    private final ClusterState cluster;
-    private final Map<String, Map<Integer, Long>> headVersionsByHub = new HashMap<>();
+    /** The heartbeats of one round share a list of held versions. */
+    private static final Duration HELD_VERSIONS_EXPIRY = Duration.ofMillis(100);
 
-    OfflineVersions(ClusterState cluster) {
+    private final ClusterState cluster;
+    private final Duration siteHistory;
+    private final Map<String, Map<Integer, Long>> headVersionsByHub = new HashMap<>();
+    private List<Long> heldVersions = List.of();
+    private OptionalLong heldAtNanos = OptionalLong.empty();
+
+    OfflineVersions(ClusterState cluster, Duration siteHistory) {
+        this.siteHistory = siteHistory;
         this.cluster = cluster;
     }
 
@@ -44,6 +55,22 @@ final class OfflineVersions {
                 .min(Comparator.naturalOrder())
                 .map(readableVersion -> Failure.ofUnavailableSites(
                         IntRanges.from(headVersions.keySet().stream().mapToInt(Integer::intValue)), readableVersion));
+    }
+
+    /** Returns the versions at which hubs keep all sites readable: those of the outages that are shorter than the sites' history. */
+    List<Long> getHeldVersions(long nowNanos) {
+        if (heldAtNanos.isEmpty() || nowNanos - heldAtNanos.getAsLong() >= HELD_VERSIONS_EXPIRY.toNanos()) {
+            long minVersion =
+                    Math.max(1, cluster.getClock().getEarliestMicros() - TimeUnit.MICROSECONDS.convert(siteHistory));
+            heldVersions = cluster.getOutages().getUnavailableSites().stream()
+                    .mapToLong(this::getHeadVersion)
+                    .filter(version -> version >= minVersion)
+                    .distinct()
+                    .boxed()
+                    .toList();
+            heldAtNanos = OptionalLong.of(nowNanos);
+        }
+        return heldVersions;
     }
 
     /** Only a site's own hub reads it, but any hub passes its reference tables on to the others. */

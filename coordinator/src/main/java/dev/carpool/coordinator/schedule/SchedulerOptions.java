@@ -5,6 +5,7 @@ import dev.carpool.core.SharingMode;
 import dev.carpool.core.config.PlannerSettings;
 import dev.carpool.core.config.SchedulerSettings;
 import dev.carpool.core.config.Settings;
+import dev.carpool.core.config.SiteSettings;
 import java.time.Duration;
 
 /**
@@ -21,6 +22,7 @@ record SchedulerOptions(
         Duration planningBudget,
         int maxRunningQueries,
         Duration versionInterval,
+        Duration siteHistory,
 
         ClusterMonitor.Options monitorOptions,
 
@@ -36,6 +38,7 @@ record SchedulerOptions(
                 settings.get(PlannerSettings.WINDOW_PLANNING_BUDGET),
                 settings.get(SchedulerSettings.SCHEDULER_MAX_RUNNING_QUERIES),
                 settings.get(SchedulerSettings.SNAPSHOT_INTERVAL),
+                settings.get(SiteSettings.SITE_HISTORY_RETENTION),
                 ClusterMonitor.Options.from(settings),
                 settings.get(PlannerSettings.PLANNER_MIN_REDUCTION_BYTES),
                 settings.get(SchedulerSettings.HUB_MIN_PARTITIONED_AGGREGATE_ROWS),

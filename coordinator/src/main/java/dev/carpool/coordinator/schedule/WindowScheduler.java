@@ -125,7 +125,7 @@ final class WindowScheduler implements QueryScheduler {
                 executionRecovery,
                 copyBarriers,
                 environment.metrics);
-        offlineVersions = new OfflineVersions(cluster);
+        offlineVersions = new OfflineVersions(cluster, options.siteHistory());
         reporter = new SchedulerReporter(loop, options, versions, cluster, tracker, environment.metrics);
         dispatcher = new WindowDispatcher(
                 listener -> new DispatchedWindow.Context(
@@ -270,7 +270,7 @@ final class WindowScheduler implements QueryScheduler {
                     dispatcher.getNextWindowId(),
                     announcer.getAnnouncedVersion(),
                     announcer.getSites(hub),
-                    control,
+                    control.withHeldVersions(offlineVersions.getHeldVersions(loop.getNanos())),
                     copyBarriers.getExpectedRevision(hub));
         }
 

@@ -55,6 +55,21 @@ class OfflineVersionsTest {
         assertThat(simulation.hubs.runCount).isEqualTo(1);
     }
 
+    @Test
+    void hubsHoldTheVersionOfAnOutageUntilItExceedsTheSitesHistory() {
+        TestingSimulation shortHistory = new TestingSimulation(1, 3, Map.of("site.history_retention_s", "600"));
+        Submission query = shortHistory.submit("SELECT 1", Sites.ALL);
+        shortHistory.runFor(SECOND);
+        shortHistory.hubs.setSiteOffline(4, true);
+        shortHistory.runFor(Duration.ofMinutes(9));
+        assertThat(shortHistory.hubs.hubs.values())
+                .allSatisfy(hub -> assertThat(hub.heldVersions)
+                        .containsExactly(query.outcome.resultNow().snapshotVersion()));
+
+        shortHistory.runFor(Duration.ofMinutes(2));
+        assertThat(shortHistory.hubs.hubs.values()).allMatch(hub -> hub.heldVersions.isEmpty());
+    }
+
     private Submission runQuery(String residualSql, long minVersion) {
         Submission query = simulation.submit(
                 TestingSimulation.createQuery(residualSql, Sites.ALL, "a"), ExplainMode.NONE, minVersion);

@@ -9,7 +9,6 @@ import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The primary hub of an offline site returns, while its standby can serve that site. It runs on virtual time. */
 class ReturningHubTest {
@@ -33,17 +32,8 @@ class ReturningHubTest {
     }
 
     @Test
-    void siteIsServedAfterItsPrimaryReturnsWithTheReferenceHistory() {
+    void siteIsServedAfterItsPrimaryReturns() {
         simulation.hubs.recoverHub(PRIMARY_HUB);
-
-        verifySiteIsServed();
-    }
-
-    @Test
-    @ExpectedToFail(value = "returning_hub_fails_joins_on_offline_site", withExceptions = AssertionError.class)
-    void siteIsServedAfterItsPrimaryReturnsWithoutTheReferenceHistory() {
-        simulation.hubs.recoverHub(PRIMARY_HUB);
-        simulation.hubs.hubs.get(PRIMARY_HUB).referenceBaseVersion = simulation.loop.getTrueEpochMicros();
 
         verifySiteIsServed();
     }

@@ -256,8 +256,7 @@ final class TestingHubs implements HubCaller {
         boolean isCpuSaturated;
         boolean isDiskStalled;
         Duration clockOffset = Duration.ZERO;
-        /** The hub cannot compute a part below this version, as for a join with tables that it copied without history. */
-        long referenceBaseVersion;
+        List<Long> heldVersions = List.of();
     }
 
     TestingHubs(TestingEventLoop loop, Random random, Topology topology) {
@@ -394,6 +393,7 @@ final class TestingHubs implements HubCaller {
                                         : loop.getNanos() - hub.termStartNanos
                                                 > Duration.ofSeconds(5).toNanos()));
                 announceVersion(hub, heartbeat);
+                hub.heldVersions = heartbeat.control().heldVersions();
                 admitCopies(hub.copyOrder);
                 Optional.ofNullable(heartbeat.control().repairedShards())
                         .ifPresent(shards -> hub.repairedShards = shards);
@@ -709,9 +709,6 @@ final class TestingHubs implements HubCaller {
                         || window.releasedSharedAggregates.contains(fragment.sharedAggregateIndex())) {
                     // A running attempt that sees this reports an error that the simulation does not accept.
                     throw new CarpoolException(ErrorCode.INTERNAL_ERROR, "Fragment or cover was released");
-                }
-                if (version < hubs.get(part.hub()).referenceBaseVersion) {
-                    throw new CarpoolException(ErrorCode.SNAPSHOT_TOO_OLD, "Reference tables lack version=" + version);
                 }
                 if (!sharedAggregate.slice().definition().determinedKeys().isEmpty()) {
                     violationCount++;

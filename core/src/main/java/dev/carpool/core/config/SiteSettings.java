@@ -26,7 +26,7 @@ public final class SiteSettings {
     public static final Setting<Long> SITE_PREAGGREGATE_MIN_ROWS =
             GROUP.define("site.preaggregate_min_rows", ofCount(0), "1000000");
     public static final Setting<Duration> SITE_HISTORY_RETENTION =
-            GROUP.define("site.history_retention_s", ofSeconds(0), "43200");
+            GROUP.define("site.history_retention_s", ofSeconds(0), "691200");
     public static final Setting<Integer> SITE_IDEMPOTENCY_KEY_COUNT =
             GROUP.define("site.idempotency_key_count", ofInteger(0), "100000");
     public static final Setting<Duration> LEDGER_RETENTION = GROUP.define("ledger.retention_s", ofSeconds(0), "10800");

@@ -45,6 +45,9 @@ public final class TableReplica {
     private final long lastVersion;
     private final List<SegmentGroup> groups;
     private final Map<Long, Optional<Segment>> changesByVersion = new ConcurrentHashMap<>();
+    /** The changes to old versions that the replica before the last append had computed or used. Outages keep those in use. */
+    private final Map<Long, Optional<Segment>> inheritedChanges = new ConcurrentHashMap<>();
+
     private final Map<List<Long>, Segment> differencesByVersions = new ConcurrentHashMap<>();
 
     /** The segments that have the same columns. */
@@ -126,7 +129,9 @@ public final class TableReplica {
             return Optional.empty();
         }
         clearIfFull(changesByVersion);
-        return changesByVersion.computeIfAbsent(Math.min(version, lastVersion), _ -> computeChanges(table, version));
+        return changesByVersion.computeIfAbsent(
+                Math.min(version, lastVersion),
+                key -> inheritedChanges.containsKey(key) ? inheritedChanges.get(key) : computeChanges(table, version));
     }
 
     /** Returns the rows of a segment at a version at which it is readable. */
@@ -174,7 +179,14 @@ public final class TableReplica {
 
     /** Replaces the log by one that ends at endVersion. */
     public TableReplica withLog(ChangeLog newLog, long endVersion) {
-        return newLog.equals(log) ? this : new TableReplica(segments, newLog, endVersion);
+        if (newLog.equals(log)) {
+            return this;
+        }
+        TableReplica replica = new TableReplica(segments, newLog, endVersion);
+        if (endVersion > lastVersion && newLog.startVersions().equals(log.startVersions())) {
+            replica.inheritedChanges.putAll(changesByVersion);
+        }
+        return replica;
     }
 
     /** Adds segments, for whose versions and columns the log must be complete, and removes those that they overlap. */

@@ -8,6 +8,7 @@ import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.hub.aggregate.AggregateRevision.Pin;
 import dev.carpool.hub.aggregate.ShardReader.SharedAggregateDemand;
+import dev.carpool.hub.store.HeldVersions;
 import dev.carpool.hub.store.StoreClock;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,12 +16,14 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the groups of aggregates that one query reads, in one window or in several stages, and pins their aggregate rows at the
- * query's version. A group's id is a hash, since a collision only releases a pin early. It is thread-safe.
+ * query's version. An aggregate of several sites is a group by itself. A group's id is a hash, since a collision only releases a pin early. It is thread-safe.
  */
 public final class ReadGroups {
     /** How long after its previous stage a query's next one joins its group. */
@@ -44,13 +47,17 @@ public final class ReadGroups {
 
     /** Returns the recorder of each shared aggregate's reads. A repeated attempt's shared aggregate replaces the earlier one. */
     public synchronized List<SharedAggregateReads> addSharedAggregates(
-            List<SharedAggregateDemand> demands, long version) {
+            List<SharedAggregateDemand> demands, long version, HeldVersions held) {
         List<SharedAggregateReads> added = new ArrayList<>();
         Map<Long, Map<Integer, SharedAggregateReads>> sharedAggregatesByQueryId = new HashMap<>();
         for (SharedAggregateDemand demand : demands) {
             Slice slice = demand.sharedAggregate().slice();
             IntRanges sites = demand.fragments().stream().map(Slice::sites).reduce(IntRanges.EMPTY, IntRanges::union);
-            SharedAggregateReads reads = new SharedAggregateReads(computeAggregateId(slice), version, sites);
+            SharedAggregateReads reads = new SharedAggregateReads(
+                    Objects.hash(computeAggregateId(slice), sites),
+                    version,
+                    sites,
+                    held.hasVersionFrom(version) ? PinnedRevisions.FALLBACK_GROUP_ID : null);
             added.add(reads);
             int sharedAggregateId = slice.hashCode();
             for (long queryId : demand.sharedAggregate().queryIds()) {
@@ -92,6 +99,9 @@ public final class ReadGroups {
         private final int aggregateId;
         private final long version;
         private final IntRanges sites;
+        /** The only group of these reads, if they are for an outage. */
+        private final @Nullable Integer outageGroupId;
+
         private final Set<Group> groups = ConcurrentHashMap.newKeySet();
 
         /** A site that was read from columns has an empty map. Each value is the dates on which the aggregate rows hold. */
@@ -99,10 +109,15 @@ public final class ReadGroups {
 
         private record Read(SiteAggregates aggregates, AggregateRevision revision) {}
 
-        private SharedAggregateReads(int aggregateId, long version, IntRanges sites) {
+        private SharedAggregateReads(int aggregateId, long version, IntRanges sites, @Nullable Integer outageGroupId) {
+            this.outageGroupId = outageGroupId;
             this.aggregateId = aggregateId;
             this.version = version;
             this.sites = sites;
+        }
+
+        static SharedAggregateReads createForCheckpoint(long version) {
+            return new SharedAggregateReads(0, version, IntRanges.EMPTY, PinnedRevisions.CHECKPOINT_GROUP_ID);
         }
 
         /** Records that a site was read without retained aggregate rows. */
@@ -112,18 +127,35 @@ public final class ReadGroups {
             }
         }
 
-        /** Records revisions that hold for the version on some dates. Several partitions form a group by themselves. */
-        void addRevisions(int siteId, SiteAggregates aggregates, List<AggregateRevision> revisions, IntRanges dates) {
+        /**
+         * Records revisions that hold for the version on some dates. Several partitions form a group by themselves. The query may
+         * fail at another site, so a read of an offline site or for an outage releases no group's earlier pin.
+         */
+        void addRevisions(
+                int siteId,
+                boolean isConnected,
+                SiteAggregates aggregates,
+                List<AggregateRevision> revisions,
+                IntRanges dates) {
             Map<Read, IntRanges> added = new HashMap<>();
             for (AggregateRevision revision : revisions) {
                 boolean isWhole = revision.getVersion() == version && revision.description.pin() == null;
                 added.put(
                         new Read(aggregates, revision), revision.getDates().intersect(isWhole ? IntRanges.ALL : dates));
             }
+            if (outageGroupId != null || !isConnected) {
+                int groupId = Objects.requireNonNullElse(outageGroupId, PinnedRevisions.FALLBACK_GROUP_ID);
+                pinReads(added, Set.of(groupId), groupId == PinnedRevisions.CHECKPOINT_GROUP_ID);
+                return;
+            }
+            if (sites.getSize() > 1) {
+                // Most reads get here, and storing each pin would write a description for each site and version.
+                pinReads(added, Set.of(aggregateId), true);
+            }
             if (revisions.size() > 1) {
                 List<IntRanges> partitionDates =
                         revisions.stream().map(revision -> revision.getDates()).toList();
-                pinReads(added, Set.of(partitionDates.hashCode()));
+                pinReads(added, Set.of(Objects.hash(partitionDates, sites)), false);
             }
             Map<Read, IntRanges> before = readsBySite.get(siteId);
             Map<Read, IntRanges> after = readsBySite.merge(siteId, added, (known, _) -> {
@@ -149,12 +181,12 @@ public final class ReadGroups {
                 }
             }
             groupIdsByMember.forEach(
-                    (member, ids) -> member.pinReads(member.readsBySite.getOrDefault(siteId, Map.of()), ids));
+                    (member, ids) -> member.pinReads(member.readsBySite.getOrDefault(siteId, Map.of()), ids, false));
         }
 
-        private void pinReads(Map<Read, IntRanges> reads, Set<Integer> groupIds) {
+        private void pinReads(Map<Read, IntRanges> reads, Set<Integer> groupIds, boolean isTransient) {
             reads.forEach((read, dates) -> read.aggregates()
-                    .pinRevision(read.revision().withPin(version, new Pin(dates, Set.copyOf(groupIds)))));
+                    .pinRevision(read.revision().withPin(version, new Pin(dates, Set.copyOf(groupIds))), isTransient));
         }
     }
 }

@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Slice;
+import dev.carpool.hub.store.HeldVersions;
 import dev.carpool.storage.segment.Segment;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -151,7 +152,7 @@ public final class SiteAggregates {
     /** Adds a revision from the disk or another hub, unless partitions with the date as a key have some of its dates. */
     public synchronized void importRevision(AggregateRevision revision, long nowNanos) {
         if (revision.description.pin() != null) {
-            pinRevision(revision);
+            pinRevision(revision, false);
             return;
         }
         IntRanges dates = revision.getDates();
@@ -171,14 +172,22 @@ public final class SiteAggregates {
     }
 
     /** Keeps a revision that has a pin, unless its partition was removed. */
-    synchronized void pinRevision(AggregateRevision revision) {
+    synchronized void pinRevision(AggregateRevision revision, boolean isTransient) {
         for (Partition partition : partitionsByDefinition.getOrDefault(revision.getDefinition(), List.of())) {
             if (partition.dates.equals(revision.getDates())
                     && !partition.revisions.isEmpty()
-                    && partition.pinned.addRevision(revision)) {
+                    && partition.pinned.addRevision(revision, isTransient)
+                    && !isTransient) {
                 updateCount.incrementAndGet();
             }
         }
+    }
+
+    /** Releases the revisions that were pinned for outages, unless a held version still needs them. */
+    public synchronized void releaseUnheldVersions(HeldVersions held) {
+        partitionsByDefinition.values().stream()
+                .flatMap(List::stream)
+                .forEach(partition -> partition.pinned.releaseUnheldVersions(held));
     }
 
     /** Returns whether a request needs nothing from the site. */
@@ -222,7 +231,11 @@ public final class SiteAggregates {
     public synchronized List<AggregateRevision> getDurableRevisions() {
         return Stream.concat(
                         getUsages().stream().map(LastRead::revision),
-                        getAllRevisions().stream().filter(revision -> revision.description.pin() != null))
+                        partitionsByDefinition.values().stream()
+                                .flatMap(List::stream)
+                                .filter(partition -> !partition.revisions.isEmpty())
+                                .flatMap(partition -> partition.pinned.streamDurableRevisions(
+                                        partition.revisions.lastEntry().getValue())))
                 .toList();
     }
 

@@ -246,7 +246,12 @@ final class SiteReader {
                 () -> awaitRevisions(updates).map(revisions -> {
                     IntRanges aggregateRowDates = request.hasDateKey() ? missingDates : updates.getFirst().dates;
                     if (retainsAggregateRows) {
-                        sharedAggregateReads.addRevisions(siteId, aggregates, revisions, aggregateRowDates);
+                        sharedAggregateReads.addRevisions(
+                                siteId,
+                                gateway.getConnectedSites().contains(siteId),
+                                aggregates,
+                                revisions,
+                                aggregateRowDates);
                     }
                     return new SiteInput(
                             readRows(siteId, state, demand, dates.subtract(aggregateRowDates)),

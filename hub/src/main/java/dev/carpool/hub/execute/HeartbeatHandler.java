@@ -92,6 +92,7 @@ final class HeartbeatHandler {
         Optional.ofNullable(control.repairedShards()).ifPresent(shards::setRepairedShards);
         store.setSitesOfOtherHubs(control.sitesOfOtherHubs());
         store.setBurstRunning(windows.getWindows().stream().anyMatch(window -> window.request.isBurst()));
+        store.holdVersions(control.heldVersions(), request.announcedVersion());
         versions.announceVersion(request.announcedVersion(), request.sites());
         long nowNanos = nanoClock.getAsLong();
         ReceivedHeartbeat previous = lastHeartbeat;

@@ -14,10 +14,12 @@ import dev.carpool.transport.protocol.ChangeReport;
 import dev.carpool.transport.protocol.ReferenceLayout;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
@@ -44,9 +46,15 @@ final class LocalReferences {
     private final long historyMicros;
     private final ReferenceFiles files;
     private final ConcurrentNavigableMap<Long, Freshness> confirmations = new ConcurrentSkipListMap<>();
+    /** In the order of their confirmations, since queries keep reading an old version during an outage. */
+    private final SequencedSet<Long> confirmedVersions = new LinkedHashSet<>();
+
     private volatile @Nullable ReferenceCopy copy;
     private volatile boolean hasTables;
     private volatile long latestIncarnation;
+    /** It is 0 until the first heartbeat, so that a restart prunes nothing that an outage needs. */
+    private volatile long heldVersion;
+
     private @Nullable ReferenceCopy lastCreatedCopy;
 
     LocalReferences(NodeConfig config, Database database) {
@@ -104,6 +112,10 @@ final class LocalReferences {
         return copy;
     }
 
+    void holdVersion(long version) {
+        heldVersion = version;
+    }
+
     long getToVersion() {
         ReferenceCopy current = copy;
         return current == null ? 0 : current.getToVersion();
@@ -153,8 +165,9 @@ final class LocalReferences {
                 && report.baseVersion() == 0
                 && current.getLayout().equals(report.layout())) {
             current.applyReport(report, toVersion);
-            if (current.getToVersion() - current.getBaseVersion() > historyMicros + PRUNE_INTERVAL_MICROS) {
-                current.pruneHistory(current.getToVersion() - historyMicros);
+            long oldestVersion = Math.min(current.getToVersion(), heldVersion) - historyMicros;
+            if (oldestVersion - current.getBaseVersion() > PRUNE_INTERVAL_MICROS) {
+                current.pruneHistory(oldestVersion);
             }
             return;
         }
@@ -186,14 +199,40 @@ final class LocalReferences {
         lastCreatedCopy = created;
         LOG.info("Copied the reference tables: incarnation={}, version={}", incarnation, toVersion);
         if (previous != null) {
-            previous.getTables().forEach(schema::retireTable);
+            retireCopy(previous);
         }
+    }
+
+    /** Stores another hub's snapshot beside {@code current}, with each column's last change up to it. */
+    ReferenceCopy createPastCopy(ReferenceCopy current, ChangeReport snapshot, List<Long> changeVersions) {
+        ReferenceCopy past = new ReferenceCopy(
+                database,
+                schema,
+                current.getCatalog(),
+                current.getLayout(),
+                current.getIncarnation(),
+                snapshot.baseVersion());
+        past.restoreBaseChangeVersions(changeVersions);
+        past.applyReport(snapshot, snapshot.baseVersion());
+        return past;
+    }
+
+    void retireCopy(ReferenceCopy retired) {
+        retired.getTables().forEach(schema::retireTable);
     }
 
     void addConfirmation(long version, long completeAtNanos, ChangeReport report) {
         confirmations.put(version, new Freshness(completeAtNanos, report.latestCommitVersion(), IntRanges.EMPTY));
-        if (confirmations.size() > MAX_CONFIRMATION_COUNT) {
-            confirmations.pollFirstEntry();
+        synchronized (confirmedVersions) {
+            confirmedVersions.addLast(version);
+            if (confirmedVersions.size() > MAX_CONFIRMATION_COUNT) {
+                long removedVersion = confirmedVersions.removeFirst();
+                if (removedVersion == heldVersion) {
+                    confirmedVersions.addLast(removedVersion);
+                } else {
+                    confirmations.remove(removedVersion);
+                }
+            }
         }
     }
 

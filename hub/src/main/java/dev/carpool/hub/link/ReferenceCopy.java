@@ -197,6 +197,12 @@ final class ReferenceCopy {
         return new ChangeReport(0, 0, export.baseVersion(), layout, export.tables(), merges.selectFrom(fromVersion));
     }
 
+    /** Returns a complete copy at a readable version, without earlier or later changes. */
+    ChangeReport exportSnapshot(long version, long latestCommitVersion, long omittedAgeMs) {
+        Export export = exportTables(0, version, version, MAX_EXPORT_BYTES);
+        return new ChangeReport(latestCommitVersion, omittedAgeMs, version, layout, export.tables(), merges);
+    }
+
     /** Falls back on a copy without history if the rows exceed {@code maxBytes} or DuckDB's memory. */
     Export exportWithinLimit(long fromVersion, long laterVersion, long maxBytes) {
         long oldestVersion = baseVersion;

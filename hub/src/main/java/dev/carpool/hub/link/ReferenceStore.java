@@ -21,6 +21,9 @@ public interface ReferenceStore {
         return Optional.empty();
     }
 
+    /** Keeps the history back to an offline site's last version, or to none for Long.MAX_VALUE. */
+    default void holdVersion(long version) {}
+
     /** Returns the newest version of the copy, or 0. */
     default long getHeadVersion() {
         return 0;

@@ -9,6 +9,8 @@ import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
+import dev.carpool.hub.link.ReferenceProtocol.PastRequest;
+import dev.carpool.hub.link.ReferenceProtocol.PastResponse;
 import dev.carpool.hub.link.ReferenceProtocol.PeerRequest;
 import dev.carpool.hub.link.ReferenceProtocol.PeerResponse;
 import dev.carpool.hub.link.ReferenceStore.ReferenceSnapshot;
@@ -57,6 +59,7 @@ final class ReplicatedReferenceStore implements ReferenceStore {
     private final String hubName;
     private final Catalog catalog;
     private final LocalReferences local;
+    private final PastReferences past;
     private final Executor databaseExecutor;
     private final SiteConnections sites;
     private final HighWaterMarks marks;
@@ -89,6 +92,13 @@ final class ReplicatedReferenceStore implements ReferenceStore {
         this.hubByName = hubByName;
         this.topology = topology;
         this.local = local;
+        this.past = new PastReferences(
+                local,
+                databaseExecutor,
+                () -> getSourceHubs().stream()
+                        .filter(hub -> !hub.equals(hubName))
+                        .<RpcCaller>map(hubByName)
+                        .toList());
     }
 
     boolean hasCopy() {
@@ -120,6 +130,11 @@ final class ReplicatedReferenceStore implements ReferenceStore {
         } catch (CarpoolException e) {
             return Optional.empty();
         }
+    }
+
+    @Override
+    public void holdVersion(long version) {
+        local.holdVersion(version);
     }
 
     @Override
@@ -164,7 +179,22 @@ final class ReplicatedReferenceStore implements ReferenceStore {
         return new PeerResponse(current.getIncarnation(), toVersion, report.encode(catalog, toVersion));
     }
 
+    PastResponse servePastCopy(PastRequest request) {
+        return callOnDatabase(() -> past.exportCopy(request));
+    }
+
     private CompletableFuture<Snapshot> openSnapshot(long version, boolean needsConfirmation) {
+        return openOwnSnapshot(version, needsConfirmation).exceptionallyCompose(error -> {
+            ReferenceCopy current = local.findCopy();
+            return current == null || version >= current.getBaseVersion()
+                    ? CompletableFuture.failedFuture(error)
+                    : past.openCopy(current, version)
+                            .thenApply(found -> found.map(copy -> new Snapshot(copy.copy(), version, copy.freshness()))
+                                    .orElseThrow(() -> CarpoolException.from(error)));
+        });
+    }
+
+    private CompletableFuture<Snapshot> openOwnSnapshot(long version, boolean needsConfirmation) {
         local.observeIncarnation(marks.getMark(REFERENCE_SITE_ID).incarnation());
         if (needsConfirmation ? local.isConfirmed(version) : local.getToVersion() >= version) {
             return CompletableFuture.completedFuture(version).thenApply(this::createSnapshot);

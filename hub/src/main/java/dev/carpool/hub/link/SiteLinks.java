@@ -80,6 +80,7 @@ public final class SiteLinks implements AutoCloseable {
         handlers.restrictTo(topology::isHub)
                 .register(ReferenceProtocol.PING, (request, _) -> request)
                 .register(HighWaterMarkExchange.GET_MARKS, (request, _) -> markExchange.getMarks(request))
+                .register(ReferenceProtocol.READ_PAST, (request, _) -> references.servePastCopy(request))
                 .register(ReferenceProtocol.READ_CHANGES, (request, _) -> references.serveChanges(request));
         handlers.restrictTo(topology::isCoordinator)
                 .register(

@@ -16,6 +16,9 @@ public interface AggregateStore extends ShardReader {
     /** Defers new background transfers during a burst, since coding columns takes the cores of both sites and hub. */
     default void setBurstRunning(boolean isRunning) {}
 
+    /** Keeps all sites readable at the last versions of the cluster's offline sites. Each heartbeat calls it. */
+    default void holdVersions(List<Long> versions, long announcedVersion) {}
+
     /** Closes a version at those sites of which the hub holds data, and copies their changes. It never fails. */
     CompletableFuture<?> advanceSites(IntRanges sites, long version);
 

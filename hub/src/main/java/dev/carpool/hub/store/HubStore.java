@@ -15,6 +15,7 @@ import dev.carpool.core.config.SiteLink;
 import dev.carpool.core.config.Topology;
 import dev.carpool.engine.compute.FragmentEvaluator;
 import dev.carpool.engine.compute.WorkerPool;
+import dev.carpool.hub.aggregate.CheckpointReader;
 import dev.carpool.hub.aggregate.ReadGroups;
 import dev.carpool.hub.aggregate.ReaderFactory;
 import dev.carpool.hub.aggregate.ShardReader.SharedAggregateDemand;
@@ -66,6 +67,8 @@ public final class HubStore implements AggregateStore, AutoCloseable {
     private final Evictor evictor;
     private final ReadGroups readGroups;
     private final ReaderFactory readerFactory;
+    private final HeldVersions heldVersions = new HeldVersions();
+    private final CheckpointReader checkpoints;
     private final HubUseTracker useTracker;
     private final long startNanos;
     private final boolean isRestarted;
@@ -105,6 +108,7 @@ public final class HubStore implements AggregateStore, AutoCloseable {
                 services.evaluator(),
                 services.clock(),
                 services.settings().isRetaining());
+        this.checkpoints = new CheckpointReader(readerFactory, sites, heldVersions);
         this.useTracker = new HubUseTracker(services.clock()::getNanos);
         if (services.settings().isRetaining()) {
             sites.loadSites();
@@ -164,10 +168,14 @@ public final class HubStore implements AggregateStore, AutoCloseable {
 
     @Override
     public List<SharedAggregateLease> acquire(List<SharedAggregateDemand> sharedAggregates, long version) {
-        List<ReadGroups.SharedAggregateReads> reads = readGroups.addSharedAggregates(sharedAggregates, version);
+        List<ReadGroups.SharedAggregateReads> reads =
+                readGroups.addSharedAggregates(sharedAggregates, version, heldVersions);
         return IntStream.range(0, sharedAggregates.size())
-                .mapToObj(index -> readerFactory.createLease(
-                        sites, sharedAggregates.get(index), version, reads.get(index), getDeferredSites()))
+                .mapToObj(index -> checkpoints.observeLease(
+                        sharedAggregates.get(index),
+                        version,
+                        readerFactory.createLease(
+                                sites, sharedAggregates.get(index), version, reads.get(index), getDeferredSites())))
                 .toList();
     }
 
@@ -192,6 +200,12 @@ public final class HubStore implements AggregateStore, AutoCloseable {
     public void setSitesOfOtherHubs(IntRanges siteIds) {
         useTracker.recordAssignment(siteIds, clusterSites);
         sites.getSites().forEach(site -> site.materializer().setReadByOtherHub(siteIds.contains(site.store().siteId)));
+    }
+
+    @Override
+    public void holdVersions(List<Long> versions, long announcedVersion) {
+        heldVersions.applyHeartbeat(versions, announcedVersion);
+        services.references().holdVersion(heldVersions.getOldestVersion());
     }
 
     @Override
@@ -244,6 +258,10 @@ public final class HubStore implements AggregateStore, AutoCloseable {
         roles = newRoles;
     }
 
+    CheckpointReader getCheckpoints() {
+        return checkpoints;
+    }
+
     SiteRegistry getSites() {
         return sites;
     }
@@ -263,7 +281,7 @@ public final class HubStore implements AggregateStore, AutoCloseable {
     }
 
     void maintainSite(RetainedSite site) {
-        site.maintenance().maintainSite(roles.primarySites().contains(site.store().siteId));
+        site.maintenance().maintainSite(roles.primarySites().contains(site.store().siteId), heldVersions);
     }
 
     void evictSegments() {

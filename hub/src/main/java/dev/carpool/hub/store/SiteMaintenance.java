@@ -33,8 +33,11 @@ public final class SiteMaintenance {
     private static final Logger LOG = LoggerFactory.getLogger(SiteMaintenance.class);
     private static final Duration TRIM_INTERVAL = Duration.ofMinutes(1);
 
-    /** A longer log is kept only as far back as queries read. */
+    /** A longer log is kept only as far back as queries read, or as an outage requires. */
     private static final long MAX_LOG_ROWS = 262_144;
+
+    /** A log above this multiple of maxChangeBytes keeps no held version, since its table would soon be dropped. */
+    private static final int MAX_HELD_LOG_FACTOR = 2;
 
     private static final int MAX_AGGREGATE_COUNT = 4096;
 
@@ -75,10 +78,10 @@ public final class SiteMaintenance {
     }
 
     /** Runs one pass. Calls must not overlap. */
-    void maintainSite(boolean isPrimary) {
+    void maintainSite(boolean isPrimary, HeldVersions held) {
         try {
             site.dropCorruptSegments();
-            compactSite(isPrimary);
+            compactSite(isPrimary, held);
         } catch (CarpoolException e) {
             if (e.getCode() != ErrorCode.DATA_CORRUPTED) {
                 throw e;
@@ -136,7 +139,7 @@ public final class SiteMaintenance {
     }
 
     /** A standby changes no segment, since it gets the new ones from the hub that follows the site. */
-    private void compactSite(boolean isPrimary) {
+    private void compactSite(boolean isPrimary, HeldVersions held) {
         if (!gateway.getConnectedSites().contains(site.siteId)) {
             return;
         }
@@ -151,11 +154,12 @@ public final class SiteMaintenance {
             site.misses.advanceTime(Duration.ofNanos(clock.getNanos() - trimmedNanos));
             trimmedNanos = clock.getNanos();
             removeObsoleteAggregates(site.getState());
+            site.getState().aggregates().releaseUnheldVersions(held);
         }
         for (TableSchema table : site.isFollowingSite() ? catalog.tables() : List.<TableSchema>of()) {
             compactTable(table);
             if (isTrimDue || isLong(site.getState().getTable(table.name()).getLog())) {
-                trimLog(table);
+                trimLog(table, held.getOldestVersion());
             }
         }
     }
@@ -187,10 +191,15 @@ public final class SiteMaintenance {
         return log.getRowCount() > MAX_LOG_ROWS || log.getDecodedBytes() > maxChangeBytes;
     }
 
-    private void trimLog(TableSchema table) {
+    /** A query's aggregates can be older than an outage, so the history counts back from heldVersion. */
+    private void trimLog(TableSchema table, long heldVersion) {
         site.update(state -> state.updateTable(table.name(), replica -> {
-            long historyMicros = isLong(replica.getLog()) ? 0 : TimeUnit.MICROSECONDS.convert(settings.history());
-            long startVersion = Math.min(state.headVersion() - historyMicros, site.getOldestReadVersion());
+            long historyMicros = TimeUnit.MICROSECONDS.convert(settings.history());
+            long startVersion = Math.min(
+                    state.headVersion() - (isLong(replica.getLog()) ? 0 : historyMicros), site.getOldestReadVersion());
+            if (replica.getLog().getDecodedBytes() <= MAX_HELD_LOG_FACTOR * maxChangeBytes) {
+                startVersion = Math.min(startVersion, heldVersion - historyMicros);
+            }
             if (replica.getLog().getDecodedBytes() > maxChangeBytes) {
                 site.recordDiscardedChanges(table.name(), startVersion);
                 return replica.trimLog(table, startVersion);

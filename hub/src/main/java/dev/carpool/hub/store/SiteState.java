@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
@@ -104,12 +105,16 @@ public record SiteState(
                 .collect(Collectors.toMap(Segment::getId, segment -> segment, (first, _) -> first, HashMap::new));
     }
 
-    /** The first confirmation starts the history. */
-    SiteState addConfirmation(long version, Freshness freshness) {
+    /** The first confirmation starts the history. Those of keptVersions are not removed. */
+    SiteState addConfirmation(long version, Freshness freshness, Set<Long> keptVersions) {
         NavigableMap<Long, SiteConfirmation> updated = new TreeMap<>(confirmations);
         if (updated.size() >= MAX_CONFIRMATIONS) {
             // The oldest one stays, as a bound for the versions between it and the next.
-            updated.remove(updated.higherKey(updated.firstKey()));
+            updated.keySet().stream()
+                    .skip(1)
+                    .filter(confirmed -> !keptVersions.contains(confirmed))
+                    .findFirst()
+                    .ifPresent(updated::remove);
         }
         updated.put(version, new SiteConfirmation(freshness, false));
         SiteState state = new SiteState(

@@ -21,11 +21,13 @@ import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.ColumnBatch;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -57,6 +59,7 @@ public final class SiteStore {
     /** Maintenance trims a log above the limit of one append. This multiple of it is too much to read. */
     private static final int MAX_LOG_FACTOR = 3;
 
+    private static final int MAX_RECONFIRMED_COUNT = 64;
     private static final Duration READ_VERSION_TIMEOUT = Duration.ofSeconds(30);
 
     public final int siteId;
@@ -73,6 +76,9 @@ public final class SiteStore {
 
     /** By table name, the version up to which changes were too many for the log. They are not requested again. */
     private final Map<String, Long> discardedVersions = new ConcurrentHashMap<>();
+
+    /** The old versions that were last confirmed, under updateLock. Queries keep reading them during an outage. */
+    private final SequencedSet<Long> reconfirmedVersions = new LinkedHashSet<>();
 
     private final Queue<Long> transferVersions = new ConcurrentLinkedQueue<>();
     private final AtomicLong updateCount = new AtomicLong();
@@ -449,11 +455,18 @@ public final class SiteStore {
     }
 
     /** The site has just named its incarnation, so data of any other is dropped. */
-    private static SiteState addConfirmation(SiteState current, long version, SiteAdvance advance) {
+    private SiteState addConfirmation(SiteState current, long version, SiteAdvance advance) {
+        if (version < current.headVersion()) {
+            reconfirmedVersions.addLast(version);
+            if (reconfirmedVersions.size() > MAX_RECONFIRMED_COUNT) {
+                reconfirmedVersions.removeFirst();
+            }
+        }
         return (advance.incarnation() == current.incarnation() ? current : SiteState.createEmpty(advance.incarnation()))
                 .addConfirmation(
                         version,
-                        new Freshness(advance.completeAtNanos(), advance.latestCommitVersion(), IntRanges.EMPTY))
+                        new Freshness(advance.completeAtNanos(), advance.latestCommitVersion(), IntRanges.EMPTY),
+                        reconfirmedVersions)
                 .addMerges(advance.merges());
     }
 }

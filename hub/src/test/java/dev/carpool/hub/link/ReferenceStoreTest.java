@@ -221,6 +221,35 @@ class ReferenceStoreTest {
     }
 
     @Test
+    void aHubWithoutTheHistoryTakesAnOldVersionFromAnother(@TempDir Path directory) throws IOException {
+        cluster.close();
+        cluster = new TestingLinkCluster(directory, new Settings(Map.of("transfer.max_mib", "1")));
+        long changeVersion = commitProducts(0);
+        long oldVersion = cluster.commit(0, List.of(upsert("suppliers", 1, "NL")));
+        List<List<String>> expected = readRows(0, "products", oldVersion);
+        cluster.stopHub(0);
+        cluster.stopHub(2);
+        waitUntil(() -> cluster.getGateway(1).getConnectedSites().contains(0));
+        long version = 0;
+        for (int seed = 1; seed < 17; seed++) {
+            version = commitProducts(seed);
+            open(1, version);
+        }
+        cluster.stopHub(1);
+        cluster.startHub(0);
+        waitUntil(() -> cluster.getGateway(0).getConnectedSites().contains(0));
+        open(0, version);
+        assertThatThrownBy(() -> open(0, oldVersion - 1)).hasMessageContaining("base_version=" + version);
+        cluster.startHub(1);
+        waitUntil(() -> cluster.getGateway(1).getConnectedSites().contains(0));
+        open(1, version);
+
+        assertThat(readRows(0, "products", oldVersion)).hasSameElementsAs(expected);
+        assertThat(open(0, oldVersion).getLastChangeVersion("products", "category"))
+                .isEqualTo(changeVersion);
+    }
+
+    @Test
     void aDamagedStoredCopyIsReplaced() throws IOException {
         long version = commitProducts();
         List<List<String>> expected = readRows(0, "products", version);

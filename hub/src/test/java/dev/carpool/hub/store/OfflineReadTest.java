@@ -187,7 +187,6 @@ class OfflineReadTest {
         }
     }
 
-    @ExpectedToFail(value = "offline_sites_lack_common_version", withExceptions = AssertionError.class)
     @Test
     void twoOfflineSitesKeepACommonVersion() {
         Slice twoSites = new Slice(TestingDefinitions.DAILY_MAX, IntRanges.range(1, 3), IntRanges.ALL);

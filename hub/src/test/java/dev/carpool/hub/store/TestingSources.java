@@ -73,6 +73,10 @@ final class TestingSources {
         return version.get();
     }
 
+    void skipVersions(long versionCount) {
+        version.addAndGet(versionCount);
+    }
+
     long insert(int siteId, int day) {
         return insert(createRow(siteId, day));
     }

@@ -138,7 +138,7 @@ class EmptyRowGroupRepairTest {
     }
 
     private void purgeHistory() {
-        site.advanceClock(Duration.ofDays(1));
+        site.advanceClock(Duration.ofDays(9));
         site.store.closeVersion(site.getWallVersion());
         site.store.purgeHistory();
     }

@@ -186,9 +186,9 @@ class VersionedStoreTest {
     void keepsRecentHistoryWhileTheClockIsAhead() {
         long version = site.commit(upsertSale(1, 1, DAY, "1.00"));
         site.store.closeVersion(site.commit(upsertSale(1, 1, DAY, "2.00")));
-        site.advanceClock(Duration.ofDays(1));
+        site.advanceClock(Duration.ofDays(9));
         site.store.purgeHistory();
-        site.advanceClock(Duration.ofDays(-1));
+        site.advanceClock(Duration.ofDays(-9));
 
         assertThat(site.readRows("sales", version)).containsExactly("7|1|1|2029-12-31|1.00");
     }
@@ -198,7 +198,7 @@ class VersionedStoreTest {
         long first = site.commit(upsertSale(1, 1, DAY, "1.00"));
         long second = site.commit(upsertSale(1, 1, DAY, "2.00"));
         site.store.closeVersion(second);
-        site.advanceClock(Duration.ofDays(1));
+        site.advanceClock(Duration.ofDays(9));
         try (StoreReader reader = site.store.openReader(first)) {
             site.store.purgeHistory();
             assertThat(site.queryRows(reader.getSnapshotSql("sales", first))).containsExactly("7|1|1|2029-12-31|1.00");
@@ -306,7 +306,7 @@ class VersionedStoreTest {
 
         long version = site.commit(new Change("notes", Change.Operation.UPSERT, List.of("7", "0", "small", "")));
         site.store.closeVersion(version);
-        site.advanceClock(Duration.ofDays(1));
+        site.advanceClock(Duration.ofDays(9));
         site.store.purgeHistory();
         assertThat(site.commit(createNote.apply(12))).isGreaterThan(version);
     }
