@@ -1,5 +1,6 @@
 package dev.carpool.cli;
 
+import java.util.List;
 import dev.carpool.bench.replay.ClusterEndpoints;
 import dev.carpool.cli.cluster.ClusterFile;
 import dev.carpool.core.config.Role;
@@ -20,11 +21,12 @@ final class ClusterFiles {
         return new ClusterEndpoints(
                 cluster.token(),
                 caFile == null ? null : TlsContexts.createJdkClientContext(clusterFile.resolveSibling(caFile)),
-                cluster.getNodes(Role.COORDINATOR).stream()
-                        .map(node -> URI.create(node.httpUrl()))
-                        .toList(),
+                listUrls(cluster, Role.COORDINATOR), listUrls(cluster, Role.HUB),
                 cluster.getNodes(Role.SITE).stream()
                         .collect(Collectors.toMap(
-                                node -> Objects.requireNonNull(node.siteId()), node -> URI.create(node.httpUrl()))));
+                                node -> Objects.requireNonNull(node.siteId()), node -> URI.create(node.httpUrl())))); }
+
+    private static List<URI> listUrls(ClusterFile cluster, Role role) {
+        return cluster.getNodes(role).stream().map(node -> URI.create(node.httpUrl())).toList();
     }
 }

@@ -41,11 +41,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes a copy of the tables and columns that a trace names, and then their changes once per snapshot interval, with
- * the codecs of the site links. It counts only the chunks, and no framing, TLS, requests or keepalives.
+ * the codecs of the site links. Each version also costs each site the request, framing and TLS of Carpool's own.
  */
 final class CentralCopy {
     private static final int RANGE_ROWS = 150_000;
     private static final int MEMORY_MIB_PER_THREAD = 2048;
+
+    /** The socket bytes in both directions of a version without changes, which TransferTest measures. */
+    private static final int VERSION_FRAMING_BYTES = 117;
 
     private record CopiedTable(TableSchema schema, List<ColumnSchema> columns) {
         List<String> getColumnNames() {
@@ -92,6 +95,10 @@ final class CentralCopy {
                 spec.directory().resolve("spill")))) {
             CentralCopy copy = new CentralCopy(spec, progress, database);
             List<ByteCurve.Point> increments = new ArrayList<>(copy.encodeChanges());
+            int siteCount = spec.chain().getSpec().getLastSiteId() + 1;
+            for (long timeMs = BenchSpec.SNAPSHOT_INTERVAL_MS; timeMs <= spec.durationMs(); timeMs += BenchSpec.SNAPSHOT_INTERVAL_MS) {
+                increments.add(new ByteCurve.Point(timeMs, VERSION_FRAMING_BYTES * siteCount));
+            }
             for (CopiedTable table : copy.tables.values()) {
                 increments.add(new ByteCurve.Point(0, (double) copy.encodeTable(table)));
             }

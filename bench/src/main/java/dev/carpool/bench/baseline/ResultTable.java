@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 
-/** Formats results as a Markdown table. */
+/** Formats results as Markdown tables: one of the totals, and one of the periods. */
 public final class ResultTable {
-    private static final long HOUR_MS = 3_600_000;
+    static final long HOUR_MS = 3_600_000;
 
     private ResultTable() {}
 
@@ -24,7 +24,7 @@ public final class ResultTable {
         }
         header.addAll(List.of("Total (MB)", "Times `full`", "Method", "Answers"));
         StringBuilder table =
-                new StringBuilder(formatRow(header)).append(formatRow(Collections.nCopies(header.size(), "---")));
+                new StringBuilder(formatHeader(header));
         for (BaselineResult result : results) {
             ByteCurve curve = result.curve();
             List<String> cells = new ArrayList<>(List.of(result.baseline().toString()));
@@ -40,14 +40,14 @@ public final class ResultTable {
             cells.add(describeAnswers(result.answers()));
             table.append(formatRow(cells));
         }
-        return table.toString();
+        return table + "\n" + PeriodTable.formatPeriods(results);
     }
 
     private static String describeMethod(BaselineResult result) {
         Double standardError = result.standardError();
         String method =
                 standardError == null ? "measured" : "extrapolated, standard error " + formatMegabytes(standardError);
-        return result.baseline() == Baseline.CENTRAL_COPY ? "encoded chunks only" : method;
+        return result.baseline() == Baseline.CENTRAL_COPY ? "encoded, with each version's framing" : method;
     }
 
     private static String describeAnswers(BaselineResult.AnswerCounts answers) {
@@ -63,11 +63,15 @@ public final class ResultTable {
                         answers.violationCount());
     }
 
-    private static String formatMegabytes(double bytes) {
+    static String formatMegabytes(double bytes) {
         return String.format(Locale.ROOT, "%,.2f", bytes / 1e6);
     }
 
-    private static String formatRow(List<String> cells) {
+    static String formatHeader(List<String> cells) {
+        return formatRow(cells) + formatRow(Collections.nCopies(cells.size(), "---"));
+    }
+
+    static String formatRow(List<String> cells) {
         return "| " + String.join(" | ", cells) + " |\n";
     }
 }

@@ -8,4 +8,4 @@ import org.jspecify.annotations.Nullable;
 
 /** How a client reaches a cluster. The sites include site 0; sslContext is null unless a private CA signs the URLs. */
 public record ClusterEndpoints(
-        String token, @Nullable SSLContext sslContext, List<URI> coordinators, Map<Integer, URI> sites) {}
+        String token, @Nullable SSLContext sslContext, List<URI> coordinators, List<URI> hubs, Map<Integer, URI> sites) {}

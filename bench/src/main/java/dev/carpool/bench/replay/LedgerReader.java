@@ -1,5 +1,6 @@
 package dev.carpool.bench.replay;
 
+import java.io.IOException;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.carpool.bench.Parallel;
 import java.net.URI;
@@ -11,20 +12,35 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 
-/** Reads the byte ledgers of all sites. */
+/** Reads the byte ledgers of all sites, and the hubs' counters of the same links. */
 final class LedgerReader {
     private static final int THREAD_COUNT = 16;
     private static final Duration TOTALS_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration LIST_TIMEOUT = Duration.ofSeconds(60);
 
     private final ApiClient client;
-    private final Map<Integer, URI> sites;
+    private final List<URI> hubs;
+private final Map<Integer, URI> sites;
+private final Map<URI, String> latestMetrics = new ConcurrentHashMap<>();
     private final Map<Integer, LedgerTotals> latestTotals = new ConcurrentHashMap<>();
     private final Set<Integer> unreadSiteIds = ConcurrentHashMap.newKeySet();
 
-    LedgerReader(ApiClient client, Map<Integer, URI> sites) {
+    LedgerReader(ApiClient client, ClusterEndpoints cluster) {
         this.client = client;
-        this.sites = sites;
+        this.hubs = cluster.hubs();
+        this.sites = cluster.sites();
+    }
+
+    /** Returns the sum over the hubs. A hub that does not respond counts with its previous metrics. */
+    HubTotals readHubTotals() throws InterruptedException {
+        for (URI hub : hubs) {
+            try {
+                latestMetrics.put(hub, client.readText(hub, "/metrics", TOTALS_TIMEOUT));
+            } catch (IOException _) {
+                // A replay continues while a hub is down.
+            }
+        }
+        return HubTotals.parseMetrics(String.join("\n", latestMetrics.values()));
     }
 
     /** Returns the sum over the sites. A site that does not respond counts with its previous totals. */

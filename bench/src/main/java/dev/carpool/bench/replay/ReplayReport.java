@@ -44,7 +44,7 @@ public record ReplayReport(
     public record Failures(int count, String firstMessage, String firstSql) {}
 
     /** The cumulative bytes at a time of the trace. */
-    public record ByteSample(long traceTimeMs, LedgerTotals bytes) {}
+    public record ByteSample(long traceTimeMs, LedgerTotals bytes, HubTotals hubs) {}
 
     /** The transfer bytes that the ledgers attribute to a template's queries. */
     public record TemplateUsage(String template, int queryCount, long transferBytes, Percentiles waitMs) {}

@@ -41,7 +41,7 @@ final class ReplayStatistics {
     private final Histogram snapshotAgesMs = createHistogram();
     private final Map<String, TemplateStatistics> templates = new TreeMap<>();
     private final Map<String, Failures> failures = new TreeMap<>();
-    private final List<ByteSample> byteSamples = new ArrayList<>(List.of(new ByteSample(0, LedgerTotals.ZERO)));
+    private final List<ByteSample> byteSamples = new ArrayList<>(List.of(new ByteSample(0, LedgerTotals.ZERO, HubTotals.ZERO)));
     private final LedgerTotals bytesBeforeStart;
     private long lastDueTimeMs;
     private int queryCount;
@@ -78,8 +78,8 @@ final class ReplayStatistics {
         }
     }
 
-    synchronized void addByteSample(long traceTimeMs, LedgerTotals totals) {
-        byteSamples.add(new ByteSample(traceTimeMs, totals.minus(bytesBeforeStart)));
+    synchronized void addByteSample(long traceTimeMs, LedgerTotals totals, HubTotals hubs) {
+        byteSamples.add(new ByteSample(traceTimeMs, totals.minus(bytesBeforeStart), hubs));
     }
 
     synchronized String describeProgress(int traceQueryCount) {

@@ -71,7 +71,7 @@ public final class Replayer {
     public ReplayReport replayTrace(List<TraceQuery> trace, Path historyFile, int maxInFlight)
             throws IOException, InterruptedException {
         try (ApiClient client = new ApiClient(cluster)) {
-            LedgerReader ledgers = new LedgerReader(client, cluster.sites());
+            LedgerReader ledgers = new LedgerReader(client, cluster);
             ReplayStatistics statistics = new ReplayStatistics(ledgers.readTotals());
             if (!ledgers.getUnreadSiteIds().isEmpty()) {
                 throw new CarpoolException(
@@ -99,7 +99,7 @@ public final class Replayer {
                 }
                 writer.stopSources();
             }
-            statistics.addByteSample(clock.getTraceTimeMs(), ledgers.readTotals());
+            statistics.addByteSample(clock.getTraceTimeMs(), ledgers.readTotals(), ledgers.readHubTotals());
             return statistics.createReport(ledgers.readQueryBytes(), ledgers.getUnreadSiteIds());
         }
     }
@@ -236,7 +236,7 @@ public final class Replayer {
                         clock.getDelay((double) nextSampleMs),
                         Duration.ofNanos(nextProgressNanos - System.nanoTime()))));
                 long traceTimeMs = clock.getTraceTimeMs();
-                statistics.addByteSample(traceTimeMs, ledgers.readTotals());
+                statistics.addByteSample(traceTimeMs, ledgers.readTotals(), ledgers.readHubTotals());
                 nextSampleMs = (traceTimeMs / intervalMs + 1) * intervalMs;
                 if (System.nanoTime() - nextProgressNanos >= 0) {
                     nextProgressNanos = System.nanoTime() + PROGRESS_INTERVAL.toNanos();

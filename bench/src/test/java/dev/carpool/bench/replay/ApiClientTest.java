@@ -27,7 +27,7 @@ class ApiClientTest {
     private final ServerSocket server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
 
     @AutoClose
-    private final ApiClient client = new ApiClient(new ClusterEndpoints("token", null, List.of(), Map.of()));
+    private final ApiClient client = new ApiClient(new ClusterEndpoints("token", null, List.of(), List.of(), Map.of()));
 
     ApiClientTest() throws IOException {}
 
