@@ -47,7 +47,11 @@ final class ClientOptions {
             ClusterEndpoints cluster = ClusterFiles.readEndpoints(
                     Files.isDirectory(clusterPath) ? clusterPath.resolve("cluster.json") : clusterPath);
             return new ClusterEndpoints(
-                    token == null ? cluster.token() : token, cluster.sslContext(), cluster.coordinators(), List.of(), Map.of());
+                    token == null ? cluster.token() : token,
+                    cluster.sslContext(),
+                    cluster.coordinators(),
+                    List.of(),
+                    Map.of());
         }
         if (urls.isEmpty() || token == null) {
             throw new CarpoolException(
@@ -57,7 +61,9 @@ final class ClientOptions {
         return new ClusterEndpoints(
                 token,
                 caFile == null ? null : TlsContexts.createJdkClientContext(caFile),
-                urls.stream().map(ClientOptions::toOrigin).toList(), List.of(), Map.of());
+                urls.stream().map(ClientOptions::toOrigin).toList(),
+                List.of(),
+                Map.of());
     }
 
     static long getFailoverDeadline() {

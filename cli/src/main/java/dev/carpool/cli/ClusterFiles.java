@@ -1,6 +1,5 @@
 package dev.carpool.cli;
 
-import java.util.List;
 import dev.carpool.bench.replay.ClusterEndpoints;
 import dev.carpool.cli.cluster.ClusterFile;
 import dev.carpool.core.config.Role;
@@ -8,6 +7,7 @@ import dev.carpool.transport.security.TlsContexts;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
 
@@ -21,12 +21,16 @@ final class ClusterFiles {
         return new ClusterEndpoints(
                 cluster.token(),
                 caFile == null ? null : TlsContexts.createJdkClientContext(clusterFile.resolveSibling(caFile)),
-                listUrls(cluster, Role.COORDINATOR), listUrls(cluster, Role.HUB),
+                listUrls(cluster, Role.COORDINATOR),
+                listUrls(cluster, Role.HUB),
                 cluster.getNodes(Role.SITE).stream()
                         .collect(Collectors.toMap(
-                                node -> Objects.requireNonNull(node.siteId()), node -> URI.create(node.httpUrl())))); }
+                                node -> Objects.requireNonNull(node.siteId()), node -> URI.create(node.httpUrl()))));
+    }
 
     private static List<URI> listUrls(ClusterFile cluster, Role role) {
-        return cluster.getNodes(role).stream().map(node -> URI.create(node.httpUrl())).toList();
+        return cluster.getNodes(role).stream()
+                .map(node -> URI.create(node.httpUrl()))
+                .toList();
     }
 }

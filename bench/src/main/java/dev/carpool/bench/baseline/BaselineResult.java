@@ -1,7 +1,7 @@
 package dev.carpool.bench.baseline;
 
-import dev.carpool.bench.replay.ReplayReport.ByteSample;
 import dev.carpool.bench.replay.HubTotals;
+import dev.carpool.bench.replay.ReplayReport.ByteSample;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +12,11 @@ import org.jspecify.annotations.Nullable;
  * @param samples those of a replay on the trace's clock, in time order; otherwise empty
  */
 public record BaselineResult(
-        Baseline baseline, ByteCurve curve, @Nullable Double standardError, AnswerCounts answers, List<ByteSample> samples) {
+        Baseline baseline,
+        ByteCurve curve,
+        @Nullable Double standardError,
+        AnswerCounts answers,
+        List<ByteSample> samples) {
     BaselineResult(Baseline baseline, ByteCurve curve, @Nullable Double standardError, AnswerCounts answers) {
         this(baseline, curve, standardError, answers, List.of());
     }

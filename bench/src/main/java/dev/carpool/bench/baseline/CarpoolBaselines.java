@@ -107,7 +107,11 @@ final class CarpoolBaselines {
             previousBytes = sample.bytes().getTotal();
         }
         return new BaselineResult(
-                baseline, ByteCurve.fromIncrements(increments, spec.durationMs()), null, run.answers(), report.byteSamples());
+                baseline,
+                ByteCurve.fromIncrements(increments, spec.durationMs()),
+                null,
+                run.answers(),
+                report.byteSamples());
     }
 
     private SampledRun sampleQueries() throws IOException, InterruptedException {

@@ -96,7 +96,9 @@ final class CentralCopy {
             CentralCopy copy = new CentralCopy(spec, progress, database);
             List<ByteCurve.Point> increments = new ArrayList<>(copy.encodeChanges());
             int siteCount = spec.chain().getSpec().getLastSiteId() + 1;
-            for (long timeMs = BenchSpec.SNAPSHOT_INTERVAL_MS; timeMs <= spec.durationMs(); timeMs += BenchSpec.SNAPSHOT_INTERVAL_MS) {
+            for (long timeMs = BenchSpec.SNAPSHOT_INTERVAL_MS;
+                    timeMs <= spec.durationMs();
+                    timeMs += BenchSpec.SNAPSHOT_INTERVAL_MS) {
                 increments.add(new ByteCurve.Point(timeMs, VERSION_FRAMING_BYTES * siteCount));
             }
             for (CopiedTable table : copy.tables.values()) {
@@ -150,7 +152,7 @@ final class CentralCopy {
                 SELECT min(day), max(day) + 1 FROM (
                   SELECT day, sum(count(*)) OVER (ORDER BY day) // %d AS range_index
                   FROM (SELECT %s - DATE '1970-01-01' AS day FROM %s) GROUP BY day)
-                GROUP BY range_index ORDER BY range_index""".formatted(RANGE_ROWS, SqlText.quoteIdentifier(dateName), relationSql);
+                GROUP BY range_index ORDER BY range_index DESC""".formatted(RANGE_ROWS, SqlText.quoteIdentifier(dateName), relationSql);
         return database.query(sql, row -> IntRanges.range(row.getInt(1), row.getInt(2)));
     }
 

@@ -23,8 +23,7 @@ public final class ResultTable {
             header.addAll(List.of("First hour (MB)", "Last hour (MB)"));
         }
         header.addAll(List.of("Total (MB)", "Times `full`", "Method", "Answers"));
-        StringBuilder table =
-                new StringBuilder(formatHeader(header));
+        StringBuilder table = new StringBuilder(formatHeader(header));
         for (BaselineResult result : results) {
             ByteCurve curve = result.curve();
             List<String> cells = new ArrayList<>(List.of(result.baseline().toString()));

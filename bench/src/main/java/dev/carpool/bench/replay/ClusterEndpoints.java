@@ -8,4 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** How a client reaches a cluster. The sites include site 0; sslContext is null unless a private CA signs the URLs. */
 public record ClusterEndpoints(
-        String token, @Nullable SSLContext sslContext, List<URI> coordinators, List<URI> hubs, Map<Integer, URI> sites) {}
+        String token,
+        @Nullable SSLContext sslContext,
+        List<URI> coordinators,
+        List<URI> hubs,
+        Map<Integer, URI> sites) {}

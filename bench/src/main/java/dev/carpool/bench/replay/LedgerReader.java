@@ -1,8 +1,8 @@
 package dev.carpool.bench.replay;
 
-import java.io.IOException;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.carpool.bench.Parallel;
+import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
@@ -20,8 +20,8 @@ final class LedgerReader {
 
     private final ApiClient client;
     private final List<URI> hubs;
-private final Map<Integer, URI> sites;
-private final Map<URI, String> latestMetrics = new ConcurrentHashMap<>();
+    private final Map<Integer, URI> sites;
+    private final Map<URI, String> latestMetrics = new ConcurrentHashMap<>();
     private final Map<Integer, LedgerTotals> latestTotals = new ConcurrentHashMap<>();
     private final Set<Integer> unreadSiteIds = ConcurrentHashMap.newKeySet();
 

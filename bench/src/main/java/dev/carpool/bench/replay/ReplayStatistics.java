@@ -41,7 +41,8 @@ final class ReplayStatistics {
     private final Histogram snapshotAgesMs = createHistogram();
     private final Map<String, TemplateStatistics> templates = new TreeMap<>();
     private final Map<String, Failures> failures = new TreeMap<>();
-    private final List<ByteSample> byteSamples = new ArrayList<>(List.of(new ByteSample(0, LedgerTotals.ZERO, HubTotals.ZERO)));
+    private final List<ByteSample> byteSamples =
+            new ArrayList<>(List.of(new ByteSample(0, LedgerTotals.ZERO, HubTotals.ZERO)));
     private final LedgerTotals bytesBeforeStart;
     private long lastDueTimeMs;
     private int queryCount;

@@ -16,7 +16,7 @@ final class BackgroundGate {
 
     private final StoreClock clock;
 
-    /** Decoding a range holds a worker for about 0.3 s, so it gets only half of the cores. */
+    /** Decoding a range holds a worker for about 0.1 s, so it gets only half of the cores. */
     private final Semaphore permits =
             new Semaphore(Math.max(1, Runtime.getRuntime().availableProcessors() / 2), true);
 
@@ -35,20 +35,24 @@ final class BackgroundGate {
         return burstStartNanos.stream().allMatch(nanos -> clock.hasElapsed(nanos, MAX_BURST_DELAY));
     }
 
+    /** Blocks until the gate is open, or the caller no longer has to wait. */
+    void awaitOpen(BooleanSupplier isExempt) {
+        while (!isExempt.getAsBoolean() && !isOpen()) {
+            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+        }
+    }
+
     /** Runs some work once the gate is open and a permit is free, or once a query awaits it. */
     <T> T call(BooleanSupplier isAwaited, Supplier<T> work) {
-        while (!isAwaited.getAsBoolean()) {
-            if (isOpen()) {
-                permits.acquireUninterruptibly();
-                try {
-                    if (isOpen()) {
-                        return work.get();
-                    }
-                } finally {
-                    permits.release();
+        for (awaitOpen(isAwaited); !isAwaited.getAsBoolean(); awaitOpen(isAwaited)) {
+            permits.acquireUninterruptibly();
+            try {
+                if (isOpen()) {
+                    return work.get();
                 }
+            } finally {
+                permits.release();
             }
-            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
         }
         return work.get();
     }

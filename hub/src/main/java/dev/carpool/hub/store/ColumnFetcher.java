@@ -15,19 +15,20 @@ import dev.carpool.hub.store.policy.ColumnPartition;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.segment.Segment;
 import dev.carpool.storage.transfer.ColumnTransferDecoder;
+import dev.carpool.storage.transfer.TransferModelCache;
+import dev.carpool.storage.transfer.TransferModels;
 import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.protocol.ColumnRequest;
 import io.micrometer.core.instrument.Metrics;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -43,14 +44,18 @@ import org.slf4j.LoggerFactory;
 final class ColumnFetcher {
     private static final Logger LOG = LoggerFactory.getLogger(ColumnFetcher.class);
 
-    /** A longer transfer compresses better, and a shorter one is usable sooner and takes less spool and memory. */
+    /** Transfers for a query run at once, and each starts with new models, so a longer one compresses better. */
     private static final long MAX_TRANSFER_BYTES = 16 << 20;
 
     /**
-     * A payload has no standby copy until it is decoded, which can take a whole burst. So only this many background
-     * transfers run at once, which bounds the bytes that a hub's failure repeats. One is decoded while the next arrives.
+     * Background transfers run in turn, each with the models of the last. Their size bounds how long a site encodes
+     * after a burst has started, and the bytes that a hub's failure repeats.
      */
-    private static final int MAX_BACKGROUND_TRANSFERS = 2;
+    private static final long MAX_BACKGROUND_TRANSFER_BYTES = 2 << 20;
+
+    /** The latest dates are read most, and the codec's models run backwards in time. */
+    private static final Comparator<IntRanges> LATEST_FIRST =
+            Comparator.comparing(dates -> dates.getStart(0), Comparator.reverseOrder());
 
     private final Catalog catalog;
     private final Database database;
@@ -59,14 +64,17 @@ final class ColumnFetcher {
     private final BackgroundGate backgroundGate;
     private final StoreClock clock;
     private final ColumnEstimator estimator;
+    private final TransferModelCache<SiteTable> modelCache;
     private final SiteStore site;
 
     @GuardedBy("this")
     private final Map<ColumnRequest, RunningTransfer> transfers = new HashMap<>();
 
-    /** The results of the latest background transfers, oldest first. */
     @GuardedBy("this")
-    private final Deque<CompletableFuture<Long>> backgroundResults = new ArrayDeque<>();
+    private CompletableFuture<Long> lastBackgroundResult = CompletableFuture.completedFuture(0L);
+
+    /** The key of the models that the transfers of a site's table share. */
+    record SiteTable(int siteId, String table) {}
 
     /** The request is sent once {@code start} has completed. */
     private record RunningTransfer(
@@ -82,21 +90,19 @@ final class ColumnFetcher {
     private record RequestedDates(IntRanges dates, Optional<ColumnSegment> given, long estimatedBytes) {}
 
     ColumnFetcher(
-            Catalog catalog,
-            Database database,
-            SiteGateway gateway,
-            WorkerPool workers,
+            StoreServices services,
             BackgroundGate backgroundGate,
-            StoreClock clock,
             ColumnEstimator estimator,
+            TransferModelCache<SiteTable> modelCache,
             SiteStore site) {
-        this.catalog = catalog;
-        this.database = database;
-        this.gateway = gateway;
-        this.workers = workers;
+        this.catalog = services.catalog();
+        this.database = services.database();
+        this.gateway = services.gateway();
+        this.workers = services.workers();
+        this.clock = services.clock();
         this.backgroundGate = backgroundGate;
-        this.clock = clock;
         this.estimator = estimator;
+        this.modelCache = modelCache;
         this.site = site;
     }
 
@@ -163,9 +169,9 @@ final class ColumnFetcher {
         transfers.values().removeIf(transfer -> transfer.result().isDone());
         SiteState state = site.getState();
         List<RunningTransfer> awaited = new ArrayList<>();
-        Map<ColumnStep, List<RequestedDates>> rangesByStep = new HashMap<>();
+        Map<ColumnStep, List<RequestedDates>> rangesByStep = new LinkedHashMap<>();
         Map<IntRanges, List<ColumnPartition>> partitionsByDates = partitions.stream()
-                .sorted(Comparator.comparingInt(partition -> partition.dates().getStart(0)))
+                .sorted(Comparator.comparing(ColumnPartition::dates, LATEST_FIRST))
                 .collect(Collectors.groupingBy(ColumnPartition::dates, LinkedHashMap::new, Collectors.toList()));
         for (Map.Entry<IntRanges, List<ColumnPartition>> entry : partitionsByDates.entrySet()) {
             List<RunningTransfer> overlapping =
@@ -180,8 +186,10 @@ final class ColumnFetcher {
                 addRanges(state.getTable(table), entry.getKey(), entry.getValue(), context.version(), rangesByStep);
             }
         }
+        boolean isBackground = context.getQueryIds(site.siteId).isEmpty();
         for (Map.Entry<ColumnStep, List<RequestedDates>> entry : rangesByStep.entrySet()) {
-            for (List<RequestedDates> ranges : splitBySize(entry.getValue())) {
+            for (List<RequestedDates> ranges :
+                    splitBySize(entry.getValue(), isBackground ? MAX_BACKGROUND_TRANSFER_BYTES : MAX_TRANSFER_BYTES)) {
                 ColumnRequest request = new ColumnRequest(
                         table,
                         context.version(),
@@ -191,12 +199,13 @@ final class ColumnFetcher {
                 TransferConsumers consumers = new TransferConsumers();
                 consumers.addConsumer();
                 CompletableFuture<Boolean> start = new CompletableFuture<>();
-                boolean isBackground = context.getQueryIds(site.siteId).isEmpty();
+
                 AtomicBoolean isAwaited = new AtomicBoolean(!isBackground);
                 RunningTransfer transfer = new RunningTransfer(
                         start,
                         BlockingTasks.startTask(() -> {
                             CompletableFuture.anyOf(start, consumers.abandoned).join();
+                            backgroundGate.awaitOpen(() -> isAwaited.get() || consumers.abandoned.isDone());
                             return consumers.abandoned.isDone()
                                     ? 0
                                     : runTransfer(state, request, ranges, context, consumers, isAwaited::get);
@@ -215,12 +224,8 @@ final class ColumnFetcher {
     @GuardedBy("this")
     private void scheduleStart(RunningTransfer transfer) {
         if (transfer.isBackground()) {
-            backgroundResults.addLast(transfer.result());
-        }
-        if (backgroundResults.size() > MAX_BACKGROUND_TRANSFERS) {
-            var _ = backgroundResults
-                    .removeFirst()
-                    .whenComplete((_, _) -> transfer.start().complete(true));
+            var _ = lastBackgroundResult.whenComplete((_, _) -> transfer.start().complete(true));
+            lastBackgroundResult = transfer.result();
         } else {
             transfer.start().complete(true);
         }
@@ -233,9 +238,11 @@ final class ColumnFetcher {
             List<ColumnPartition> partitions,
             long version,
             Map<ColumnStep, List<RequestedDates>> rangesByStep) {
-        Map<IntRanges, Optional<ColumnSegment>> segments = new LinkedHashMap<>();
-        segments.put(dates.subtract(replica.getHeldDates(Set.of())), Optional.empty());
-        segments.remove(IntRanges.EMPTY);
+        Map<IntRanges, Optional<ColumnSegment>> segments = new TreeMap<>(LATEST_FIRST);
+        IntRanges newDates = dates.subtract(replica.getHeldDates(Set.of()));
+        if (!newDates.isEmpty()) {
+            segments.put(newDates, Optional.empty());
+        }
         replica.getSegments().stream()
                 .filter(segment -> segment.getDates().intersects(dates)
                         && replica.getReadableDates(segment.getColumnNames(), version)
@@ -261,9 +268,9 @@ final class ColumnFetcher {
         });
     }
 
-    private static List<List<RequestedDates>> splitBySize(List<RequestedDates> ranges) {
+    private static List<List<RequestedDates>> splitBySize(List<RequestedDates> ranges, long maxBytes) {
         long transferCount = Math.ceilDiv(
-                1 + ranges.stream().mapToLong(RequestedDates::estimatedBytes).sum(), MAX_TRANSFER_BYTES);
+                1 + ranges.stream().mapToLong(RequestedDates::estimatedBytes).sum(), maxBytes);
         return ranges.stream()
                 .gather(Gatherers.windowFixed((int) Math.ceilDiv(ranges.size(), transferCount)))
                 .toList();
@@ -276,10 +283,12 @@ final class ColumnFetcher {
             ReadContext context,
             TransferConsumers consumers,
             BooleanSupplier isAwaited) {
+        SiteTable key = new SiteTable(site.siteId, request.table());
+        TransferModels models = modelCache.takeModels(key);
         Transfer transfer;
         try {
-            transfer = consumers.awaitRequest(
-                    gateway.fetchColumns(site.siteId, request, context.getQueryIds(site.siteId)));
+            transfer = consumers.awaitRequest(gateway.fetchColumns(
+                    site.siteId, request.withModelId(models.getId()), context.getQueryIds(site.siteId)));
         } catch (CancellationException e) {
             return 0;
         }
@@ -292,13 +301,24 @@ final class ColumnFetcher {
         Metrics.counter("carpool.store.updates", "route", "Columns").increment();
         site.observeIncarnation(transfer.incarnation());
         if (transfer.incarnation() == state.incarnation()) {
+            long rowCount = addSegments(
+                    state,
+                    request,
+                    ranges,
+                    new ColumnTransferDecoder(
+                            database, catalog.getTable(request.table()), request, models, transfer.chunks()),
+                    isAwaited);
+            TableReplica replica = site.getState().getTable(request.table());
+            if (!replica.getHeldDates(replica.getLog().startVersions().keySet()).equals(IntRanges.ALL)) {
+                modelCache.putModels(key, models);
+            }
             LOG.info(
                     "Materialized columns: site_id={}, table={}, columns={}, dates={}, row_count={}, bytes={}, estimated_bytes={}, query_count={}",
                     site.siteId,
                     request.table(),
                     request.addedColumns(),
                     request.ranges().stream().reduce(IntRanges.EMPTY, IntRanges::union),
-                    addSegments(state, request, ranges, transfer, isAwaited),
+                    rowCount,
                     byteCount,
                     estimatedBytes,
                     context.getQueryIds(site.siteId).size());
@@ -311,11 +331,11 @@ final class ColumnFetcher {
             SiteState state,
             ColumnRequest request,
             List<RequestedDates> ranges,
-            Transfer transfer,
+            ColumnTransferDecoder decoder,
             BooleanSupplier isAwaited) {
         TableSchema table = catalog.getTable(request.table());
         TableReplica replica = state.getTable(request.table());
-        ColumnTransferDecoder decoder = new ColumnTransferDecoder(database, table, request, transfer.chunks());
+
         long rowCount = 0;
         for (RequestedDates range : ranges) {
             try {

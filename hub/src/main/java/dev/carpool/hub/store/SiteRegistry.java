@@ -7,6 +7,7 @@ import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.config.SiteLink;
 import dev.carpool.engine.compute.ReplicaSource;
 import dev.carpool.storage.segment.SegmentDirectory;
+import dev.carpool.storage.transfer.TransferModelCache;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,6 +29,7 @@ public final class SiteRegistry {
     private final ShardPolicies policies;
     private final BackgroundGate backgroundGate;
     private final Map<Integer, RetainedSite> sites = new ConcurrentHashMap<>();
+    private final TransferModelCache<ColumnFetcher.SiteTable> modelCache = new TransferModelCache<>();
     private final HubReplicas replicas;
 
     SiteRegistry(StoreServices services, Path directory, DiskBudget diskBudget) {
@@ -134,15 +136,7 @@ public final class SiteRegistry {
                 services.gateway(),
                 services.clock(),
                 services.maxChangeBytes());
-        ColumnFetcher fetcher = new ColumnFetcher(
-                services.catalog(),
-                services.database(),
-                services.gateway(),
-                services.workers(),
-                backgroundGate,
-                services.clock(),
-                estimator,
-                store);
+        ColumnFetcher fetcher = new ColumnFetcher(services, backgroundGate, estimator, modelCache, store);
         Materializer materializer = new Materializer(
                 services.catalog(),
                 services.settings(),

@@ -27,6 +27,7 @@ import dev.carpool.hub.store.TestingGateway.Fetch;
 import dev.carpool.hub.store.policy.ColumnPartition;
 import dev.carpool.hub.store.policy.ColumnRange;
 import dev.carpool.storage.segment.ColumnBatches;
+import dev.carpool.storage.transfer.TransferModelCache;
 import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.ColumnBatch;
 import java.io.IOException;
@@ -224,10 +225,13 @@ class HubStoreTest {
         startHub(TestingHub.ADAPTIVE);
         hub.verifyRead(new Slice(TestingDefinitions.TOTAL, SITES, IntRanges.ALL), 1);
         selectColumns();
-        hub.store.setBurstRunning(true);
+        hub.gateway.columnGate = new CompletableFuture<>();
         Thread background =
                 Thread.startVirtualThread(hub.store.getSites().getSite(1).materializer()::materializeDueColumns);
-        var _ = hub.gateway.firstColumnTransfer.join().join();
+        CompletableFuture<?> transfer = hub.gateway.firstColumnTransfer.join();
+        hub.store.setBurstRunning(true);
+        hub.gateway.columnGate.complete(true);
+        transfer.join();
 
         assertThat(background.join(Duration.ofMillis(300))).isFalse();
         assertThat(hub.store.getHeldColumns()).isEmpty();
@@ -287,22 +291,19 @@ class HubStoreTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     @Timeout(60)
-    void thirdBackgroundTransferWaitsUnlessAQueryNeedsIt(boolean isNeeded) throws InterruptedException {
+    void laterBackgroundTransfersWaitForTheFirstUnlessAQueryNeedsThem(boolean isNeeded) throws InterruptedException {
         startHub(TestingHub.AGGREGATES);
         hub.verifyRead(new Slice(TestingDefinitions.TOTAL, SITES, IntRanges.ALL), 1);
         ColumnFetcher fetcher = new ColumnFetcher(
-                hub.services.catalog(),
-                hub.services.database(),
-                hub.services.gateway(),
-                hub.services.workers(),
+                hub.services,
                 hub.store.getSites().getBackgroundGate(),
-                hub.services.clock(),
                 new ColumnEstimator(
                         hub.services.catalog(),
                         hub.services.settings(),
                         hub.services.gateway(),
                         hub.services.clock(),
                         hub.services.maxChangeBytes()),
+                new TransferModelCache<>(),
                 hub.store.getSites().getSite(1).store());
         // Ranges with different columns are separate transfers.
         List<ColumnPartition> partitions = List.of(
@@ -317,15 +318,17 @@ class HubStoreTest {
         hub.gateway.columnGate = new CompletableFuture<>();
 
         CompletableFuture<Void> background = startFetch.apply(List.of());
-        hub.gateway.sentColumnRequests.take();
-        hub.gateway.sentColumnRequests.take();
+        assertThat(hub.gateway.sentColumnRequests.take().ranges()).containsExactly(IntRanges.of(2));
         assertThat(hub.gateway.sentColumnRequests.poll(100, TimeUnit.MILLISECONDS))
                 .isNull();
+        hub.store.setBurstRunning(true);
         if (isNeeded) {
             var _ = startFetch.apply(List.of(2L));
             hub.gateway.sentColumnRequests.take();
+            hub.gateway.sentColumnRequests.take();
         }
         hub.gateway.columnGate.complete(true);
+        hub.store.setBurstRunning(isNeeded);
         background.join();
 
         assertThat(hub.gateway.columnRequests).hasSize(3);

@@ -21,10 +21,13 @@ import dev.carpool.storage.ChunkScan;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.transfer.ColumnCostSampler;
 import dev.carpool.storage.transfer.ColumnTransferEncoder;
+import dev.carpool.storage.transfer.TransferModelCache;
+import dev.carpool.storage.transfer.TransferModels;
 import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.ColumnVector;
 import dev.carpool.transport.codec.Compression;
+import dev.carpool.transport.codec.multiset.TablePlan;
 import dev.carpool.transport.protocol.ColumnCosts;
 import dev.carpool.transport.protocol.ColumnRequest;
 import java.util.ArrayList;
@@ -88,6 +91,7 @@ final class TestingGateway implements SiteGateway, ReferenceStore {
     volatile ErrorCode changeLogError;
 
     volatile CompletableFuture<Boolean> columnGate = CompletableFuture.completedFuture(true);
+    private final TransferModelCache<Long> modelsById = new TransferModelCache<>();
     private final TestingSources sources;
     private final Database database;
     private final LongSupplier clock;
@@ -158,8 +162,11 @@ final class TestingGateway implements SiteGateway, ReferenceStore {
             columnRequests.add(request);
             List<byte[]> chunks = new ArrayList<>();
             try (ChunkScan rows = openRows(siteId, request.version())) {
-                ColumnTransferEncoder encoder = new ColumnTransferEncoder(database, SALES, request, chunks::add);
+                TransferModels models = modelsById.takeModels(request.modelId());
+                ColumnTransferEncoder encoder =
+                        new ColumnTransferEncoder(database, SALES, request, TablePlan.EMPTY, models, chunks::add);
                 request.ranges().forEach(dates -> encoder.encodeRange(rows.getRelationSql(), dates));
+                modelsById.putModels(models.getId(), models);
             }
             return new Transfer(sources.incarnations.get(siteId), countBytes(chunks));
         });

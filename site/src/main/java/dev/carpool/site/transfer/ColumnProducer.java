@@ -6,10 +6,15 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.statistics.TableStatistics;
+import dev.carpool.engine.compute.SiteRows;
 import dev.carpool.site.scan.SiteScanner;
+import dev.carpool.site.segment.SegmentedTable;
+import dev.carpool.site.segment.SiteSegments;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.transfer.ColumnCostSampler;
 import dev.carpool.storage.transfer.ColumnTransferEncoder;
+import dev.carpool.storage.transfer.TransferModelCache;
+import dev.carpool.storage.transfer.TransferModels;
 import dev.carpool.storage.version.StoreReader;
 import dev.carpool.storage.version.VersionedStore;
 import dev.carpool.transport.codec.multiset.TablePlan;
@@ -49,6 +54,7 @@ final class ColumnProducer {
     private final Catalog catalog;
     private final Database database;
     private final VersionedStore store;
+    private final SiteSegments segments;
     private final ScanPools pools;
     private final Spool spool;
     private final Map<Key, Task> tasks = new HashMap<>();
@@ -56,16 +62,25 @@ final class ColumnProducer {
 
     private final Map<PlanKey, TablePlan> plans = new ConcurrentHashMap<>();
 
+    private final TransferModelCache<Long> modelsById = new TransferModelCache<>();
+
     private record PlanKey(String table, List<String> givenColumns, List<String> addedColumns) {}
 
     private record Key(long incarnation, ColumnRequest request) {}
 
     private record MeasuredCosts(TableSchema table, long incarnation, long rowCount, ColumnCostSampler.Sample sample) {}
 
-    ColumnProducer(Catalog catalog, Database database, VersionedStore store, ScanPools pools, Spool spool) {
+    ColumnProducer(
+            Catalog catalog,
+            Database database,
+            VersionedStore store,
+            SiteSegments segments,
+            ScanPools pools,
+            Spool spool) {
         this.catalog = catalog;
         this.database = database;
         this.store = store;
+        this.segments = segments;
         this.pools = pools;
         this.spool = spool;
     }
@@ -161,20 +176,46 @@ final class ColumnProducer {
             TablePlan plan = plans.getOrDefault(
                     planKey,
                     measured == null ? TablePlan.EMPTY : measured.sample().plan());
+            TransferModels models = modelsById.takeModels(request.modelId());
             try (StoreReader reader = SiteScanner.openReader(store, request.version(), key.incarnation())) {
-                ColumnTransferEncoder encoder =
-                        new ColumnTransferEncoder(database, catalog.getTable(request.table()), request, plan, chunk -> {
+                ColumnTransferEncoder encoder = new ColumnTransferEncoder(
+                        database, catalog.getTable(request.table()), request, plan, models, chunk -> {
                             output.accept(chunk);
                             yieldToQueries();
                             checkRequired();
                         });
                 for (IntRanges dates : request.ranges()) {
-                    encoder.encodeRange(reader.getSnapshotSql(request.table(), request.version()), dates);
+                    if (!tryEncodeSegments(encoder, reader, dates)) {
+                        encoder.encodeRange(reader.getSnapshotSql(request.table(), request.version()), dates);
+                    }
                 }
                 if (plans.size() >= MAX_PLAN_COUNT) {
                     plans.clear();
                 }
                 plans.put(planKey, encoder.getPlan());
+            }
+            modelsById.putModels(models.getId(), models);
+        }
+
+        /** Reading segments takes a fraction of the time of a stream from DuckDB. */
+        private boolean tryEncodeSegments(ColumnTransferEncoder encoder, StoreReader reader, IntRanges dates) {
+            ColumnRequest request = key.request();
+            SegmentedTable table = segments.openTable(
+                            reader, request.table(), request.getColumns(), request.version(), request.version())
+                    .orElse(null);
+            if (table == null
+                    || !table.getDates().containsAll(dates)
+                    || request.getColumns().contains(table.getSchema().siteColumn())) {
+                return false;
+            }
+            try {
+                SiteRows rows = table.readRows(dates, request.version());
+                return encoder.tryEncodeRange(rows.segments(), rows.changes(), dates);
+            } catch (CarpoolException e) {
+                if (e.getCode() == ErrorCode.DATA_CORRUPTED) {
+                    segments.discardDamaged(table);
+                }
+                throw e;
             }
         }
 

@@ -137,7 +137,7 @@ final class PayloadProducer {
                 Runtime.getRuntime().availableProcessors(),
                 pools::isApplyingChanges);
         this.warmUp = new ScanWarmUp(database, catalog, segments, scanner);
-        this.columns = new ColumnProducer(catalog, database, store, pools, spool);
+        this.columns = new ColumnProducer(catalog, database, store, segments, pools, spool);
         this.historyEncoder = new ReferenceCopyEncoder(database, catalog);
         this.snapshotEncoder = new ReferenceCopyEncoder(database, catalog);
         this.diffQueue = new ScanQueue(context, pools.getDiffExecutor(), ScanPools.DIFF_THREAD_COUNT);

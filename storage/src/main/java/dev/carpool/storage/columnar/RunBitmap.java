@@ -29,11 +29,23 @@ public final class RunBitmap {
     /** Returns the runs of equal values, or null if they are too short to save space. */
     public static @Nullable RunBitmap findRuns(long[] values) {
         long[] words = new long[Math.ceilDiv(values.length, Long.SIZE)];
-        for (int row = 0; row < values.length; row++) {
-            words[row >>> 6] |= (row == 0 || values[row] != values[row - 1] ? 1L : 0L) << row;
+        int maxRunCount = values.length / MIN_AVERAGE_RUN_LENGTH;
+        int runCount = 0;
+        for (int index = 0; index < words.length && runCount <= maxRunCount; index++) {
+            words[index] = findChanges(values, index * Long.SIZE) | (index == 0 ? 1 : 0);
+            runCount += Long.bitCount(words[index]);
         }
-        RunBitmap runs = new RunBitmap(words);
-        return runs.runCount > 1 && runs.runCount <= values.length / MIN_AVERAGE_RUN_LENGTH ? runs : null;
+        return runCount > 1 && runCount <= maxRunCount ? new RunBitmap(words) : null;
+    }
+
+    /** Returns a bit for each of up to 64 rows that differs from the row before it. It has no branch on the values. */
+    private static long findChanges(long[] values, int start) {
+        long bits = 0;
+        for (int row = Math.min(values.length, start + Long.SIZE) - 1; row >= start; row--) {
+            long difference = values[row] ^ values[Math.max(0, row - 1)];
+            bits = bits << 1 | (difference | -difference) >>> 63;
+        }
+        return bits;
     }
 
     public long[] getWords() {

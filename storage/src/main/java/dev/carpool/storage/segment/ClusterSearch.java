@@ -13,36 +13,40 @@ final class ClusterSearch {
     /** A column counts as determined by another if at most this share of the rows contradicts that. */
     private static final double MAX_VIOLATION_SHARE = 0.1;
 
-    /** For each column, the index of each sampled row's value among the distinct values. */
+    private final List<long[]> columns;
+    private final int[] sample;
+
+    /** For each column that has been examined, the index of each sampled row's value among the distinct values. */
     private final long[][] valueIndexes;
 
     private final int[] valueCounts;
 
     /** {@code rows} are sorted by date. The sample is their start. */
     ClusterSearch(List<long[]> columns, int[] rows) {
-        int[] sample = Arrays.copyOf(rows, Math.min(rows.length, MAX_SAMPLE_ROWS));
-        valueIndexes = columns.stream()
-                .map(column -> RowOrder.selectValues(column, sample))
-                .toArray(long[][]::new);
-        valueCounts = Arrays.stream(valueIndexes)
-                .mapToInt(values -> LongIndex.replaceWithIndexes(values).length)
-                .toArray();
+        this.columns = columns;
+        sample = Arrays.copyOf(rows, Math.min(rows.length, MAX_SAMPLE_ROWS));
+        valueIndexes = new long[columns.size()][];
+        valueCounts = new int[columns.size()];
     }
 
     /** Returns the number of distinct values of a column in the sample. */
     int getValueCount(int column) {
+        if (valueCounts[column] == 0) {
+            valueIndexes[column] = RowOrder.selectValues(columns.get(column), sample);
+            valueCounts[column] = LongIndex.replaceWithIndexes(valueIndexes[column]).length;
+        }
         return valueCounts[column];
     }
 
     /** Estimates the bits of a row that sorting by a column saves: those of the columns that it determines. */
     double estimateSavedBits(int column) {
-        double repeatedShare = 1 - (double) valueCounts[column] / valueIndexes[column].length;
+        double repeatedShare = 1 - (double) getValueCount(column) / sample.length;
         return repeatedShare < 0.5
                 ? 0
                 : repeatedShare
                         * IntStream.range(0, valueCounts.length)
                                 .filter(other -> determines(column, other))
-                                .mapToDouble(other -> Math.log(valueCounts[other]) / Math.log(2))
+                                .mapToDouble(other -> Math.log(getValueCount(other)) / Math.log(2))
                                 .sum();
     }
 
@@ -53,8 +57,8 @@ final class ClusterSearch {
         for (int row = 0; row < valueIndexes[column].length && remainingViolations >= 0; row++) {
             int index = (int) valueIndexes[column][row];
             if (index == seenCount) {
-                firstValues[seenCount++] = valueIndexes[other][row];
-            } else if (firstValues[index] != valueIndexes[other][row]) {
+                firstValues[seenCount++] = columns.get(other)[sample[row]];
+            } else if (firstValues[index] != columns.get(other)[sample[row]]) {
                 remainingViolations--;
             }
         }

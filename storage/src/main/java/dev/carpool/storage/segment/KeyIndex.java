@@ -1,5 +1,6 @@
 package dev.carpool.storage.segment;
 
+import dev.carpool.transport.codec.multiset.PairSorter;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.util.Arrays;
@@ -25,14 +26,22 @@ final class KeyIndex {
 
     static void write(DataOutputStream output, long[] keys) throws IOException {
         int zoneCount = Math.ceilDiv(keys.length, ZONE_ROWS);
-        long[] postings = new long[keys.length];
-        Arrays.setAll(postings, row -> (keys[row] & KEY_MASK) * zoneCount + row / ZONE_ROWS);
-        Arrays.sort(postings);
+        long[] maskedKeys = new long[keys.length];
+        int[] zones = new int[keys.length];
+        for (int row = 0; row < keys.length; row++) {
+            maskedKeys[row] = keys[row] & KEY_MASK;
+            zones[row] = row / ZONE_ROWS;
+        }
+        // The sort is stable, so each key's zones ascend.
+        new PairSorter().sort(maskedKeys, zones, 0, keys.length);
+        long[] postings = maskedKeys;
+        long previous = -1;
         int count = 0;
-        for (long posting : postings) {
-            if (count == 0 || posting != postings[count - 1]) {
-                postings[count++] = posting;
-            }
+        for (int index = 0; index < postings.length; index++) {
+            long posting = maskedKeys[index] * zoneCount + zones[index];
+            postings[count] = posting;
+            count += (int) ((previous - posting) >>> 63);
+            previous = posting;
         }
         PackedIntegers.write(output, Arrays.copyOf(postings, count));
     }

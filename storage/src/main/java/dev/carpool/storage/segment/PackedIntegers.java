@@ -1,7 +1,7 @@
 package dev.carpool.storage.segment;
 
 import dev.carpool.storage.columnar.PackedColumn;
-import java.io.ByteArrayOutputStream;
+import dev.carpool.storage.columnar.ValueBounds;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.lang.invoke.MethodHandles;
@@ -64,32 +64,29 @@ final class PackedIntegers implements StoredIntegers {
 
     /** Writes at most a million integers. */
     static void write(DataOutputStream output, long[] values) throws IOException {
-        long minimum = Long.MAX_VALUE;
-        int nullCodeCount = 0;
-        for (long value : values) {
-            nullCodeCount |= value == PackedColumn.NULL ? 1 : 0;
-            minimum = value == PackedColumn.NULL ? minimum : Math.min(minimum, value);
-        }
+        ValueBounds bounds = ValueBounds.compute(values);
+        long minimum = bounds.minimum();
+        int nullCodeCount = bounds.hasNulls() ? 1 : 0;
         long divisor = findDivisor(values, minimum);
         ByteBuffer entries = ByteBuffer.allocate(ENTRY_BYTES * Math.ceilDiv(values.length, GROUP_SIZE));
-        ByteArrayOutputStream packed = new ByteArrayOutputStream();
+        // No difference of two codes is wider than their range and a sign.
+        int maxWidth = getWidth(bounds.maximum() - minimum | 1) + 2;
+        ByteBuffer packed = ByteBuffer.allocate(
+                Math.ceilDiv(values.length * (maxWidth > MAX_UNALIGNED_WIDTH ? Long.SIZE : maxWidth), Byte.SIZE)
+                        + Long.BYTES);
+        long[] codes = new long[GROUP_SIZE];
         for (int start = 0; start < values.length; start += GROUP_SIZE) {
-            long[] codes = Arrays.copyOfRange(values, start, Math.min(values.length, start + GROUP_SIZE));
-            for (int index = 0; index < codes.length; index++) {
-                long offset = codes[index] - minimum;
-                codes[index] = codes[index] == PackedColumn.NULL
-                        ? 0
-                        : (divisor == 1 ? offset : offset / divisor) + nullCodeCount;
-            }
+            codes = values.length - start < GROUP_SIZE ? new long[values.length - start] : codes;
+            readCodes(values, start, minimum, divisor, nullCodeCount, codes);
             writeGroup(codes, entries, packed);
         }
         output.writeInt(values.length);
-        output.writeInt(packed.size());
+        output.writeInt(packed.position());
         output.writeInt(nullCodeCount);
         output.writeLong(minimum);
         output.writeLong(divisor);
         output.write(entries.array());
-        packed.writeTo(output);
+        output.write(packed.array(), 0, packed.position());
     }
 
     @Override
@@ -113,39 +110,67 @@ final class PackedIntegers implements StoredIntegers {
         return values;
     }
 
+    private static void readCodes(
+            long[] values, int start, long minimum, long divisor, int nullCodeCount, long[] codes) {
+        if (divisor == 1 && nullCodeCount == 0) {
+            for (int index = 0; index < codes.length; index++) {
+                codes[index] = values[start + index] - minimum;
+            }
+            return;
+        }
+        for (int index = 0; index < codes.length; index++) {
+            long offset = values[start + index] - minimum;
+            long difference = values[start + index] ^ PackedColumn.NULL;
+            codes[index] =
+                    ((divisor == 1 ? offset : offset / divisor) + nullCodeCount) & (difference | -difference) >> 63;
+        }
+    }
+
     /** It overwrites the codes. */
-    private static void writeGroup(long[] codes, ByteBuffer entries, ByteArrayOutputStream packed) {
+    private static void writeGroup(long[] codes, ByteBuffer entries, ByteBuffer packed) {
         long least = codes[0];
         for (long code : codes) {
             least = Math.min(least, code);
         }
-        long[] usedBits = {codes[0] - least, 0, 0};
+        long offsetBits = codes[0] - least;
+        long incrementBits = 0;
+        long zigzagBits = 0;
         for (int index = 1; index < codes.length; index++) {
-            usedBits[OFFSETS] |= codes[index] - least;
-            usedBits[INCREMENTS] |= codes[index] - codes[index - 1];
-            usedBits[ZIGZAG_DIFFERENCES] |= toZigzag(codes[index] - codes[index - 1]);
+            offsetBits |= codes[index] - least;
+            incrementBits |= codes[index] - codes[index - 1];
+            zigzagBits |= toZigzag(codes[index] - codes[index - 1]);
         }
-        int mode = OFFSETS;
-        for (int other = INCREMENTS; other <= ZIGZAG_DIFFERENCES; other++) {
-            mode = getWidth(usedBits[other]) < getWidth(usedBits[mode]) ? other : mode;
-        }
+        int width = Math.min(getWidth(offsetBits), Math.min(getWidth(incrementBits), getWidth(zigzagBits)));
+        int mode = width == getWidth(offsetBits)
+                ? OFFSETS
+                : width == getWidth(incrementBits) ? INCREMENTS : ZIGZAG_DIFFERENCES;
         long base = mode == OFFSETS ? least : codes[0];
-        int width = getWidth(usedBits[mode]);
-        entries.putLong(base).putInt(packed.size() | width << WIDTH_SHIFT | mode << MODE_SHIFT);
-        for (int index = codes.length - 1; index >= 0; index--) {
-            long difference = codes[index] - ((mode == OFFSETS || index == 0) ? base : codes[index - 1]);
-            codes[index] = mode == ZIGZAG_DIFFERENCES ? toZigzag(difference) : difference;
+        entries.putLong(base).putInt(packed.position() | width << WIDTH_SHIFT | mode << MODE_SHIFT);
+        if (mode != OFFSETS) {
+            for (int index = codes.length - 1; index >= 0; index--) {
+                long difference = codes[index] - codes[Math.max(0, index - 1)];
+                codes[index] = mode == ZIGZAG_DIFFERENCES ? toZigzag(difference) : difference;
+            }
         }
-        packBits(codes, width, packed);
+        if (width > 0) {
+            packBits(codes, mode == OFFSETS ? least : 0, width, packed);
+        }
     }
 
-    private static void packBits(long[] values, int width, ByteArrayOutputStream packed) {
-        int length = Math.ceilDiv(values.length * width, Byte.SIZE);
-        byte[] bytes = new byte[length + Long.BYTES];
-        for (int index = 0, bit = 0; index < values.length; index++, bit += width) {
-            WORDS.set(bytes, bit >>> 3, (bytes[bit >>> 3] & 0xffL) | values[index] << (bit & 7));
+    private static void packBits(long[] values, long origin, int width, ByteBuffer packed) {
+        byte[] bytes = packed.array();
+        int position = packed.arrayOffset() + packed.position();
+        long word = 0;
+        int bitCount = 0;
+        for (long value : values) {
+            word |= (value - origin) << bitCount;
+            WORDS.set(bytes, position, word);
+            bitCount += width;
+            position += bitCount >>> 3;
+            word = width == Long.SIZE ? 0 : word >>> (bitCount & ~7);
+            bitCount &= 7;
         }
-        packed.write(bytes, 0, length);
+        packed.position(position - packed.arrayOffset() + Math.min(1, bitCount));
     }
 
     private static int getWidth(long usedBits) {
@@ -233,7 +258,7 @@ final class PackedIntegers implements StoredIntegers {
             if (remainder < 0) {
                 return 1;
             }
-            while (remainder != 0) {
+            for (remainder = divisor == 0 ? remainder : remainder % divisor; remainder != 0; ) {
                 long next = divisor % remainder;
                 divisor = remainder;
                 remainder = next;

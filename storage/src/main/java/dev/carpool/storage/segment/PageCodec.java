@@ -3,6 +3,7 @@ package dev.carpool.storage.segment;
 import dev.carpool.storage.columnar.PackedColumn;
 import dev.carpool.storage.columnar.RowOrder;
 import dev.carpool.storage.columnar.RunBitmap;
+import dev.carpool.storage.columnar.ValueBounds;
 import dev.carpool.storage.columnar.ValueDictionary;
 import dev.carpool.transport.codec.ColumnVector;
 import java.io.ByteArrayOutputStream;
@@ -31,27 +32,40 @@ final class PageCodec {
 
     /** A column as integers: its numbers, or the codes of a dictionary of its own. */
     static final class Integers {
+        /** It may be the array of the column's vector, so it is never modified. */
         final long[] values;
+
+        final ValueBounds bounds;
         final @Nullable ColumnVector dictionary;
 
-        private Integers(long[] values, @Nullable ColumnVector dictionary) {
+        private Integers(long[] values, ValueBounds bounds, @Nullable ColumnVector dictionary) {
             this.values = values;
+            this.bounds = bounds;
             this.dictionary = dictionary;
         }
 
         static Integers of(ColumnVector vector) {
+            if (vector instanceof ColumnVector.Longs longs && longs.getNulls().isEmpty()) {
+                ValueBounds bounds = ValueBounds.compute(longs.getValues());
+                if (!bounds.hasNulls()) {
+                    return new Integers(longs.getValues(), bounds, null);
+                }
+            }
             long[] numbers = PackedColumn.toNumbers(vector);
             if (numbers != null) {
-                return new Integers(numbers, null);
+                return new Integers(numbers, ValueBounds.compute(numbers), null);
             }
             ValueDictionary dictionary = PageDictionary.create(vector);
+            long[] codes = dictionary.encode(vector);
             return new Integers(
-                    dictionary.encode(vector),
+                    codes,
+                    ValueBounds.compute(codes),
                     dictionary.decode(LongStream.range(0, dictionary.size()).toArray()));
         }
 
-        Integers selectRows(int[] rows) {
-            return new Integers(RowOrder.selectValues(values, rows), dictionary);
+        /** {@code rows} is a permutation, or null for the present order. */
+        Integers reorderRows(int @Nullable [] rows) {
+            return rows == null ? this : new Integers(RowOrder.selectValues(values, rows), bounds, dictionary);
         }
     }
 
@@ -86,8 +100,8 @@ final class PageCodec {
             return RUNS;
         }
         Prediction common = isAnalyzed ? new Prediction(values, null) : null;
-        Prediction predicted = parent == null ? null : new Prediction(values, parent.values);
         int commonCount = common == null ? values.length : common.getStoredValueCount();
+        Prediction predicted = (parent == null || commonCount == 1) ? null : new Prediction(values, parent.values);
         // The bitmap of the exceptions costs about a fifth of a value, and reading the parent costs time.
         if (predicted != null && predicted.getStoredValueCount() < 0.7 * commonCount) {
             predicted.write(output);

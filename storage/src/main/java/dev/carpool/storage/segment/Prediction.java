@@ -2,6 +2,7 @@ package dev.carpool.storage.segment;
 
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Prediction {
     private static final int MAX_CONTEXT_MASK = 0xffff;
+
+    private static final int MAX_SAMPLE_ROWS = 2048;
 
     private final long[] values;
     private final int contextMask;
@@ -23,16 +26,14 @@ final class Prediction {
     Prediction(long[] values, long @Nullable [] parent) {
         this.values = values;
         contextMask = parent == null ? 0 : chooseContextMask(parent);
-        commonValue = voteByContext(values, values, 0)[0];
-        long[] contexts = parent == null ? values : parent;
-        predictions = contextMask == 0 ? new long[] {commonValue} : voteByContext(values, contexts, contextMask);
-        contextBits = new long[Math.ceilDiv(predictions.length, Long.SIZE)];
-        exceptionBits = new long[Math.ceilDiv(values.length, Long.SIZE)];
-        for (int row = 0; row < values.length; row++) {
-            int context = (int) contexts[row] & contextMask;
-            contextBits[context >>> 6] |= (predictions[context] != commonValue ? 1L : 0L) << context;
-            exceptionBits[row >>> 6] |= (values[row] != predictions[context] ? 1L : 0L) << row;
+        commonValue = voteOnSample(values);
+        predictions = new long[contextMask + 1];
+        Arrays.fill(predictions, commonValue);
+        if (parent != null) {
+            voteByContext(values, parent, predictions);
         }
+        contextBits = findMismatches(predictions, predictions, new long[] {commonValue});
+        exceptionBits = findMismatches(values, parent == null ? values : parent, predictions);
     }
 
     int getStoredValueCount() {
@@ -58,15 +59,39 @@ final class Prediction {
         return (int) (-1L >>> Long.numberOfLeadingZeros(differingBits)) & MAX_CONTEXT_MASK;
     }
 
-    /** Chooses each context's value by the majority vote of Boyer and Moore. */
-    private static long[] voteByContext(long[] values, long[] contexts, int contextMask) {
-        long[] candidates = new long[contextMask + 1];
-        int[] votes = new int[candidates.length];
-        for (int row = 0; row < values.length; row++) {
-            int context = (int) contexts[row] & contextMask;
-            candidates[context] = votes[context] == 0 ? values[row] : candidates[context];
-            votes[context] += candidates[context] == values[row] ? 1 : -1;
+    /** Chooses a value by the majority vote of Boyer and Moore. */
+    private static long voteOnSample(long[] values) {
+        long candidate = 0;
+        int voteCount = 0;
+        for (int row = 0; row < values.length; row += 1 + values.length / MAX_SAMPLE_ROWS) {
+            candidate = voteCount == 0 ? values[row] : candidate;
+            voteCount += candidate == values[row] ? 1 : -1;
         }
-        return candidates;
+        return candidate;
+    }
+
+    /** Replaces the candidate of each context that occurs by the same vote. The loop has no branch on the values. */
+    private static void voteByContext(long[] values, long[] contexts, long[] candidates) {
+        int[] voteCounts = new int[candidates.length];
+        for (int row = 0; row < values.length; row++) {
+            int context = (int) contexts[row] & (candidates.length - 1);
+            long difference = (candidates[context] ^ values[row]) & (-voteCounts[context] >> 31);
+            candidates[context] = values[row] ^ difference;
+            voteCounts[context] += 1 | (int) ((difference | -difference) >> 63);
+        }
+    }
+
+    /** Returns a bitmap of the values that differ from their context's prediction. */
+    private static long[] findMismatches(long[] values, long[] contexts, long[] predictions) {
+        long[] words = new long[Math.ceilDiv(values.length, Long.SIZE)];
+        for (int index = 0; index < words.length; index++) {
+            long bits = 0;
+            for (int row = Math.min(values.length, (index + 1) * Long.SIZE) - 1; row >= index * Long.SIZE; row--) {
+                long difference = values[row] ^ predictions[(int) contexts[row] & (predictions.length - 1)];
+                bits = bits << 1 | (difference | -difference) >>> 63;
+            }
+            words[index] = bits;
+        }
+        return words;
     }
 }

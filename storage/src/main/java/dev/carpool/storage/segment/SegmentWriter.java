@@ -8,7 +8,6 @@ import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.storage.columnar.DateRuns;
 import dev.carpool.storage.columnar.RowOrder;
 import dev.carpool.storage.columnar.RunBitmap;
-import dev.carpool.storage.columnar.ValueBounds;
 import dev.carpool.storage.columnar.ValueDictionary;
 import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.ColumnVector;
@@ -16,6 +15,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
@@ -149,7 +149,8 @@ public final class SegmentWriter {
         }
         List<PageCodec.Integers> unsorted =
                 vectors.stream().map(PageCodec.Integers::of).toList();
-        int[] rows = sortByDate(IntStream.range(0, pendingRowCount).toArray(), dates);
+        int[] allRows = IntStream.range(0, pendingRowCount).toArray();
+        int[] rows = sortByDate(allRows, dates);
         pendingRows.clear();
         pendingRowCount = 0;
         pendingBytes = 0;
@@ -162,8 +163,9 @@ public final class SegmentWriter {
         }
         int[] sortedRows =
                 clusterIndex < 0 ? rows : sortByDate(RowOrder.sortRows(rows, unsorted.get(clusterIndex).values), dates);
+        int[] permutation = Arrays.equals(sortedRows, allRows) ? null : sortedRows;
         List<PageCodec.Integers> sorted =
-                unsorted.stream().map(column -> column.selectRows(sortedRows)).toList();
+                unsorted.stream().map(column -> column.reorderRows(permutation)).toList();
         int parentIndex = search == null
                 ? -1
                 : findBestColumn(index -> canBeParent(index, sorted.get(index)) ? search.getValueCount(index) - 1 : 0);
@@ -189,11 +191,7 @@ public final class SegmentWriter {
         pages.add(page);
         bodyLength += page.length;
         return new SegmentHeader.Page(
-                bodyLength - page.length,
-                page.length,
-                checksum,
-                ValueBounds.compute(column.values),
-                column.dictionary != null);
+                bodyLength - page.length, page.length, checksum, column.bounds, column.dictionary != null);
     }
 
     /** The parent is the identifier with the most values among those that change from row to row, such as a product. */

@@ -44,7 +44,7 @@ public final class ColumnCostSampler {
         TransferColumns columns = TransferColumns.of(table, names, 0);
         int maxRowCount = Math.min(
                 SAMPLE_ROWS,
-                ColumnTransferEncoder.CHUNK_VALUES / 2 / table.columns().size());
+                ColumnTransferEncoder.CHUNK_VALUES / 3 / table.columns().size());
         List<ColumnBatch> batches = List.of();
         // A few outlying dates can leave the latest ones nearly empty.
         for (IntRanges dates : List.of(getLatestDates(statistics, maxRowCount), IntRanges.ALL)) {

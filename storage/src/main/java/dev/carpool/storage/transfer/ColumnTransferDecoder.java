@@ -27,15 +27,25 @@ public final class ColumnTransferDecoder {
     private final TableSchema table;
     private final ColumnRequest request;
     private final TransferColumns columns;
+    private final TransferModels models;
     private final MultisetCodec codec;
     private final Iterator<byte[]> chunks;
 
     public ColumnTransferDecoder(Database database, TableSchema table, ColumnRequest request, List<byte[]> chunks) {
+        this(database, table, request, new TransferModels(), chunks);
+    }
+
+    /** {@code models} are those that the request names. They learn from each range. */
+    public ColumnTransferDecoder(
+            Database database, TableSchema table, ColumnRequest request, TransferModels models, List<byte[]> chunks) {
         this.database = database;
         this.table = table;
         this.request = request;
         this.columns = TransferColumns.of(table, request);
-        this.codec = MultisetCodec.createDecoder(columns.getSchema());
+        this.models = models;
+        this.codec = models.startDecoding(
+                columns.getSchema(),
+                !chunks.isEmpty() && TransferChunk.decode(chunks.getFirst()).continuesModels());
         this.chunks = chunks.iterator();
     }
 
@@ -82,6 +92,12 @@ public final class ColumnTransferDecoder {
         }
     }
 
+    private TransferChunk readChunk() {
+        TransferChunk chunk = TransferChunk.decode(chunks.next());
+        models.addChunk(chunk);
+        return chunk;
+    }
+
     private CarpoolException createMismatch(String comparison) {
         return new CarpoolException(
                 ErrorCode.DATA_CORRUPTED,
@@ -93,7 +109,7 @@ public final class ColumnTransferDecoder {
     private final class RangeDecoder {
         final SegmentWriter writer = new SegmentWriter(columns.columns(), table);
         final List<ColumnBatch> givenBatches = new ArrayList<>();
-        TransferChunk chunk = TransferChunk.decode(chunks.next());
+        TransferChunk chunk = readChunk();
         boolean isComplete = chunk.rowCount() == 0;
         int givenRowCount;
 
@@ -123,7 +139,7 @@ public final class ColumnTransferDecoder {
             writer.add(codec.decode(chunk.body(), given));
             isComplete = chunk.endsRange();
             if (!isComplete) {
-                chunk = TransferChunk.decode(chunks.next());
+                chunk = readChunk();
             }
         }
     }

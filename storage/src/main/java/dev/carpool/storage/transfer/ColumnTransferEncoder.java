@@ -1,9 +1,13 @@
 package dev.carpool.storage.transfer;
 
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.storage.ChunkIo;
+import dev.carpool.storage.ChunkScan;
 import dev.carpool.storage.Database;
+import dev.carpool.storage.segment.PatchedRows;
+import dev.carpool.storage.segment.Segment;
 import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.multiset.MultisetCodec;
 import dev.carpool.transport.codec.multiset.TablePlan;
@@ -11,17 +15,20 @@ import dev.carpool.transport.protocol.ColumnRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the ranges of one column transfer from a site's table, and encodes them. It holds one chunk at a time. */
 public final class ColumnTransferEncoder {
-    private static final int CHUNK_ROWS = 1 << 18;
-    static final int CHUNK_VALUES = 1 << 22;
+    private static final int CHUNK_ROWS = 1 << 19;
+    static final int CHUNK_VALUES = 6 << 20;
     static final int CHUNK_TEXT_LENGTH = 8 << 20;
     private static final int BATCH_ROWS = 1 << 14;
 
     private final Database database;
     private final TableSchema table;
     private final TransferColumns columns;
+    private final TransferModels models;
+    private final boolean continuesModels;
     private final MultisetCodec codec;
     private final Consumer<byte[]> output;
     private final int chunkRowCount;
@@ -30,17 +37,27 @@ public final class ColumnTransferEncoder {
     private long bufferedTextLength;
 
     public ColumnTransferEncoder(Database database, TableSchema table, ColumnRequest request, Consumer<byte[]> output) {
-        this(database, table, request, TablePlan.EMPTY, output);
+        this(database, table, request, TablePlan.EMPTY, new TransferModels(), output);
     }
 
-    /** Uses the plan of {@link ColumnCostSampler} or of an earlier transfer, where it applies. */
+    /**
+     * Uses the plan of {@link ColumnCostSampler} or of an earlier transfer, where it applies.
+     *
+     * @param models new ones, or those that the request names. They learn from each range.
+     */
     public ColumnTransferEncoder(
-            Database database, TableSchema table, ColumnRequest request, TablePlan plan, Consumer<byte[]> output) {
+            Database database,
+            TableSchema table,
+            ColumnRequest request,
+            TablePlan plan,
+            TransferModels models,
+            Consumer<byte[]> output) {
         this(
                 database,
                 table,
                 request,
                 plan,
+                models,
                 output,
                 Math.min(CHUNK_ROWS, CHUNK_VALUES / request.getColumns().size()));
     }
@@ -50,12 +67,15 @@ public final class ColumnTransferEncoder {
             TableSchema table,
             ColumnRequest request,
             TablePlan plan,
+            TransferModels models,
             Consumer<byte[]> output,
             int chunkRowCount) {
         this.database = database;
         this.table = table;
         this.columns = TransferColumns.of(table, request);
-        this.codec = MultisetCodec.createEncoder(columns.getSchema(), plan);
+        this.models = models;
+        this.continuesModels = models.getId() != 0;
+        this.codec = models.startEncoding(columns.getSchema(), plan);
         this.output = output;
         this.chunkRowCount = chunkRowCount;
     }
@@ -74,6 +94,34 @@ public final class ColumnTransferEncoder {
             readRows(sql + columns.getOrderSql(), this::addBatch);
         }
         writeChunk(true);
+    }
+
+    /**
+     * Encodes the request's next range from segments, unless it needs several chunks. It encodes nothing if it returns false.
+     *
+     * @param changes brings the segments to the request's version
+     */
+    public boolean tryEncodeRange(List<Segment> segments, @Nullable Segment changes, IntRanges dates) {
+        String dateName = table.findDateColumn().map(ColumnSchema::name).orElse(null);
+        if (dateName != null && columns.dateIndex() < 0) {
+            return false;
+        }
+        try {
+            for (ChunkScan.LazyBatch batch :
+                    PatchedRows.getBatches(segments, changes, columns.columns(), dateName, dates)) {
+                if (isBufferFull()) {
+                    return false;
+                }
+                bufferBatch(batch.supplier().get());
+            }
+            if (bufferedRowCount > chunkRowCount) {
+                return false;
+            }
+            writeChunk(true);
+            return true;
+        } finally {
+            clearBuffer();
+        }
     }
 
     /** Buffers the rows of a range if they fit one chunk, which then needs no sort in DuckDB. */
@@ -115,7 +163,9 @@ public final class ColumnTransferEncoder {
     private void writeChunk(boolean endsRange) {
         int rowCount = bufferedRowCount;
         byte[] body = rowCount == 0 ? new byte[0] : codec.encode(takeRows());
-        output.accept(new TransferChunk(rowCount, endsRange, body).encode());
+        TransferChunk chunk = new TransferChunk(rowCount, endsRange, continuesModels, body);
+        models.addChunk(chunk);
+        output.accept(chunk.encode());
     }
 
     private ColumnBatch takeRows() {

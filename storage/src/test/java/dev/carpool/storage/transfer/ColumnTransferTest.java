@@ -43,6 +43,9 @@ class ColumnTransferTest {
     private final Database database = Database.openInMemory();
     private final List<ColumnSchema> columns = new ArrayList<>();
     private final List<String> expressions = new ArrayList<>();
+    private final TransferModels hubModels = new TransferModels();
+    private TransferModels siteModels = new TransferModels();
+    private long transferredBytes;
 
     @AfterEach
     void closeDatabase() {
@@ -87,6 +90,7 @@ class ColumnTransferTest {
                 for (int index = 0; index < segments.length; index++) {
                     segments[index] = decoder.decodeRange(segments[index]);
                 }
+                assertThat(hubModels.getId()).isEqualTo(siteModels.getId());
                 givenCount = columnCount;
             }
             for (int index = 0; index < segments.length; index++) {
@@ -126,6 +130,30 @@ class ColumnTransferTest {
     }
 
     @Test
+    void laterTransferOfOtherColumnsKeepsTheModelsUnlessTheSiteHasLostThem() {
+        addColumn("product", SqlType.INTEGER, "hash(h % 1000) % 1000000");
+        addColumn("price", SqlType.numeric(10, 2), "hash(h % 1000, 1) % 99999 / 100");
+        addColumn("channel", SqlType.TEXT, "h // 1000 % 3");
+        TableSchema table = createTable(24_000);
+        List<String> names = List.of("price", "product", "day");
+        ColumnRequest earlierDates = new ColumnRequest("t", 1, List.of(), names, List.of(IntRanges.range(0, 4)));
+        List<String> expectedRows = readRows("t WHERE day < DATE '1970-01-05'", names);
+        List<String> allNames = List.of("day", "channel", "product", "price");
+        transfer(table, new ColumnRequest("t", 1, List.of(), allNames, List.of(IntRanges.range(4, 8))), 100_000)
+                .decodeRange(null);
+
+        assertThat(readRows(transfer(table, earlierDates, 100_000).decodeRange(null), names))
+                .isEqualTo(expectedRows);
+        long continuedBytes = transferredBytes;
+        siteModels = new TransferModels();
+        assertThat(readRows(transfer(table, earlierDates, 100_000).decodeRange(null), names))
+                .isEqualTo(expectedRows);
+
+        assertThat(continuedBytes).isLessThan(transferredBytes * 2 / 3);
+        assertThat(hubModels.getId()).isEqualTo(siteModels.getId());
+    }
+
+    @Test
     void costsPredictTheEncodedSizeOfClosedSets() {
         addColumn("receipt", SqlType.BIGINT, "i % 8 * 100000 + i // 80");
         addColumn("channel", SqlType.TEXT, "hash(i % 8 * 100000 + i // 80) % 3");
@@ -155,12 +183,15 @@ class ColumnTransferTest {
         }
     }
 
+    /** The site continues with its models if the hub has the same. */
     private ColumnTransferDecoder transfer(TableSchema table, ColumnRequest request, int chunkRowCount) {
         List<byte[]> chunks = new ArrayList<>();
-        ColumnTransferEncoder encoder =
-                new ColumnTransferEncoder(database, table, request, TablePlan.EMPTY, chunks::add, chunkRowCount);
+        siteModels = siteModels.getId() == hubModels.getId() ? siteModels : new TransferModels();
+        ColumnTransferEncoder encoder = new ColumnTransferEncoder(
+                database, table, request, TablePlan.EMPTY, siteModels, chunks::add, chunkRowCount);
         request.ranges().forEach(dates -> encoder.encodeRange("t", dates));
-        return new ColumnTransferDecoder(database, table, request, chunks);
+        transferredBytes = ChunkCodec.getByteCount(chunks);
+        return new ColumnTransferDecoder(database, table, request, hubModels, chunks);
     }
 
     /** {@code valueSql} may use the row index {@code i} and its hash {@code h}. */

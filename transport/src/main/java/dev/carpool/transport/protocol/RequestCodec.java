@@ -90,6 +90,7 @@ public final class RequestCodec {
                 definitions.getStringLists().write(output, columns.givenColumns());
                 definitions.getStringLists().write(output, columns.addedColumns());
                 output.writeList(columns.ranges(), dateRanges::write);
+                output.writeSigned(columns.modelId());
                 writeQueryIds(output, queryIds);
             }
             case SiteRequest.GetColumnCosts(String table) -> {
@@ -135,7 +136,8 @@ public final class RequestCodec {
                                 versions.read(input),
                                 definitions.getStringLists().read(input),
                                 definitions.getStringLists().read(input),
-                                input.readList(dateRanges::read)),
+                                input.readList(dateRanges::read),
+                                input.readSigned()),
                         readQueryIds(input));
             case GET_COLUMN_COSTS ->
                 new SiteRequest.GetColumnCosts(definitions.getStrings().read(input));

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class ColumnMapping {
     private static final int MEAN_TEXT_LENGTH = 16;
     private static final int RAW_BITS = 7;
+    private static final int TEXT_ENTRY_BYTES = 96;
     private static final double[] POWERS_OF_TEN = {1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6};
 
     private final SqlType.Kind kind;
@@ -46,6 +47,10 @@ public final class ColumnMapping {
         this.maxTextCount = maxTextCount;
         kind = type.kind();
         scale = kind == SqlType.Kind.DOUBLE || kind == SqlType.Kind.REAL ? 0 : RAW_BITS;
+    }
+
+    long estimateHeapBytes() {
+        return (long) TEXT_ENTRY_BYTES * texts.size() + textLength;
     }
 
     /** Returns the integer that stands for NULL in the last chunk, if it has one. */

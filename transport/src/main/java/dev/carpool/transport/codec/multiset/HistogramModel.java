@@ -49,6 +49,11 @@ final class HistogramModel extends PartitionModel {
     }
 
     @Override
+    long estimateHeapBytes() {
+        return super.estimateHeapBytes() + (long) Long.BYTES * values.length + (long) Float.BYTES * sums.length;
+    }
+
+    @Override
     void codePartition(Runs runs, int rowCount) {
         if (size > 0
                 && !coder.codeBit(!runs.isDecoder && hasKnownValues(runs), 63 << (RangeCoder.PROBABILITY_BITS - 6))) {

@@ -18,16 +18,17 @@ import java.util.stream.LongStream;
 
 /**
  * Encodes, or decodes, a sequence of multisets of rows for a reader that has their leading columns, in any row order.
- * An instance serves one transfer in one direction, and its models learn from chunk to chunk. docs/internals/transfers.md
- * describes the method.
+ * An instance serves one direction, and its models learn from chunk to chunk, and from transfer to transfer.
+ * docs/internals/transfers.md describes the method.
  */
 public final class MultisetCodec {
     private static final int REPLAN_FACTOR = 4;
 
     private final RangeCoder coder;
-    private final Schema schema;
+    private final LearnedModels learned;
+    private Schema schema;
     private TablePlan tablePlan;
-    private final List<ColumnMapping> mappings;
+    private List<ColumnMapping> mappings;
     private List<PartitionModel> models = List.of();
     private StageCoder stages;
     private int plannedRowCount;
@@ -37,7 +38,7 @@ public final class MultisetCodec {
      * The columns of a transfer.
      *
      * @param givenCount the number of leading columns that the reader has
-     * @param dateIndex the column by which successive chunks ascend, or -1
+     * @param dateIndex the column by which successive chunks should descend, or -1
      */
     public record Schema(List<Column> columns, int givenCount, int dateIndex) {
         public List<SqlType> getTypes() {
@@ -65,10 +66,8 @@ public final class MultisetCodec {
         this.schema = schema;
         this.stages = new StageCoder(coder, 0);
         this.tablePlan = tablePlan;
-        this.mappings = schema.getTypes().stream()
-                .map(type -> new ColumnMapping(
-                        type, StagePlan.getCapacity(schema.columns().size()) / 2))
-                .toList();
+        this.learned = new LearnedModels(coder);
+        this.mappings = listMappings(learned, schema);
     }
 
     public static MultisetCodec createEncoder(Schema schema, TablePlan tablePlan) {
@@ -77,6 +76,24 @@ public final class MultisetCodec {
 
     public static MultisetCodec createDecoder(Schema schema) {
         return new MultisetCodec(RangeCoder.createDecoder(ByteBuffer.allocate(0)), schema, TablePlan.EMPTY);
+    }
+
+    /** Starts a further transfer of the same table, in which the columns keep their models. Returns this codec. */
+    public MultisetCodec continueWith(Schema nextSchema, TablePlan nextPlan) {
+        schema = nextSchema;
+        tablePlan = nextPlan;
+        mappings = listMappings(learned, schema);
+        models = List.of();
+        plannedRowCount = 0;
+        firstColumns = new long[0][];
+        return this;
+    }
+
+    /** Frees the buffers of the chunks, and returns an estimate of the bytes that the models occupy. */
+    public long trimHeap() {
+        stages = new StageCoder(coder, 0);
+        firstColumns = new long[0][];
+        return learned.estimateHeapBytes();
     }
 
     /** Returns the encoder's plan, which a later transfer of the same columns can use. */
@@ -143,8 +160,14 @@ public final class MultisetCodec {
                 planner.getPlan(), chunks.stream().map(codec::measureSize).toList());
     }
 
+    private static List<ColumnMapping> listMappings(LearnedModels learned, Schema schema) {
+        return IntStream.range(0, schema.columns().size())
+                .mapToObj(index -> learned.getMapping(schema, index))
+                .toList();
+    }
+
     private ChunkSize measureSize(ColumnBatch rows) {
-        startChunk(toIntegers(rows));
+        startChunk(toIntegers(rows), Stage.NONE);
         List<ColumnSize> sizes = new ArrayList<>();
         for (PartitionModel model : models) {
             Stage stage = model.plan.stage();
@@ -165,12 +188,12 @@ public final class MultisetCodec {
                         sizes.stream().map(ColumnSize::column).distinct().toList()));
     }
 
-    private void startChunk(long[][] columns) {
+    private void startChunk(long[][] columns, int descendingColumn) {
         int rowCount = columns[0].length;
         if (stages.getCapacity() < rowCount) {
             stages = new StageCoder(coder, rowCount + rowCount / 4);
         }
-        stages.startChunk(columns);
+        stages.startChunk(columns, descendingColumn);
     }
 
     /** Columns that the batch lacks are zeros. */
@@ -224,12 +247,15 @@ public final class MultisetCodec {
                     rowCount,
                     dates.length > 0 && profiles.get(schema.dateIndex()).entropyBits < 0.5);
         }
-        return chosen.stream().map(stage -> StagePlan.create(stage, profiles)).toList();
+        return chosen.stream()
+                .map(stage -> learned.findPlan(schema.columns(), stage, rowCount / REPLAN_FACTOR + 1)
+                        .orElseGet(() -> StagePlan.create(stage, profiles)))
+                .toList();
     }
 
     private void codeColumns(long[][] columns, List<StagePlan> newPlans) {
         codePlans(newPlans);
-        startChunk(columns);
+        startChunk(columns, schema.dateIndex());
         BitSet knownColumns = new BitSet();
         knownColumns.set(0, schema.givenCount());
         for (PartitionModel model : models) {
@@ -247,10 +273,7 @@ public final class MultisetCodec {
             for (int index = 0; index < mappings.size() - schema.givenCount(); index++) {
                 StagePlan plan =
                         (coder.isDecoder() ? StagePlan.PLACEHOLDER : newPlans.get(index)).code(coder, mappings.size());
-                newModels.add(models.stream()
-                        .filter(model -> model.plan.equals(plan))
-                        .findFirst()
-                        .orElseGet(() -> plan.createModel(coder)));
+                newModels.add(learned.getModel(schema.columns(), plan, plannedRowCount));
             }
             newModels.forEach(model -> model.linkModels(newModels));
             models = newModels;

@@ -4,7 +4,7 @@ import dev.carpool.transport.codec.RangeCoder;
 import java.util.Arrays;
 
 /** A stable radix sort of keys with payloads, from the most significant digit. It reuses its buffers. */
-final class PairSorter {
+public final class PairSorter {
     private static final int MAX_INSERTION_COUNT = 24;
     private static final int MAX_DIGIT_BITS = 16;
 
@@ -12,7 +12,7 @@ final class PairSorter {
     private int[] payloadBuffer = {};
     private int[] offsets = {};
 
-    void sort(long[] keys, int[] payloads, int start, int end) {
+    public void sort(long[] keys, int[] payloads, int start, int end) {
         if (end - start <= MAX_INSERTION_COUNT || !sortByDigits(keys, payloads, start, end)) {
             sortByInsertion(keys, payloads, start, end);
         }

@@ -14,9 +14,14 @@ abstract class PartitionModel {
     /** A key that is still new in a sample is rare, so its later values cost about this multiple of the mean. */
     private static final int RARE_KEY_FACTOR = 3;
 
+    private static final int TABLE_BYTES = 384 << 10;
+    private static final int KEY_BYTES = 128;
+
     final RangeCoder coder;
-    final StagePlan plan;
     final long[] commonValues;
+
+    /** A later transfer changes only its column indexes and its capacity. */
+    StagePlan plan;
 
     /** The number of dates so far. */
     int time;
@@ -80,6 +85,10 @@ abstract class PartitionModel {
 
     /** Lets this model use what the models of the other columns have learned in earlier chunks. */
     void linkModels(List<PartitionModel> models) {}
+
+    long estimateHeapBytes() {
+        return TABLE_BYTES + (long) KEY_BYTES * keys.getSize();
+    }
 
     final int getKeyCount() {
         return seenKeyCount;

@@ -43,6 +43,11 @@ final class RepeatModel extends PartitionModel {
     }
 
     @Override
+    long estimateHeapBytes() {
+        return super.estimateHeapBytes() + dictionary.estimateHeapBytes();
+    }
+
+    @Override
     long prefetchState(int index) {
         State state = states.getState(index);
         return (long) state.history + state.candidates.length;

@@ -35,6 +35,7 @@ final class RowLayout {
 
     private long[][] columns = {};
     private int rowCount;
+    private int descendingColumn;
 
     RowLayout(int capacity) {
         rows = new int[capacity];
@@ -44,8 +45,10 @@ final class RowLayout {
         mixedPartitions = new int[capacity];
     }
 
-    void startChunk(long[][] chunkColumns) {
+    /** The partitions by descendingColumn are in descending order, and all others in ascending order. */
+    void startChunk(long[][] chunkColumns, int descendingColumn) {
         columns = chunkColumns;
+        this.descendingColumn = descendingColumn;
         rowCount = columns[0].length;
         for (int row = 0; row < rowCount; row++) {
             rows[row] = row;
@@ -70,25 +73,31 @@ final class RowLayout {
         sortColumns.subList(depth, sortColumns.size()).clear();
         levels.subList(depth + 1, levels.size()).clear();
         for (int column : partitionColumns.subList(depth, partitionColumns.size())) {
-            addLevel(column, sortPartitions(columns[column]));
+            levels.add(sortPartitions(columns[column], column == descendingColumn ? -1 : 0));
+            sortColumns.add(column);
         }
         return levels.getLast();
     }
 
-    /** Records that the current partitions have been divided by a further column. */
+    /** Records that the current partitions have been divided by a further column, in ascending order. */
     void addLevel(int column, int[] starts) {
-        sortColumns.add(column);
+        sortColumns.add(column == descendingColumn ? Stage.NONE : column);
         levels.add(starts);
     }
 
     /** Sorts each current partition by the rows' values, and returns the starts of the runs of equal values. */
     int[] sortPartitions(long[] values) {
+        return sortPartitions(values, 0);
+    }
+
+    /** A flipMask of -1 reverses the order. */
+    private int[] sortPartitions(long[] values, long flipMask) {
         int[] starts = levels.getLast();
         markBoundaries(starts);
         mixedCount = 0;
         partitionCount = 0;
         for (int start = 0; start < rowCount; start += BLOCK_ROWS) {
-            gatherKeys(values, start, Math.min(rowCount, start + BLOCK_ROWS));
+            gatherKeys(values, flipMask, start, Math.min(rowCount, start + BLOCK_ROWS));
         }
         if (mixedCount == 0) {
             return starts;
@@ -115,12 +124,12 @@ final class RowLayout {
     }
 
     /** Most partitions are short and have one value, so one loop without branches finds the others. */
-    private void gatherKeys(long[] values, int start, int end) {
+    private void gatherKeys(long[] values, long flipMask, int start, int end) {
         int count = mixedCount;
         int partition = partitionCount;
         long previous = keys[Math.max(0, start - 1)];
         for (int position = start; position < end; position++) {
-            keys[position] = values[rows[position]];
+            keys[position] = values[rows[position]] ^ flipMask;
         }
         for (int position = start; position < end; position++) {
             long difference = keys[position] ^ previous;

@@ -30,10 +30,10 @@ final class StageCoder {
         return partitionStarts.length - 1;
     }
 
-    /** The decoder fills the arrays of the columns that it decodes. */
-    StageCoder startChunk(long[][] columns) {
+    /** The decoder fills the arrays of the columns that it decodes. descendingColumn may be {@link Stage#NONE}. */
+    StageCoder startChunk(long[][] columns, int descendingColumn) {
         rowCount = columns[0].length;
-        layout.startChunk(columns);
+        layout.startChunk(columns, descendingColumn);
         if (assignments != null) {
             assignments.clearHashes();
         }

@@ -100,6 +100,6 @@ final class StageEstimator {
                     .getValues();
             entropyBits[index] = profiles.get(index).getEntropyBits(rows);
         }
-        return new Sample(rows, entropyBits, new StageCoder(coder, rows.length).startChunk(columns));
+        return new Sample(rows, entropyBits, new StageCoder(coder, rows.length).startChunk(columns, Stage.NONE));
     }
 }

@@ -3,6 +3,7 @@ package dev.carpool.transport.codec.multiset;
 import dev.carpool.transport.codec.RangeCoder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 
 /**
  * A stage, with the constants that the encoder has measured for its model.
@@ -39,6 +40,11 @@ record StagePlan(Stage stage, List<Long> commonValues, long unit, long usualCont
                 context == null ? 0 : context.mode,
                 context != null && context.distinctCount <= MAX_CATEGORY_COUNT ? StagePlan.FULL_CONTEXT_MASK : 0,
                 getCapacity(profiles.size()));
+    }
+
+    /** Returns this plan for a transfer with other columns. */
+    StagePlan mapColumns(IntUnaryOperator mapping, int newCapacity) {
+        return new StagePlan(stage.mapColumns(mapping), commonValues, unit, usualContext, contextMask, newCapacity);
     }
 
     /** Writes this plan, or ignores it and returns the one read. */

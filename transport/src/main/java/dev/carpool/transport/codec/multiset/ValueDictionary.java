@@ -19,6 +19,7 @@ public final class ValueDictionary {
     private static final int CLASS_COUNT = 2 * FREQUENCY_COUNT;
     private static final int PRECISION_BITS = 22;
     private static final int MAX_REFRESH_INTERVAL = 32;
+    private static final int ENTRY_BYTES = 80;
 
     private final RangeCoder coder;
     private final int maxSize;
@@ -63,6 +64,10 @@ public final class ValueDictionary {
 
     static boolean isNew(Entry entry) {
         return entry.count <= 1;
+    }
+
+    long estimateHeapBytes() {
+        return (long) ENTRY_BYTES * values.getSize();
     }
 
     /** Returns about the cost of a known value that is rare. */
