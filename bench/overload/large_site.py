@@ -1,77 +1,159 @@
 #!/usr/bin/env python3
-"""Limits site 1 of a chain to two cores, imports it, and times the roll-ups of cold bursts while it commits.
+"""Generates and imports one large store, restarts it, and replays the dashboards workload on an empty hub while it commits.
 
-An existing --directory is restarted with its data. The site's default limits are a heap of 1 GiB and 2 GiB for DuckDB.
+Each step is skipped if an earlier run has left its output in --data or --directory. The store's generated files are
+deleted once they are imported. The site has its default limits: a heap of 1 GiB, and 2 GiB for DuckDB.
 """
 
 import argparse
 import json
+import shutil
+import statistics
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from local_cluster import LocalCluster, add_cluster_arguments, print_figures, wait_until
 
-SITE = "site-1"
+SITE_ID = 1
+SITE = f"site-{SITE_ID}"
+HUB = "hub-1"
+SITE_VARIABLES = {"CARPOOL_JAVA_OPTIONS": "-Xmx1g"}
+HUB_VARIABLES = {"CARPOOL_JAVA_OPTIONS": "-Xmx5g"}
+IMPORT_TIMEOUT_S = 4 * 3600
 
 
-def is_site_idle(cluster: LocalCluster) -> bool:
-    cpu_before_s = cluster.get_cpu_seconds(SITE)
-    time.sleep(5)
-    return cluster.get_cpu_seconds(SITE) - cpu_before_s < 0.2
+def get_size_mb(path: Path) -> int:
+    return sum(file.stat().st_blocks * 512 for file in [path, *path.rglob("*")] if file.is_file()) // 1_000_000
 
 
-def write_rollup_trace(cluster: LocalCluster, burst_size: int, seed: int) -> Path:
-    header, *queries = cluster.generate_trace("--workload=cold-burst", f"--burst-size={burst_size}", f"--seed={seed}")
-    entries = [header, *(query for query in queries if query["class"] == "roll-up")]
-    trace_file = cluster.directory / f"trace-{seed}.jsonl"
-    trace_file.write_text("".join(json.dumps(entry) + "\n" for entry in entries))
-    return trace_file
+def get_data_directory(cluster: LocalCluster, name: str) -> Path:
+    return Path(cluster.get_node(name)["data_directory"])
 
 
-def replay_burst(cluster: LocalCluster, arguments: argparse.Namespace, seed: int) -> bool:
-    trace_file = write_rollup_trace(cluster, arguments.burst_size, seed)
-    metric_names = ["carpool_site_apply_seconds_sum", "carpool_site_apply_seconds_count"]
-    before = [cluster.read_metric(SITE, name) for name in metric_names]
-    cpu_before_s = cluster.get_cpu_seconds(SITE)
-    options = [f"--trace={trace_file}", f"--seed={seed}", f"--sample={arguments.sample}", "--timeout=900"]
-    is_correct, report = cluster.replay_workload("cold-burst", *options)
-    apply_s, apply_count = (cluster.read_metric(SITE, name) - old for name, old in zip(metric_names, before))
+def generate_store(cluster: LocalCluster, arguments: argparse.Namespace) -> None:
+    sizes = [f"--days={arguments.days}", f"--lines-per-day={arguments.lines_per_day}", "--products=40000"]
+    cluster.run_carpool("generate", f"--directory={cluster.data_directory}", "--stores=1", "--warehouses=1", *sizes)
+
+
+def import_store(cluster: LocalCluster, site_cpus: str) -> None:
+    """A site starts to build its segments once the cluster has confirmed its import, and is healthy when they are built."""
+    other_cpus, cluster.cpus = cluster.cpus, site_cpus
+    options = [f"--schema={cluster.data_directory / 'schema.sql'}", f"--data={cluster.data_directory}", "--coordinators=1", "--hubs=1"]
+    start = time.monotonic()
+    with ThreadPoolExecutor() as executor:
+        started = executor.submit(cluster.start_nodes, {}, *options)
+        wait_until(
+            lambda: started.done() or any(cluster.directory.glob(f"nodes/{SITE}/*/segments")), "the import", IMPORT_TIMEOUT_S, 1
+        )
+        import_s = time.monotonic() - start
+        if not (started.done() and started.exception()):
+            for file in cluster.data_directory.glob(f"site_{SITE_ID}/*.parquet"):
+                file.unlink()
+        started.result()
     print_figures(
-        "roll-ups",
-        correct=is_correct,
-        answered=f"{report['answer_count']}/{report['query_count']}",
-        stale=report["stale_count"],
-        wait_ms=report["waits_ms"]["all"],
-        commits=report["commit_count"],
-        mean_apply_ms=round(1000 * apply_s / max(1, apply_count)),
-        site_cpu_s=round(cluster.get_cpu_seconds(SITE) - cpu_before_s),
+        "import",
+        import_s=round(import_s),
+        segment_build_s=round(time.monotonic() - start - import_s),
+        site_cpu_s=round(cluster.get_cpu_seconds(SITE)),
         site_peak_rss_mib=cluster.get_memory_mib(SITE, "VmHWM"),
     )
-    return is_correct and report["answer_count"] == report["query_count"]
+    cluster.run_command("down")
+    cluster.cpus = other_cpus
+
+
+def start_node(cluster: LocalCluster, name: str, cpus: str, variables: dict[str, str]) -> None:
+    """A JVM sizes its pools when it starts, so a node is started on its CPUs and not moved to them."""
+    cluster.run_carpool("cluster", "start-node", f"--directory={cluster.directory}", name, variables=variables, cpus=cpus)
+    cluster.wait_until_healthy(name)
+
+
+def restart_nodes(cluster: LocalCluster, arguments: argparse.Namespace) -> None:
+    """Gives the hub an empty disk, and times the site's restart after a crash."""
+    cluster.kill(HUB)
+    shutil.rmtree(get_data_directory(cluster, HUB) / "retained", ignore_errors=True)
+    start_node(cluster, HUB, arguments.hub_cpus, HUB_VARIABLES)
+    cluster.kill(SITE)
+    start = time.monotonic()
+    start_node(cluster, SITE, arguments.site_cpus, SITE_VARIABLES)
+    healthy_s = time.monotonic() - start
+    outcome = cluster.run_query("SELECT channel, sum(net_amount) FROM sales GROUP BY 1")
+    cluster.require(outcome.get("state") == "succeeded", f"an answer after the restart: {outcome}")
+    print_figures("restart", healthy_s=round(healthy_s, 1), whole_history_answer_s=round(time.monotonic() - start, 1))
+
+
+def read_commit_latencies_ms(history_file: Path) -> list[int]:
+    """Returns those of the store's transactions in the last replay."""
+    submitted_at_ms: dict[str, int] = {}
+    latencies_ms: list[int] = []
+    with history_file.open() as lines:
+        for event in map(json.loads, lines):
+            if event.get("event") == "RunStart":
+                latencies_ms.clear()
+            elif event.get("event") == "Write" and event["site_id"] == SITE_ID:
+                submitted_at_ms[event["key"]] = event["submitted_at_ms"]
+            elif event.get("event") == "Commit" and event["key"] in submitted_at_ms:
+                latencies_ms.append(event["received_at_ms"] - submitted_at_ms[event["key"]])
+    return latencies_ms
+
+
+def replay_dashboards(cluster: LocalCluster, arguments: argparse.Namespace) -> None:
+    cpu_before_s = cluster.get_cpu_seconds_by_node()
+    options = [f"--{name.replace('_', '-')}={getattr(arguments, name)}" for name in ("rate", "duration", "seed", "sample", "max_rows")]
+    is_correct, report = cluster.replay_workload("dashboards", *options)
+    cluster.require(is_correct, "no violation")
+    cluster.require(report["answer_count"] == report["query_count"], "no failed or refused query")
+    cluster.require(report["stale_count"] == 0, "no stale answer")
+    latencies_ms = read_commit_latencies_ms(cluster.directory / "history.jsonl")
+    site_directory = get_data_directory(cluster, SITE)
+    print_figures(
+        "dashboards",
+        answered=f"{report['answer_count']}/{report['query_count']}",
+        wait_ms={phase: waits["all"] for phase, waits in report["waits_ms_by_phase"].items()},
+        commit_ms={
+            "count": len(latencies_ms),
+            "p50": statistics.median(latencies_ms),
+            "p99": round(statistics.quantiles(latencies_ms, n=100, method="inclusive")[-1]),
+        },
+        cpu_s={name: round(cluster.get_cpu_seconds(name) - cpu_before_s[name]) for name in (SITE, HUB)},
+        site_memory_mib={field: cluster.get_memory_mib(SITE, field) for field in ("VmHWM", "RssAnon", "RssFile")},
+        hub_peak_rss_mib=cluster.get_memory_mib(HUB, "VmHWM"),
+        disk_mb={
+            "site_store": get_size_mb(site_directory / "site.duckdb"),
+            "site_segments": get_size_mb(site_directory / "segments"),
+            "hub": get_size_mb(get_data_directory(cluster, HUB) / "retained"),
+        },
+        link_mb=round(sum(report["bytes"][key] for key in ("transfer_bytes_sent", "control_bytes_sent", "bytes_received")) / 1e6, 1),
+    )
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     add_cluster_arguments(parser)
-    parser.add_argument("--site-cpus", default="4,5", help="the large site's CPUs, for taskset")
-    parser.add_argument("--burst-size", type=int, default=2000)
-    parser.add_argument("--seed", type=int, default=2)
-    parser.add_argument("--sample", type=float, default=0.01, help="the share of answers to compare with the oracle")
+    parser.add_argument("--site-cpus", default="4,5", help="the store's CPUs, for taskset")
+    parser.add_argument("--hub-cpus", default="6,7", help="the hub's CPUs, for taskset")
+    parser.add_argument("--days", type=int, default=3650)
+    parser.add_argument("--lines-per-day", type=int, default=300_000)
+    parser.add_argument("--rate", type=int, default=12_000, help="queries per hour")
+    parser.add_argument("--duration", type=int, default=3600, help="the seconds of the replay")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--sample", type=float, default=0.02, help="the share of answers to compare with the oracle")
+    parser.add_argument("--max-rows", type=int, default=130_000_000, help="the oracle's row budget")
     arguments = parser.parse_args()
     cluster = LocalCluster(arguments)
-    other_cpus, cluster.cpus = cluster.cpus, arguments.site_cpus
-    start = time.monotonic()
-    with cluster.run_nodes({}, "--coordinators=1", "--hubs=1"):
-        peak_mib = cluster.get_memory_mib(SITE, "VmHWM")
-        print_figures("start", seconds=round(time.monotonic() - start), site_peak_rss_mib=peak_mib)
-        # A JVM sizes its pools when it starts, so the other nodes are restarted on their own CPUs.
-        cluster.kill(*(name for name in cluster.get_names() if name != SITE))
-        cluster.cpus = other_cpus
+    try:
+        if not (cluster.data_directory / "chain.json").exists():
+            generate_store(cluster, arguments)
+        if not cluster.cluster_file.exists():
+            import_store(cluster, arguments.site_cpus)
         cluster.run_command("up")
-        # A site that has commits is healthy before it has built its segments.
-        wait_until(lambda: is_site_idle(cluster), f"{SITE} to become idle", timeout_s=3600)
-        return 0 if replay_burst(cluster, arguments, arguments.seed) else 1
+        restart_nodes(cluster, arguments)
+        replay_dashboards(cluster, arguments)
+    finally:
+        if cluster.cluster_file.exists():
+            cluster.run_command("down")
+    return cluster.get_exit_code()
 
 
 if __name__ == "__main__":

@@ -9,6 +9,7 @@ package dev.carpool.site.segment;
  * @param partitionBytes a bound on the encoded size of a partition, which is on the heap while it is built
  * @param logBytes the decoded size of a table's change log
  * @param compactionRows the number of changes from which a table's partitions are built again
+ * @param builderCount the most partitions that are built at once
  */
 public record SegmentLimits(
         long minAggregatedRows,
@@ -16,14 +17,19 @@ public record SegmentLimits(
         long blockBytes,
         long partitionBytes,
         long logBytes,
-        int compactionRows) {
-    public static SegmentLimits forHeap(long heapBytes, long minAggregatedRows) {
+        int compactionRows,
+        int builderCount) {
+    /** A builder's blocks and partition take up to half of this, and scans need the rest. */
+    private static final long HEAP_BYTES_PER_BUILDER = 400 << 20;
+
+    public static SegmentLimits forHeap(long heapBytes, long minAggregatedRows, int threadCount) {
         return new SegmentLimits(
                 minAggregatedRows,
                 1_600_000,
                 Math.min(heapBytes / 24, 44 << 20),
                 Math.min(heapBytes / 8, 1 << 30),
                 Math.min(heapBytes / 64, 16 << 20),
-                8192);
+                8192,
+ Math.clamp(heapBytes / HEAP_BYTES_PER_BUILDER, 1, threadCount));
     }
 }

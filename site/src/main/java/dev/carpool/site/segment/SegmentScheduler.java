@@ -12,6 +12,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,7 +38,7 @@ public final class SegmentScheduler implements AutoCloseable {
         segments = new SiteSegments(database, store, options, this::requestRound);
     }
 
-    public static SegmentScheduler create(NodeConfig config, Database database, VersionedStore store) {
+    public static SegmentScheduler create(NodeConfig config, Database database, VersionedStore store, BooleanSupplier isBusy) {
         return new SegmentScheduler(
                 database,
                 store,
@@ -46,7 +47,7 @@ public final class SegmentScheduler implements AutoCloseable {
                         config.dataDirectory().resolve("segments"),
                         SegmentLimits.forHeap(
                                 Runtime.getRuntime().maxMemory(),
-                                config.settings().get(SiteSettings.SITE_PREAGGREGATE_MIN_ROWS))));
+                                config.settings().get(SiteSettings.SITE_PREAGGREGATE_MIN_ROWS), config.getSiteSetting(SiteSettings.SITE_THREAD_COUNT)), isBusy));
     }
 
     public SiteSegments getSegments() {

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,12 +38,12 @@ public final class SiteSegments {
     private final Map<String, TableMaintenance> maintenances = new HashMap<>();
     private volatile Map<String, TableStatistics> statistics = Map.of();
 
-    /** {@code directory} holds only segments. */
-    public record Options(Catalog catalog, Path directory, SegmentLimits limits) {}
+    /** {@code directory} holds only segments. {@code isBusy} tells whether queries need the site's cores. */
+    public record Options(Catalog catalog, Path directory, SegmentLimits limits, BooleanSupplier isBusy) {}
 
     /** {@code maintenanceTrigger} asks for an early call of {@link #runMaintenance}, and must not block. */
     public SiteSegments(Database database, VersionedStore store, Options options, Runnable maintenanceTrigger) {
-        this.context = new TableMaintenance.Context(database, options.catalog(), options.limits());
+        this.context = new TableMaintenance.Context(database, options.catalog(), options.limits(), options.isBusy());
         this.store = store;
         this.directory = options.directory();
         this.maintenanceTrigger = maintenanceTrigger;

@@ -10,9 +10,11 @@ import dev.carpool.core.expression.Expressions;
 import dev.carpool.core.statistics.TableStatistics;
 import dev.carpool.engine.table.DateHistogram;
 import dev.carpool.storage.Database;
+import dev.carpool.storage.DuckDbThreads;
 import dev.carpool.storage.columnar.ColumnAggregator;
 import dev.carpool.storage.version.StoreReader;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -22,7 +24,14 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,8 +80,12 @@ final class TableMaintenance {
     private boolean hasSelected;
     private @Nullable SegmentedTable saved;
 
-    /** What the tables of one site share. */
-    record Context(Database database, Catalog catalog, SegmentLimits limits) {}
+    /** What the tables of one site share. While {@code isBusy} is true, they build one partition at a time. */
+    record Context(Database database, Catalog catalog, SegmentLimits limits, BooleanSupplier isBusy) {
+        int getBuilderCount() {
+            return isBusy.getAsBoolean() ? 1 : limits.builderCount();
+        }
+    }
 
     TableMaintenance(Context context, TableHolder holder, TableIdentity identity) {
         this.context = context;
@@ -98,7 +111,7 @@ final class TableMaintenance {
     }
 
     /**
-     * Builds the most urgent partition, if there is one, and saves the table. Returns whether it has built one.
+     * Builds the most urgent partitions, and saves the table. Returns whether there were any.
      *
      * @param reader pins the table's head version
      */
@@ -111,19 +124,26 @@ final class TableMaintenance {
         }
         List<IntRanges> ranges = planCompaction(table, rowsSql).orElseGet(() -> planBuild(table, rowsSql));
         List<Partition> built = new ArrayList<>();
-        for (IntRanges dates : ranges) {
-            Optional<Partition> partition = buildPartition(table, rowsSql, dates);
-            if (partition.isEmpty()) {
-                holder.updateTable(
-                        identity,
-                        current ->
-                                current.removePartitions(old -> old.getDates().intersects(dates)));
-                break;
+        try (ExecutorService builders = Executors.newFixedThreadPool(
+                context.getBuilderCount(),
+                DuckDbThreads.createBuilder("site-builder-").factory())) {
+            List<Future<Optional<Partition>>> results = builders.invokeAll(ranges.stream()
+                    .<Callable<Optional<Partition>>>map(dates -> () -> buildPartition(table, rowsSql, dates))
+                    .toList());
+            for (int index = 0; index < ranges.size(); index++) {
+                IntRanges dates = ranges.get(index);
+                results.get(index).get().ifPresentOrElse(built::add, () -> handleOversizedPartition(dates));
             }
-            holder.files.writePartition(partition.get());
-            built.add(partition.get());
-            deferredDates = deferredDates.union(dates);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("The build of table=" + identity.table() + " was interrupted");
+        } catch (ExecutionException e) {
+            if (e.getCause() instanceof IOException cause) {
+                throw cause;
+            }
+            throw CarpoolException.from(e);
         }
+        built.forEach(partition -> deferredDates = deferredDates.union(partition.getDates()));
         holder.installPartitions(table, built);
         holder.updateTable(identity, this::trimLog);
         saveTable();
@@ -213,7 +233,7 @@ final class TableMaintenance {
                 });
     }
 
-    /** Returns the latest range that has no partition, or none. */
+    /** Returns the latest ranges that have no partition, at most one for each builder. */
     private List<IntRanges> planBuild(SegmentedTable table, String rowsSql) {
         IntRanges missingDates =
                 IntRanges.ALL.subtract(table.getDates()).subtract(excludedDates).subtract(deferredDates);
@@ -226,7 +246,9 @@ final class TableMaintenance {
             plannedDates.clear();
             splitDates(table, rowsSql, latest, true).forEach(plannedDates::addFirst);
         }
-        return List.of(plannedDates.removeFirst());
+        return Stream.generate(plannedDates::removeFirst)
+                .limit(Math.min(plannedDates.size(), context.getBuilderCount()))
+                .toList();
     }
 
     /**
@@ -248,8 +270,9 @@ final class TableMaintenance {
         return ranges;
     }
 
-    /** Returns nothing if the partition is too large. Later ones are then smaller, or leave out its only date. */
-    private Optional<Partition> buildPartition(SegmentedTable table, String rowsSql, IntRanges dates) {
+    /** Builds a partition and writes its files, on a builder's thread. Returns nothing if it is too large. */
+    private Optional<Partition> buildPartition(SegmentedTable table, String rowsSql, IntRanges dates)
+            throws IOException {
         long startNanos = System.nanoTime();
         SegmentLimits limits = context.limits();
         try {
@@ -266,6 +289,7 @@ final class TableMaintenance {
                                     context.catalog(),
                                     table))
                     .build(rowsSql, table.headVersion, dates, histogram);
+            holder.files.writePartition(partition);
             LOG.debug(
                     "Built a partition of table={} with row_count={} in elapsed_ms={}: {}",
                     identity.table(),
@@ -277,14 +301,20 @@ final class TableMaintenance {
             if (e.getCode() != ErrorCode.PROGRAM_LIMIT_EXCEEDED) {
                 throw e;
             }
-            plannedDates.clear();
-            if (histogram.splitDates(0).stream().filter(dates::intersects).count() > 1) {
-                partitionRows = Math.min(partitionRows, histogram.countRows(dates)) / 2;
-            } else {
-                LOG.info("Scans of table={} read {} from the database: {}", identity.table(), dates, e.getMessage());
-                excludedDates = excludedDates.union(dates);
-            }
             return Optional.empty();
         }
+    }
+
+    /** Makes later partitions smaller, or leaves out the only date of this one. */
+    private void handleOversizedPartition(IntRanges dates) {
+        plannedDates.clear();
+        if (histogram.splitDates(0).stream().filter(dates::intersects).count() > 1) {
+            partitionRows = Math.min(partitionRows, histogram.countRows(dates) / 2);
+        } else {
+            LOG.info("Scans of table={} read {} from the database, since a partition would be too large", identity.table(), dates);
+            excludedDates = excludedDates.union(dates);
+        }
+        holder.updateTable(
+                identity, current -> current.removePartitions(old -> old.getDates().intersects(dates)));
     }
 }

@@ -36,7 +36,7 @@ public final class SiteTransfers implements AutoCloseable {
                         settings.get(SiteSettings.TRANSFER_SPOOL_EXPIRY)),
                 InstantSource.system());
         pools = new ScanPools(config.getSiteSetting(SiteSettings.SITE_SCAN_THREADS));
-        maintenance = SegmentScheduler.create(config, database, store);
+        maintenance = SegmentScheduler.create(config, database, store, pools::isServingQueries);
         producer = new PayloadProducer(config, database, store, maintenance.getSegments(), pools, spool);
         links = new HubLinks(config, store, producer, spool, ledger);
         files = new TransferFiles(ledger, spool, store.getHealth().getWriteTracker());

@@ -88,7 +88,7 @@ final class TestingScanSite implements AutoCloseable {
                 amount numeric(14, 2), PRIMARY KEY (site_id, receipt_id, line_number));
             """, Set.of("products"), Settings.EMPTY);
     /** A partition has two dates, a date two blocks, and the log 5,000 rows. */
-    private static final SegmentLimits LIMITS = new SegmentLimits(1000, 7000, 140_000, 1 << 20, 500_000, 1000);
+    private static final SegmentLimits LIMITS = new SegmentLimits(1000, 7000, 140_000, 1 << 20, 500_000, 1000, 3);
 
     private static final int DAY_COUNT = 6;
     private static final int RECEIPT_COUNT = 6000;
@@ -442,7 +442,7 @@ final class TestingScanSite implements AutoCloseable {
                 "(SELECT 1 AS \"$version\", 1 AS \"$weight\", range AS product_id, range % 3 AS category FROM range(36))");
         movedProductIds.forEach(this::addMove);
         segments = new SiteSegments(
-                database, store, new SiteSegments.Options(CATALOG, directory.resolve("segments"), LIMITS), () -> {});
+                database, store, new SiteSegments.Options(CATALOG, directory.resolve("segments"), LIMITS, () -> false), () -> {});
         scanner = new SiteScanner(
                 database,
                 CATALOG,
