@@ -7,7 +7,9 @@ import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.expression.Expression;
 import dev.carpool.site.segment.Coarsenings;
+import dev.carpool.site.segment.PeriodAggregates;
 import dev.carpool.site.segment.SegmentedTable;
 import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.ColumnVector;
@@ -50,6 +52,20 @@ record BaseAggregateMatch(
                             .map(aggregate -> new BaseAggregateMatch(index, aggregate, definition, rewritten));
                 })
                 .findFirst();
+    }
+
+    /** Returns whether the definition may be able to read aggregate rows that are summed over several dates. */
+    boolean canSumDates(Catalog catalog) {
+        return definition
+                        .source()
+                        .findDateColumn(catalog)
+                        .filter(definition.keys()::contains)
+                        .isEmpty()
+                && rewritten
+                        .streamExpressions()
+                        .flatMap(Expression::streamNodes)
+                        .filter(PeriodAggregates::omitsKey)
+                        .noneMatch(aggregate.keys()::contains);
     }
 
     /** Converts aggregate rows of the rewritten definition, whose columns may be in another order. */

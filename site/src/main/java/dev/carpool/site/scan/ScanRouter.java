@@ -1,5 +1,6 @@
 package dev.carpool.site.scan;
 
+import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
@@ -8,9 +9,12 @@ import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.statistics.TableStatistics;
 import dev.carpool.core.statistics.TableStatistics.ColumnStatistics;
 import dev.carpool.site.scan.ScanRoute.Batch;
+import dev.carpool.site.segment.PeriodAggregates;
 import dev.carpool.site.segment.SegmentedTable;
 import dev.carpool.site.segment.SiteSegments;
+import dev.carpool.storage.segment.Segment;
 import dev.carpool.transport.protocol.TransferKey;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -30,7 +34,8 @@ record ScanRouter(Catalog catalog, SiteSegments segments) {
         AggregateDefinition definition = key.definition();
         Optional<String> name = definition.source().findDatedTable();
         Optional<TableStatistics> statistics = name.flatMap(segments::findStatistics);
-        long rowCount = statistics.map(known -> estimateRowCount(known, key)).orElse(0L);
+        long rowCount =
+                statistics.map(known -> estimateRowCount(known, key.dates())).orElse(0L);
         Optional<SegmentedTable> table = name.flatMap(segments::findTable);
         boolean suitsEngine = SegmentInputs.suitsEngine(definition.source());
         Optional<AggregateDefinition> scanned =
@@ -40,9 +45,9 @@ record ScanRouter(Catalog catalog, SiteSegments segments) {
         BaseAggregateMatch match = table.flatMap(
                         found -> scanned.flatMap(input -> BaseAggregateMatch.find(found, input, catalog)))
                 .orElse(null);
-        long inputCount = match == null
+        long inputCount = match == null || statistics.isEmpty()
                 ? rowCount
-                : (long) ((double) rowCount * table.orElseThrow().getSizeRatio(match.index()));
+                : estimateAggregateRowCount(table.orElseThrow(), match, key.dates(), statistics.get());
         long scanNanos = !isBuilt || (!suitsEngine && match == null)
                 ? rowCount * SQL_NANOS_PER_ROW
                 : inputCount * (match == null ? PASS_NANOS_PER_ROW : PASS_NANOS_PER_AGGREGATE_ROW);
@@ -74,10 +79,26 @@ record ScanRouter(Catalog catalog, SiteSegments segments) {
                                 .isPresent());
     }
 
+    /** Assumes that a definition without the date as a key can read every period within its dates. */
+    private long estimateAggregateRowCount(
+            SegmentedTable table, BaseAggregateMatch match, IntRanges dates, TableStatistics statistics) {
+        long periodRowCount = 0;
+        IntRanges otherDates = dates;
+        for (PeriodAggregates period : match.canSumDates(catalog) ? table.getPeriods() : List.<PeriodAggregates>of()) {
+            Segment aggregateRows = period.aggregates().get(match.index());
+            if (aggregateRows != null && dates.containsAll(period.rowDates())) {
+                periodRowCount += aggregateRows.getRowCount();
+                otherDates = otherDates.subtract(period.dates());
+            }
+        }
+        return periodRowCount
+                + (long) ((double) estimateRowCount(statistics, otherDates) * table.getSizeRatio(match.index()));
+    }
+
     /** Assumes that all dates have equally many rows. */
-    private static long estimateRowCount(TableStatistics statistics, TransferKey key) {
+    private static long estimateRowCount(TableStatistics statistics, IntRanges dates) {
         return (long) ((double) statistics.rowCount()
-                * (double) Math.max(1, key.dates().intersect(statistics.dates()).getSize())
+                * (double) Math.max(1, dates.intersect(statistics.dates()).getSize())
                 / (double) Math.max(1, statistics.dates().getSize()));
     }
 

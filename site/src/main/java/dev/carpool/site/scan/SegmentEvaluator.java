@@ -8,6 +8,7 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.MergeIntervals;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.AggregateRows;
+import dev.carpool.engine.aggregate.DateExpressions;
 import dev.carpool.engine.compute.FragmentEvaluator;
 import dev.carpool.engine.compute.FragmentEvaluator.AggregateRowInput;
 import dev.carpool.engine.compute.FragmentEvaluator.Request;
@@ -17,8 +18,9 @@ import dev.carpool.engine.compute.WorkerPool;
 import dev.carpool.engine.memory.MemoryPool;
 import dev.carpool.engine.table.SiteSnapshot;
 import dev.carpool.site.segment.Partition;
+import dev.carpool.site.segment.PeriodAggregates;
 import dev.carpool.site.segment.SegmentedTable;
-import dev.carpool.storage.columnar.DateRuns;
+import dev.carpool.storage.columnar.UnsupportedAggregationException;
 import dev.carpool.storage.segment.Segment;
 import dev.carpool.transport.codec.ColumnBatch;
 import io.micrometer.core.instrument.Counter;
@@ -35,8 +37,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -149,6 +150,7 @@ final class SegmentEvaluator {
         for (Target target : targets) {
             Pass.Progress progress = pass.new Progress(target);
             if (target.scan().input().mergesAcrossDates() && !progress.remainingDates.isEmpty()) {
+                progress.startPeriods();
                 sliced.add(progress);
             } else {
                 progress.startDates(IntRanges.ALL);
@@ -191,10 +193,7 @@ final class SegmentEvaluator {
             return List.of(planRows(scan, dates));
         }
         SegmentedTable table = scan.input().table();
-        Segment changes = table.getReplica()
-                .findChanges(table.getSchema(), scan.version())
-                .orElse(null);
-        IntRanges rowDates = changes == null || match.aggregate().isAdditive() ? IntRanges.EMPTY : getDates(changes);
+        IntRanges rowDates = match.aggregate().isAdditive() ? IntRanges.EMPTY : getChangedDates(scan);
         List<Segment> segments = new ArrayList<>();
         for (Partition partition : table.getPartitions()) {
             if (partition.getDates().intersects(dates)) {
@@ -208,27 +207,63 @@ final class SegmentEvaluator {
         }
         List<Step> steps = new ArrayList<>();
         if (!rowDates.containsAll(dates)) {
-            SiteRows aggregateRows = new SiteRows(
-                    segments,
-                    changes == null || !match.aggregate().isAdditive()
-                            ? null
-                            : aggregateChanges(scan, match.aggregate(), changes),
-                    dates.subtract(rowDates));
-            countRows(aggregateRows);
-            steps.add(new Step(
-                    new Request(
-                            match.rewritten(),
-                            List.of(),
-                            match.aggregate(),
-                            List.of(new AggregateRowInput(
-                                    scan.input().relations().siteId(), aggregateRows)),
-                            scan.getLookups()),
-                    match::restoreColumns));
+            steps.add(planAggregateRows(scan, match, segments, dates.subtract(rowDates)));
         }
         if (rowDates.intersects(dates)) {
             steps.add(planRows(scan, rowDates.intersect(dates)));
         }
         return steps;
+    }
+
+    /** Returns the periods that can replace their dates' aggregate rows. Only sums and counts can add changes to them. */
+    private List<PeriodAggregates> selectPeriods(SegmentScan scan, BaseAggregateMatch match) {
+        if (!match.canSumDates(scan.input().relations().catalog())) {
+            return List.of();
+        }
+        IntRanges patchedDates = match.definition().isAdditive() ? IntRanges.EMPTY : getChangedDates(scan);
+        Map<IntRanges, PeriodAggregates> candidates = scan.input().table().getPeriods().stream()
+                .filter(period -> period.aggregates().containsKey(match.index())
+                        && scan.dates().containsAll(period.rowDates())
+                        && !patchedDates.intersects(period.dates()))
+                .collect(Collectors.toMap(PeriodAggregates::rowDates, period -> period));
+        try {
+            return DateExpressions.of(
+                            match.rewritten(),
+                            scan.input().relations().findDateColumn().orElseThrow())
+                    .retainUniform(List.copyOf(candidates.keySet()), evaluator.getAggregator(), scan.getLookups())
+                    .stream()
+                    .map(candidates::get)
+                    .toList();
+        } catch (UnsupportedAggregationException e) {
+            return List.of();
+        }
+    }
+
+    private Step planAggregateRows(
+            SegmentScan scan, BaseAggregateMatch match, List<Segment> segments, IntRanges dates) {
+        Segment changes = findChanges(scan)
+                .filter(_ -> match.aggregate().isAdditive())
+                .map(rows -> aggregateChanges(scan, match.aggregate(), rows))
+                .orElse(null);
+        SiteRows aggregateRows = new SiteRows(segments, changes, dates);
+        countRows(aggregateRows);
+        return new Step(
+                new Request(
+                        match.rewritten(),
+                        List.of(),
+                        match.aggregate(),
+                        List.of(new AggregateRowInput(scan.input().relations().siteId(), aggregateRows)),
+                        scan.getLookups()),
+                match::restoreColumns);
+    }
+
+    private static Optional<Segment> findChanges(SegmentScan scan) {
+        SegmentedTable table = scan.input().table();
+        return table.getReplica().findChanges(table.getSchema(), scan.version());
+    }
+
+    private static IntRanges getChangedDates(SegmentScan scan) {
+        return SegmentedTable.getRowDates(findChanges(scan).stream().toList());
     }
 
     private Step planRows(SegmentScan scan, IntRanges dates) {
@@ -275,20 +310,8 @@ final class SegmentEvaluator {
         return match == null ? null : partition.aggregates().get(match.index());
     }
 
-    private static IntRanges getDates(Segment segment) {
-        return IntRanges.from(streamDateRuns(segment)
-                .flatMapToInt(runs -> IntStream.range(0, runs.getRunCount()).map(runs::getDate)));
-    }
-
     private static void countRows(SiteRows rows) {
-        SCANNED_ROWS.increment(rows.segments().stream()
-                .flatMap(SegmentEvaluator::streamDateRuns)
-                .mapToDouble(runs -> runs.countRows(rows.dates()))
-                .sum());
-    }
-
-    private static Stream<DateRuns> streamDateRuns(Segment segment) {
-        return IntStream.range(0, segment.getBlockCount()).mapToObj(segment::getDateRuns);
+        SCANNED_ROWS.increment((double) SegmentedTable.countRows(rows.segments(), rows.dates()));
     }
 
     /** The running steps of one pass, which are at most as many as the workers. */
@@ -319,6 +342,25 @@ final class SegmentEvaluator {
                 this.target = target;
                 remainingDates = target.scan().dates();
                 result = createResult(target.scan().input().relations());
+            }
+
+            void startPeriods() {
+                SegmentScan scan = target.scan();
+                BaseAggregateMatch match = scan.input().match();
+                runUnlessEnded(() -> {
+                    List<PeriodAggregates> periods = match == null ? List.of() : selectPeriods(scan, match);
+                    if (match != null && !periods.isEmpty()) {
+                        IntRanges dates = periods.stream()
+                                .map(PeriodAggregates::dates)
+                                .reduce(IntRanges.EMPTY, IntRanges::union)
+                                .intersect(remainingDates);
+                        remainingDates = remainingDates.subtract(dates);
+                        List<Segment> segments = periods.stream()
+                                .map(period -> period.aggregates().get(match.index()))
+                                .toList();
+                        startStep(planAggregateRows(scan, match, segments, dates), remainingDates.isEmpty());
+                    }
+                });
             }
 
             void startDates(IntRanges slice) {

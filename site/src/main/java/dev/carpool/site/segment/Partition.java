@@ -17,6 +17,10 @@ public record Partition(ColumnSegment rows, Map<Integer, Segment> aggregates, lo
         return rows.getDates();
     }
 
+    long getId() {
+        return rows.getRows().getId();
+    }
+
     public long getRowCount() {
         return rows.getRows().getRowCount();
     }

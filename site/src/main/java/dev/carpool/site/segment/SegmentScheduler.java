@@ -38,7 +38,8 @@ public final class SegmentScheduler implements AutoCloseable {
         segments = new SiteSegments(database, store, options, this::requestRound);
     }
 
-    public static SegmentScheduler create(NodeConfig config, Database database, VersionedStore store, BooleanSupplier isBusy) {
+    public static SegmentScheduler create(
+            NodeConfig config, Database database, VersionedStore store, BooleanSupplier isBusy) {
         return new SegmentScheduler(
                 database,
                 store,
@@ -47,7 +48,9 @@ public final class SegmentScheduler implements AutoCloseable {
                         config.dataDirectory().resolve("segments"),
                         SegmentLimits.forHeap(
                                 Runtime.getRuntime().maxMemory(),
-                                config.settings().get(SiteSettings.SITE_PREAGGREGATE_MIN_ROWS), config.getSiteSetting(SiteSettings.SITE_THREAD_COUNT)), isBusy));
+                                config.settings().get(SiteSettings.SITE_PREAGGREGATE_MIN_ROWS),
+                                config.getSiteSetting(SiteSettings.SITE_THREAD_COUNT)),
+                        isBusy));
     }
 
     public SiteSegments getSegments() {

@@ -16,8 +16,10 @@ import dev.carpool.transport.codec.ColumnVector;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -31,18 +33,21 @@ public final class SegmentedTable {
     private final TableSchema schema;
     private final List<AggregateDefinition> baseAggregates;
     private final List<Partition> partitions;
+    private final List<PeriodAggregates> periods;
     private final TableReplica replica;
     private final IntRanges dates;
 
     /** The number of aggregate rows of each base aggregate for each row. */
     private final double[] sizeRatios;
 
+    /** Leaves out the periods that are damaged, or that lack one of their partitions. */
     SegmentedTable(
             TableIdentity identity,
             TableSchema schema,
             long headVersion,
             List<AggregateDefinition> baseAggregates,
             List<Partition> partitions,
+            List<PeriodAggregates> periods,
             ChangeLog log) {
         this.identity = identity;
         this.schema = schema;
@@ -51,6 +56,11 @@ public final class SegmentedTable {
         this.partitions = partitions.stream()
                 .sorted(Comparator.comparingInt(
                         partition -> partition.getDates().getStart(0)))
+                .toList();
+        Set<Long> partitionIds = partitions.stream().map(Partition::getId).collect(Collectors.toSet());
+        this.periods = periods.stream()
+                .filter(period -> partitionIds.containsAll(period.partitionIds())
+                        && period.aggregates().values().stream().noneMatch(Segment::isCorrupt))
                 .toList();
         replica = new TableReplica(partitions.stream().map(Partition::rows).toList(), log, headVersion);
         dates = replica.getDatesByColumns().values().stream().reduce(IntRanges.EMPTY, IntRanges::union);
@@ -73,6 +83,7 @@ public final class SegmentedTable {
         this.headVersion = headVersion;
         baseAggregates = other.baseAggregates;
         partitions = other.partitions;
+        periods = other.periods;
         replica = other.replica;
         dates = other.dates;
         sizeRatios = other.sizeRatios;
@@ -83,6 +94,7 @@ public final class SegmentedTable {
                 identity,
                 schema,
                 headVersion,
+                List.of(),
                 List.of(),
                 List.of(),
                 ChangeLog.EMPTY.appendRows(schema, headVersion, identity.getColumnNames(), List.of()));
@@ -108,6 +120,10 @@ public final class SegmentedTable {
     /** Returns the partitions in the order of their dates. */
     public List<Partition> getPartitions() {
         return partitions;
+    }
+
+    public List<PeriodAggregates> getPeriods() {
+        return periods;
     }
 
     public List<AggregateDefinition> getBaseAggregates() {
@@ -136,10 +152,24 @@ public final class SegmentedTable {
 
     /** Counts the rows of the partitions on some dates, without the changes. */
     public long countRows(IntRanges selectedDates) {
-        return listSegments(selectedDates).stream()
-                .flatMapToLong(rows -> IntStream.range(0, rows.getBlockCount())
-                        .mapToLong(block -> rows.getDateRuns(block).countRows(selectedDates)))
+        return countRows(listSegments(selectedDates), selectedDates);
+    }
+
+    public static long countRows(List<Segment> segments, IntRanges selectedDates) {
+        return streamDateRuns(segments)
+                .mapToLong(runs -> runs.countRows(selectedDates))
                 .sum();
+    }
+
+    /** Returns the dates of the rows of some segments. */
+    public static IntRanges getRowDates(List<Segment> segments) {
+        return IntRanges.from(streamDateRuns(segments)
+                .flatMapToInt(runs -> IntStream.range(0, runs.getRunCount()).map(runs::getDate)));
+    }
+
+    private static Stream<DateRuns> streamDateRuns(List<Segment> segments) {
+        return segments.stream()
+                .flatMap(segment -> IntStream.range(0, segment.getBlockCount()).mapToObj(segment::getDateRuns));
     }
 
     ChangeLog getLog() {
@@ -152,7 +182,11 @@ public final class SegmentedTable {
     }
 
     Stream<Segment> streamSegments() {
-        return Stream.concat(getLog().chunks().stream(), partitions.stream().flatMap(Partition::streamSegments));
+        return Stream.of(
+                        getLog().chunks().stream(),
+                        partitions.stream().flatMap(Partition::streamSegments),
+                        periods.stream().flatMap(period -> period.aggregates().values().stream()))
+                .flatMap(segments -> segments);
     }
 
     /** Passes over versions that did not change the table. */
@@ -215,7 +249,19 @@ public final class SegmentedTable {
 
     /** The table must have had none. Its partitions lack them until they are built again. */
     SegmentedTable withBaseAggregates(List<AggregateDefinition> definitions) {
-        return new SegmentedTable(identity, schema, headVersion, definitions, partitions, getLog());
+        return new SegmentedTable(identity, schema, headVersion, definitions, partitions, List.of(), getLog());
+    }
+
+    /** The table must have no period with the same dates. */
+    SegmentedTable addPeriod(PeriodAggregates period) {
+        return new SegmentedTable(
+                identity,
+                schema,
+                headVersion,
+                baseAggregates,
+                partitions,
+                Stream.concat(periods.stream(), Stream.of(period)).toList(),
+                getLog());
     }
 
     /** Removes all partitions and changes. */
@@ -257,6 +303,6 @@ public final class SegmentedTable {
     }
 
     private SegmentedTable copyWith(long newHeadVersion, List<Partition> newPartitions, ChangeLog log) {
-        return new SegmentedTable(identity, schema, newHeadVersion, baseAggregates, newPartitions, log);
+        return new SegmentedTable(identity, schema, newHeadVersion, baseAggregates, newPartitions, periods, log);
     }
 }

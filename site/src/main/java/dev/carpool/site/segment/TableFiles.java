@@ -21,7 +21,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -29,6 +28,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,7 +39,7 @@ import org.slf4j.LoggerFactory;
  */
 final class TableFiles {
     private static final Logger LOG = LoggerFactory.getLogger(TableFiles.class);
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
     private static final String IDS_TABLE = "store.segment_manifests";
 
     /** Segments can be recomputed, so they leave this much of the disk to commits, or a tenth of a small disk. */
@@ -51,17 +51,21 @@ final class TableFiles {
     private final SegmentStore store;
     private long committedId;
 
+    /** Format version 1 has no periods. */
     record Manifest(
             int formatVersion,
             TableIdentity identity,
             long headVersion,
             List<AggregateDefinition> baseAggregates,
             List<StoredPartition> partitions,
+            @Nullable List<StoredPeriod> periods,
             Map<String, Long> logStartVersions,
             List<Long> logIds) {}
 
     record StoredPartition(
             IntRanges dates, long version, long changeCount, long rowsId, Map<Integer, Long> aggregateIds) {}
+
+    record StoredPeriod(IntRanges dates, IntRanges rowDates, Set<Long> partitionIds, Map<Integer, Long> aggregateIds) {}
 
     TableFiles(Database database, Path parentDirectory, String table) {
         this.database = database;
@@ -99,7 +103,7 @@ final class TableFiles {
             }
             Manifest manifest = JsonSegments.decodeValue(content.manifest(), Manifest.class);
             Map<Long, Segment> segments = content.segments();
-            if (manifest.formatVersion() != FORMAT_VERSION
+            if (manifest.formatVersion() > FORMAT_VERSION
                     || !manifest.identity().equals(identity)
                     || !isRecorded(content.manifest().getId())
                     || !segments.keySet().containsAll(manifest.logIds())) {
@@ -118,6 +122,15 @@ final class TableFiles {
                                             .containsAll(stored.aggregateIds().values()))
                             .map(stored -> toPartition(stored, segments))
                             .toList(),
+                    Objects.requireNonNullElse(manifest.periods(), List.<StoredPeriod>of()).stream()
+                            .filter(stored -> segments.keySet()
+                                    .containsAll(stored.aggregateIds().values()))
+                            .map(stored -> new PeriodAggregates(
+                                    stored.dates(),
+                                    stored.rowDates(),
+                                    stored.partitionIds(),
+                                    toSegments(stored.aggregateIds(), segments)))
+                            .toList(),
                     new ChangeLog(
                             manifest.logStartVersions(),
                             manifest.logIds().stream().map(segments::get).toList())));
@@ -127,14 +140,14 @@ final class TableFiles {
         }
     }
 
-    /** Moves a new partition from the heap to the disk. It stays only if the next {@link #saveTable} has it. */
-    void writePartition(Partition partition) throws IOException {
+    /** Moves new segments from the heap to the disk. They stay only if the next {@link #saveTable} has them. */
+    void writeSegments(List<Segment> segments) throws IOException {
         File root = DurableFiles.createDirectories(directory).toFile();
-        long byteCount = SegmentStore.sumBytes(partition.streamSegments());
+        long byteCount = SegmentStore.sumBytes(segments.stream());
         if (root.getUsableSpace() - byteCount < Math.min(RESERVED_BYTES, root.getTotalSpace() / 10)) {
             throw new IOException("The disk is nearly full: usable_bytes=" + root.getUsableSpace());
         }
-        store.writeSegments(partition.streamSegments().toList());
+        store.writeSegments(segments);
     }
 
     void saveTable(SegmentedTable content) throws IOException {
@@ -144,6 +157,10 @@ final class TableFiles {
                 content.headVersion,
                 content.getBaseAggregates(),
                 content.getPartitions().stream().map(TableFiles::toStored).toList(),
+                content.getPeriods().stream()
+                        .map(period -> new StoredPeriod(
+                                period.dates(), period.rowDates(), period.partitionIds(), toIds(period.aggregates())))
+                        .toList(),
                 content.getLog().startVersions(),
                 content.getLog().chunks().stream().map(Segment::getId).toList()));
         database.runInTransaction(connection -> Database.execute(
@@ -164,23 +181,31 @@ final class TableFiles {
     }
 
     private static StoredPartition toStored(Partition partition) {
-        Map<Integer, Long> aggregateIds = new HashMap<>();
-        partition.aggregates().forEach((index, segment) -> aggregateIds.put(index, segment.getId()));
         return new StoredPartition(
                 partition.getDates(),
                 partition.rows().getVersion(),
                 partition.changeCount(),
-                partition.rows().getRows().getId(),
-                aggregateIds);
+                partition.getId(),
+                toIds(partition.aggregates()));
     }
 
     private static Partition toPartition(StoredPartition stored, Map<Long, Segment> segments) {
-        Map<Integer, Segment> aggregates = new HashMap<>();
-        stored.aggregateIds().forEach((index, id) -> aggregates.put(index, segments.get(id)));
         return new Partition(
                 new ColumnSegment(
                         stored.dates(), stored.version(), Objects.requireNonNull(segments.get(stored.rowsId()))),
-                Map.copyOf(aggregates),
+                toSegments(stored.aggregateIds(), segments),
                 stored.changeCount());
+    }
+
+    private static Map<Integer, Long> toIds(Map<Integer, Segment> aggregates) {
+        return aggregates.entrySet().stream()
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, entry -> entry.getValue().getId()));
+    }
+
+    private static Map<Integer, Segment> toSegments(Map<Integer, Long> aggregateIds, Map<Long, Segment> segments) {
+        return aggregateIds.entrySet().stream()
+                .collect(Collectors.toUnmodifiableMap(
+                        Map.Entry::getKey, entry -> Objects.requireNonNull(segments.get(entry.getValue()))));
     }
 }

@@ -111,7 +111,7 @@ final class TableMaintenance {
     }
 
     /**
-     * Builds the most urgent partitions, and saves the table. Returns whether there were any.
+     * Builds the most urgent partitions and one period, and saves the table. Returns whether there were any.
      *
      * @param reader pins the table's head version
      */
@@ -145,6 +145,7 @@ final class TableMaintenance {
         }
         built.forEach(partition -> deferredDates = deferredDates.union(partition.getDates()));
         holder.installPartitions(table, built);
+        boolean hasBuiltPeriod = buildPeriod();
         holder.updateTable(identity, this::trimLog);
         saveTable();
         streamedRowCount += built.stream().mapToLong(Partition::getRowCount).sum();
@@ -152,7 +153,28 @@ final class TableMaintenance {
             streamedRowCount = 0;
             context.database().releaseCachedMemory();
         }
-        return !ranges.isEmpty();
+        return !ranges.isEmpty() || hasBuiltPeriod;
+    }
+
+    private boolean buildPeriod() throws IOException {
+        PeriodAggregates period = findCurrent()
+                .flatMap(table -> new PeriodBuilder(createAggregator(), context.catalog(), table, context.limits())
+                        .buildNextPeriod())
+                .orElse(null);
+        if (period != null) {
+            holder.files.writeSegments(List.copyOf(period.aggregates().values()));
+            holder.updateTable(identity, table -> table.addPeriod(period));
+        }
+        return period != null;
+    }
+
+    private Optional<SegmentedTable> findCurrent() {
+        return holder.findCurrent().filter(current -> current.identity.equals(identity));
+    }
+
+    private ColumnAggregator createAggregator() {
+        long maxBytes = context.limits().partitionBytes();
+        return new ColumnAggregator(context.database(), context.catalog(), maxBytes, maxBytes);
     }
 
     private SegmentedTable trimLog(SegmentedTable table) {
@@ -160,9 +182,7 @@ final class TableMaintenance {
     }
 
     private void saveTable() throws IOException {
-        SegmentedTable table = holder.findCurrent()
-                .filter(current -> current.identity.equals(identity))
-                .orElse(null);
+        SegmentedTable table = findCurrent().orElse(null);
         if (table != null
                 && (saved == null
                         || !saved.getReplica().equals(table.getReplica())
@@ -280,16 +300,9 @@ final class TableMaintenance {
                             context.database(),
                             table,
                             limits,
-                            new BaseAggregateWriter(
-                                    new ColumnAggregator(
-                                            context.database(),
-                                            context.catalog(),
-                                            limits.partitionBytes(),
-                                            limits.partitionBytes()),
-                                    context.catalog(),
-                                    table))
+                            new BaseAggregateWriter(createAggregator(), context.catalog(), table))
                     .build(rowsSql, table.headVersion, dates, histogram);
-            holder.files.writePartition(partition);
+            holder.files.writeSegments(partition.streamSegments().toList());
             LOG.debug(
                     "Built a partition of table={} with row_count={} in elapsed_ms={}: {}",
                     identity.table(),
@@ -311,10 +324,14 @@ final class TableMaintenance {
         if (histogram.splitDates(0).stream().filter(dates::intersects).count() > 1) {
             partitionRows = Math.min(partitionRows, histogram.countRows(dates) / 2);
         } else {
-            LOG.info("Scans of table={} read {} from the database, since a partition would be too large", identity.table(), dates);
+            LOG.info(
+                    "Scans of table={} read {} from the database, since a partition would be too large",
+                    identity.table(),
+                    dates);
             excludedDates = excludedDates.union(dates);
         }
         holder.updateTable(
-                identity, current -> current.removePartitions(old -> old.getDates().intersects(dates)));
+                identity,
+                current -> current.removePartitions(old -> old.getDates().intersects(dates)));
     }
 }

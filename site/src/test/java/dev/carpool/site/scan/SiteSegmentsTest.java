@@ -1,10 +1,21 @@
 package dev.carpool.site.scan;
 
+import static dev.carpool.site.scan.TestingScanSite.AMOUNT;
+import static dev.carpool.site.scan.TestingScanSite.CATEGORY;
+import static dev.carpool.site.scan.TestingScanSite.DATE;
+import static dev.carpool.site.scan.TestingScanSite.HOUR;
+import static dev.carpool.site.scan.TestingScanSite.SALES;
+import static dev.carpool.site.scan.TestingScanSite.compare;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.Measure;
 import dev.carpool.site.scan.TestingScanSite.Task;
 import dev.carpool.site.segment.Partition;
+import dev.carpool.site.segment.PeriodAggregates;
+import io.micrometer.core.instrument.Metrics;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -64,6 +75,40 @@ class SiteSegmentsTest {
         assertThat(ids).filteredOn(getSegmentIds()::contains).isEqualTo(ids.subList(1, 4));
         assertThat(site.getSales().getPartitions()).allMatch(partition -> partition.changeCount() == 0);
         assertThat(verifyScans(1, version)).allMatch(task -> task.isShared);
+    }
+
+    /** The second partition has dates of both periods. */
+    @Test
+    void periodsReplaceTheirDatesUnlessTheScanTellsThemApart() {
+        List<Measure> sums = List.of(Measure.of(Measure.Kind.SUM, AMOUNT));
+        AggregateDefinition byCategory = new AggregateDefinition(SALES, List.of(), List.of(CATEGORY), sums);
+        AggregateDefinition daily = new AggregateDefinition(SALES, List.of(), List.of(CATEGORY, DATE), sums);
+        long version = site.commitChanges(50);
+        site.restart();
+        double dailyRowCount = countScannedRows(daily, IntRanges.ALL, version);
+
+        assertThat(countScannedRows(byCategory, IntRanges.ALL, version)).isLessThan(0.1 * dailyRowCount);
+        assertThat(countScannedRows(byCategory, IntRanges.range(1, 6), version))
+                .isBetween(0.3 * dailyRowCount, 0.4 * dailyRowCount);
+        assertThat(countScannedRows(
+                        new AggregateDefinition(SALES, List.of(), List.of(CATEGORY, HOUR), sums),
+                        IntRanges.ALL,
+                        version))
+                .isEqualTo(dailyRowCount);
+        assertThat(countScannedRows(
+                        byCategory.withPredicate(List.of(compare(DATE, "<>", "1970-01-03"))), IntRanges.ALL, version))
+                .isBetween(0.5 * dailyRowCount, 0.6 * dailyRowCount);
+
+        List<PeriodAggregates> periods = site.getSales().getPeriods();
+        version = site.addReceipts(1100);
+        site.runMaintenance();
+
+        assertThat(periods)
+                .hasSize(2)
+                .filteredOn(site.getSales().getPeriods()::contains)
+                .hasSize(1);
+        assertThat(countScannedRows(byCategory, IntRanges.ALL, version)).isLessThan(0.1 * dailyRowCount);
+        assertThat(countScannedRows(byCategory, IntRanges.ALL, 1)).isLessThan(0.1 * dailyRowCount);
     }
 
     @Test
@@ -189,6 +234,21 @@ class SiteSegmentsTest {
         site.runTasks(tasks);
         tasks.forEach(site::verifyAggregateRows);
         return tasks;
+    }
+
+    /** Also compares the scan with SQL. */
+    private double countScannedRows(AggregateDefinition definition, IntRanges dates, long version) {
+        SimpleMeterRegistry registry = new SimpleMeterRegistry();
+        Metrics.addRegistry(registry);
+        try {
+            Task task = site.createTask(definition, dates, 0, version);
+            site.runTasks(List.of(task));
+            site.verifyAggregateRows(task);
+            assertThat(task.isShared).isTrue();
+            return registry.counter("carpool.site.scan.rows").count();
+        } finally {
+            Metrics.removeRegistry(registry);
+        }
     }
 
     private List<Long> getSegmentIds() {

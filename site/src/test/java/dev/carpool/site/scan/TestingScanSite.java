@@ -87,15 +87,15 @@ final class TestingScanSite implements AutoCloseable {
                 sale_date date NOT NULL, sold_at timestamp, product_id integer, customer_id integer, channel text,
                 amount numeric(14, 2), PRIMARY KEY (site_id, receipt_id, line_number));
             """, Set.of("products"), Settings.EMPTY);
-    /** A partition has two dates, a date two blocks, and the log 5,000 rows. */
-    private static final SegmentLimits LIMITS = new SegmentLimits(1000, 7000, 140_000, 1 << 20, 500_000, 1000, 3);
+    /** A partition has two dates, a date two blocks, a period three dates, and the log 5,000 rows. */
+    private static final SegmentLimits LIMITS = new SegmentLimits(1000, 7000, 140_000, 1 << 20, 500_000, 1000, 3, 1, 3);
 
     private static final int DAY_COUNT = 6;
     private static final int RECEIPT_COUNT = 6000;
     private static final int PRODUCT_COUNT = 40;
     private static final List<String> CHANNELS = List.of("till", "self-checkout terminal", "self-checkout scanner");
     private static final Column CUSTOMER = new Column("customer_id", SqlType.INTEGER);
-    private static final Expression HOUR = new Call(
+    static final Expression HOUR = new Call(
             "extract_hour",
             "CAST(date_part('hour', {0}) AS INTEGER)",
             List.of(new Column("sold_at", SqlType.TIMESTAMP)),
@@ -442,7 +442,10 @@ final class TestingScanSite implements AutoCloseable {
                 "(SELECT 1 AS \"$version\", 1 AS \"$weight\", range AS product_id, range % 3 AS category FROM range(36))");
         movedProductIds.forEach(this::addMove);
         segments = new SiteSegments(
-                database, store, new SiteSegments.Options(CATALOG, directory.resolve("segments"), LIMITS, () -> false), () -> {});
+                database,
+                store,
+                new SiteSegments.Options(CATALOG, directory.resolve("segments"), LIMITS, () -> false),
+                () -> {});
         scanner = new SiteScanner(
                 database,
                 CATALOG,

@@ -24,8 +24,8 @@ class SegmentSchedulerTest {
 
     @Test
     void runsItsFirstRoundOnceTheHubsHaveConfirmedTheImport(@TempDir Path directory) {
-        SiteSegments.Options options =
-                new SiteSegments.Options(CATALOG, directory.resolve("segments"), SegmentLimits.forHeap(256 << 20, 1, 1), () -> false);
+        SiteSegments.Options options = new SiteSegments.Options(
+                CATALOG, directory.resolve("segments"), SegmentLimits.forHeap(256 << 20, 1, 1), () -> false);
         try (Database database = Database.open(new Database.Options(null, 1, 256, directory.resolve("spill")));
                 VersionedStore store = VersionedStore.open(
                         database,

@@ -33,7 +33,7 @@ class TableHolderTest {
     private static final TableSchema SALES = CATALOG.getTable("sales");
 
     /** The log holds 100 rows. */
-    private static final SegmentLimits LIMITS = new SegmentLimits(1000, 1000, 1 << 20, 1 << 20, 3200, 1000, 1);
+    private static final SegmentLimits LIMITS = new SegmentLimits(1000, 1000, 1 << 20, 1 << 20, 3200, 1000, 3, 1, 1);
 
     private Database database;
     private VersionedStore store;
