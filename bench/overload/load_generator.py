@@ -52,10 +52,11 @@ def summarize_outcomes(outcomes: Sequence[Outcome], start: float, end: float) ->
 class UserClient:
     """One user's queries, spread over the coordinators on persistent connections."""
 
-    def __init__(self, urls: Sequence[str], token: str, statements: Iterator[str]) -> None:
+    def __init__(self, urls: Sequence[str], token: str, statements: Iterator[str], timeout_ms: int = 300_000) -> None:
         self.outcomes: list[Outcome] = []
         self._addresses = [urlsplit(url) for url in urls]
         self._token = token
+        self._timeout_ms = timeout_ms
         self._statements = statements
         self._idle_connections: list[list[tuple[asyncio.StreamReader, asyncio.StreamWriter]]] = [[] for _ in urls]
         self._query_count = 0
@@ -99,7 +100,7 @@ class UserClient:
 
     async def _get_result(self, index: int, sql: str) -> str:
         async with self._submission_slots:
-            response = await self._send_request(index, "POST /v1/queries", json.dumps({"sql": sql}))
+            response = await self._send_request(index, "POST /v1/queries", json.dumps({"sql": sql, "timeout_ms": self._timeout_ms}))
         if response.status != 202:
             return "refused" if response.status == 429 and response.retry_after else f"http_{response.status}"
         async with self._read_slots:

@@ -120,5 +120,6 @@ public record Heartbeat(
             Map<Integer, Long> outageNanosBySite,
             CopyReport copies,
             StoreReport store,
+            List<CostReport> costs,
             @Nullable LinkReport links) {}
 }

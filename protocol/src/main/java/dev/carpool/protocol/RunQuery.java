@@ -3,6 +3,7 @@ package dev.carpool.protocol;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.expression.Expression;
+import dev.carpool.core.fairness.Cost;
 import dev.carpool.core.query.PartitionedResidual;
 import java.util.List;
 import java.util.Map;
@@ -101,7 +102,16 @@ public record RunQuery(
     public record Failed(Failure failure) implements Reply {}
 
     /** The measurements of one attempt. {@code inputs} has the request's, and then the result of each partitioned step. */
-    public record Profile(List<InputProfile> inputs, long inputWaitNanos, long residualNanos) {}
+    public record Profile(List<InputProfile> inputs, long inputWaitNanos, long residualNanos, long residualCpuMicros) {
+        /** Returns the cost for each of the attempt's {@code memberCount} identical queries. */
+        public Cost getCost(int memberCount) {
+            InputProfile total = inputs.stream().reduce(InputProfile.ZERO, InputProfile::add);
+            return new Cost(
+                    (total.hubCpuMicros + residualCpuMicros) / Math.max(1, memberCount),
+                    total.siteCpuMicros,
+                    total.chargedBytes);
+        }
+    }
 
     /**
      * The measurements of one fragment.
@@ -109,16 +119,30 @@ public record RunQuery(
      * @param backboneBytes the encoded aggregate rows that the merge hub received from other hubs
      * @param siteLinkBytes the bytes that had crossed site links for the fragment's cover when the fragment was read
      * @param chargedBytes one query's share of siteLinkBytes
+     * @param hubCpuMicros one attempt's share of the fragment's evaluation
+     * @param siteCpuMicros one query's share of the scans for the cover
      */
-    public record InputProfile(long aggregateRowCount, long backboneBytes, long siteLinkBytes, long chargedBytes) {
+    public record InputProfile(
+            long aggregateRowCount,
+            long backboneBytes,
+            long siteLinkBytes,
+            long chargedBytes,
+            long hubCpuMicros,
+            long siteCpuMicros) {
         public static final InputProfile ZERO = new InputProfile(0, 0, 0, 0);
+
+        public InputProfile(long aggregateRowCount, long backboneBytes, long siteLinkBytes, long chargedBytes) {
+            this(aggregateRowCount, backboneBytes, siteLinkBytes, chargedBytes, 0, 0);
+        }
 
         public InputProfile add(InputProfile other) {
             return new InputProfile(
                     aggregateRowCount + other.aggregateRowCount,
                     backboneBytes + other.backboneBytes,
                     siteLinkBytes + other.siteLinkBytes,
-                    chargedBytes + other.chargedBytes);
+                    chargedBytes + other.chargedBytes,
+                    hubCpuMicros + other.hubCpuMicros,
+                    siteCpuMicros + other.siteCpuMicros);
         }
     }
 }

@@ -32,7 +32,8 @@ public record RunTasks(
         Map<String, IntRanges> siteAssignment,
         Map<String, Map<String, IntRanges>> replacements,
         List<byte[]> fragmentGroups,
-        List<RunQuery> queries) {
+        List<RunQuery> queries,
+        WindowShares shares) {
     /** The outcomes that no earlier reply has had, by result id. */
     public record Reply(Map<String, RunQuery.Reply> outcomes) {}
 }

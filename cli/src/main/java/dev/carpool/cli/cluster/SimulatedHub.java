@@ -109,6 +109,7 @@ final class SimulatedHub implements AutoCloseable {
                 Map.of(),
                 CopyReport.EMPTY,
                 new Heartbeat.StoreReport(ownSites, List.of(), 1),
+                List.of(),
                 request.control().needsLinkReport()
                         ? new LinkReport(
                                 mapSites(_ -> 1000L),
@@ -164,7 +165,7 @@ final class SimulatedHub implements AutoCloseable {
                 1,
                 0,
                 new Confirmation(0, 0, IntRanges.EMPTY),
-                new RunQuery.Profile(List.of(), 0, 0),
+                new RunQuery.Profile(List.of(), 0, 0, 0),
                 ResultPage.create(new ResultPage.Key(request.resultId(), 0), 0, NO_ROWS));
     }
 

@@ -6,6 +6,7 @@ import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.config.Membership;
 import dev.carpool.core.config.SiteLink;
+import dev.carpool.core.fairness.Cost;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.Reduction;
 import dev.carpool.core.query.WindowPlan;
@@ -59,6 +60,9 @@ final class Attempt {
     /** The planner's estimate of the bytes that one member would transfer alone. */
     long unsharedBytes;
 
+    /** What each member has been charged from the hubs' reports. */
+    private Cost reportedCost = Cost.ZERO;
+
     /** Queries with equal keys have the same answer. {@code allowsRerun} lets an outdated attempt give up. */
     record Key(
             CompiledQuery compiled,
@@ -81,6 +85,25 @@ final class Attempt {
         this.key = key;
         this.queryId = queryId;
         completeAtNanos = chosenAtNanos;
+    }
+
+    /** Divides a cost of the running attempt among its members. */
+    void chargeReportedCost(Cost cost) {
+        chargeMembers(cost.divide(countChargedMembers()));
+    }
+
+    /** Charges what the reports have not covered. They lag, and the profile omits the steps that ran on other hubs. */
+    void chargeProfile(RunQuery.Profile profile) {
+        chargeMembers(profile.getCost(countChargedMembers()).max(reportedCost).subtract(reportedCost));
+    }
+
+    private int countChargedMembers() {
+        return members.size() - lateMembers.size();
+    }
+
+    private void chargeMembers(Cost cost) {
+        reportedCost = reportedCost.add(cost);
+        members.stream().filter(query -> !lateMembers.contains(query)).forEach(query -> query.addCost(cost));
     }
 
     /** Applies the confirmation in the reply to a request that was sent at {@code sentAtNanos}. */

@@ -11,6 +11,7 @@ import dev.carpool.core.query.PartitionedResidual;
 import dev.carpool.core.query.SiteExclusion;
 import dev.carpool.core.query.WindowPlan.QueryPlan;
 import dev.carpool.protocol.AwaitOutcomes;
+import dev.carpool.protocol.CostReport;
 import dev.carpool.protocol.Failure;
 import dev.carpool.protocol.HubMethods;
 import dev.carpool.protocol.ResultPage;
@@ -52,6 +53,7 @@ final class DispatchedWindow implements Attempt.Execution {
     private final Map<Attempt, Run> runs = new LinkedHashMap<>();
     private final FragmentDistribution fragments;
     private final WindowReleases releases;
+    private final WindowCosts costs;
     private final long dispatchedAtNanos;
 
     /** The sites that each hub of an attempt read at the dispatch. */
@@ -139,6 +141,7 @@ final class DispatchedWindow implements Attempt.Execution {
         dispatchedAtNanos = context.loop.getNanos();
         siteAssignment = new TreeMap<>(placed.plan.siteAssignment());
         fragments = new FragmentDistribution(placed.createFragmentGroups());
+        costs = new WindowCosts(placed, attempts);
         releases = new WindowReleases(context, placed, tasksByHub::keySet, () -> context.listener.onClosed(this));
         for (Attempt attempt : attempts) {
             Run run = createRun(attempt);
@@ -164,6 +167,15 @@ final class DispatchedWindow implements Attempt.Execution {
             }
         }
         sendTasks();
+    }
+
+    void chargeCosts(String hub, CostReport report) {
+        costs.chargeSharedCosts(report);
+        HubTasks tasks = tasksByHub.get(hub);
+        report.byResultId()
+                .forEach((resultId, cost) -> Optional.ofNullable(
+                                tasks == null ? null : tasks.runsByResultId.get(resultId))
+                        .ifPresent(run -> run.attempt.chargeReportedCost(cost)));
     }
 
     boolean hasReplaced(String hub) {
@@ -341,6 +353,9 @@ final class DispatchedWindow implements Attempt.Execution {
     }
 
     private void sendRequest(String hub, HubTasks tasks, List<byte[]> groups, List<RunQuery> queries) {
+        Map<String, Attempt> attemptsByResultId = new HashMap<>();
+        queries.forEach(query -> attemptsByResultId.put(
+                query.resultId(), Objects.requireNonNull(tasks.runsByResultId.get(query.resultId())).attempt));
         RunTasks request = new RunTasks(
                 context.term,
                 placed.windowId,
@@ -351,7 +366,8 @@ final class DispatchedWindow implements Attempt.Execution {
                 initialAssignment,
                 new TreeMap<>(replacements),
                 groups,
-                queries);
+                queries,
+                costs.getShares(attemptsByResultId, !groups.isEmpty()));
         if (queries.isEmpty()) {
             context.calls.send(
                     hub,

@@ -1,7 +1,10 @@
 package dev.carpool.coordinator.schedule;
 
 import dev.carpool.coordinator.schedule.QueryScheduler.ScheduledQuery;
+import dev.carpool.core.CarpoolException;
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.fairness.Cost;
+import dev.carpool.core.fairness.Share;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -10,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 final class PendingQuery {
     final ScheduledQuery request;
     final CompletableFuture<QueryScheduler.Completion> outcome = new CompletableFuture<>();
+    final Share share;
     final QueryStages stages;
     final RetryPolicy retries;
 
@@ -26,11 +30,13 @@ final class PendingQuery {
     IntRanges excludedSites = IntRanges.EMPTY;
 
     private final UserLoads loads;
+
     private volatile QueryState state = new QueryState.Submitted();
 
     PendingQuery(ScheduledQuery request, UserLoads loads, long nowNanos) {
         this.request = request;
         this.loads = loads;
+        share = Share.forUser(request.userName(), request.limits().priority());
         stages = new QueryStages(request.compiled(), request.explainMode());
         retries = new RetryPolicy(request, nowNanos);
     }
@@ -48,7 +54,27 @@ final class PendingQuery {
         if (state.isRunnable() != next.isRunnable()) {
             loads.addRunnableQueries(request.userName(), next.isRunnable() ? 1 : -1);
         }
+        if (next instanceof QueryState.Finished) {
+            loads.costs.addFinishedQuery(request.userName());
+        }
         state = next;
+    }
+
+    /** Fails the query if it now exceeds a limit of its user. */
+    void addCost(Cost added) {
+        Cost cost = request.cost().accumulateAndGet(added, Cost::add);
+
+        loads.costs.addCost(request.userName(), added.estimateMicros());
+        try {
+            request.limits().checkCost(cost);
+        } catch (CarpoolException e) {
+            outcome.completeExceptionally(e);
+        }
+    }
+
+    /** Returns the recent cost of the query's user, for its priority. */
+    double getUserUsage() {
+        return loads.costs.getRecentMicros(request.userName()) / share.weight();
     }
 
     /** Returns the exact version that the next attempt must read, or 0 for the newest. */

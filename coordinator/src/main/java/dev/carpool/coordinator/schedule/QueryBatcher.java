@@ -2,15 +2,18 @@ package dev.carpool.coordinator.schedule;
 
 import dev.carpool.coordinator.loop.EventLoop;
 import dev.carpool.core.SharingMode;
+import dev.carpool.core.fairness.FairQueue;
+import dev.carpool.core.fairness.Share;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.function.BooleanSupplier;
 
@@ -50,16 +53,14 @@ final class QueryBatcher {
     private final UserLoads loads;
     private final Runnable onDue;
     private final BooleanSupplier hasTentativeAttempts;
-    private final Queues warm =
-            new Queues(new FairQueue(Window.Kind.WARM, false), new FairQueue(Window.Kind.WARM, true));
-    private final Queues cold =
-            new Queues(new FairQueue(Window.Kind.COLD, false), new FairQueue(Window.Kind.COLD, true));
+    private final Queues warm;
+    private final Queues cold;
     private final SequencedSet<PendingQuery> queriesWithoutFragments = new LinkedHashSet<>();
     private final SequencedSet<PendingQuery> dayQueries = new LinkedHashSet<>();
     private double transferShare = 1;
     private boolean isShortened;
 
-    private record Queues(FairQueue ordinary, FairQueue bursts) {
+    private record Queues(WindowQueue ordinary, WindowQueue bursts) {
         int getQueryCount() {
             return ordinary.queryCount + bursts.queryCount;
         }
@@ -77,15 +78,16 @@ final class QueryBatcher {
         this.options = options;
         this.loads = loads;
         this.onDue = onDue;
+        warm = new Queues(new WindowQueue(Window.Kind.WARM, false), new WindowQueue(Window.Kind.WARM, true));
+        cold = new Queues(new WindowQueue(Window.Kind.COLD, false), new WindowQueue(Window.Kind.COLD, true));
     }
 
     void add(PendingQuery query, Window.Kind kind) {
-        FairQueue ordinary = getQueues(kind).ordinary();
-        FairQueue bursts = getQueues(kind).bursts();
+        WindowQueue ordinary = getQueues(kind).ordinary();
+        WindowQueue bursts = getQueues(kind).bursts();
         String userName = query.request.userName();
         if (loads.isBurst(loads.getRunnableCount(userName))) {
-            for (PendingQuery earlier :
-                    List.copyOf(ordinary.queriesByUser.getOrDefault(userName, new LinkedHashSet<>()))) {
+            for (PendingQuery earlier : ordinary.listQueries(userName)) {
                 ordinary.remove(earlier);
                 bursts.add(earlier, ordinary.firstArrivalNanos);
             }
@@ -126,19 +128,36 @@ final class QueryBatcher {
         transferShare += weight * ((double) transferCount / queryCount - transferShare);
     }
 
-    /** If a queue's window is due, removes the oldest query of each of its users in turn. */
+    /**
+     * If a queue's window is due, removes the oldest queries of its users, fairly by their expected cost. The running queries of a
+     * flood do not count against the other users.
+     */
     List<PendingQuery> takeDueQueries(Window.Kind kind, boolean isBurst, int runningCount) {
-        FairQueue queue = isBurst ? getQueues(kind).bursts() : getQueues(kind).ordinary();
+        WindowQueue queue = isBurst ? getQueues(kind).bursts() : getQueues(kind).ordinary();
         List<PendingQuery> taken = new ArrayList<>();
         if (queue.isDue()) {
+            Optional<String> floodingUser = loads.findFloodingUser();
+            int floodId = floodingUser.map(name -> Share.forUser(name, 1).id()).orElse(-1);
+            int floodCapacity = getCapacity(isBurst, runningCount);
             int capacity = Math.min(
-                    getCapacity(isBurst, runningCount),
+                    getCapacity(
+                            isBurst,
+                            Math.max(
+                                    0,
+                                    runningCount
+                                            - floodingUser
+                                                    .map(this::countStartedQueries)
+                                                    .orElse(0))),
                     kind == Window.Kind.WARM ? MAX_WARM_WINDOW_SIZE : Integer.MAX_VALUE);
-            while (taken.size() < capacity && queue.queryCount > 0) {
-                Map.Entry<String, SequencedSet<PendingQuery>> user = queue.queriesByUser.firstEntry();
-                queue.queriesByUser.putLast(user.getKey(), user.getValue());
-                taken.add(user.getValue().getFirst());
-                remove(taken.getLast());
+            for (FairQueue<PendingQuery>.Entry entry;
+                    taken.size() < capacity
+                            && (entry = queue.order.findFirst(
+                                            share -> share.id() != floodId || taken.size() < floodCapacity))
+                                    != null; ) {
+                PendingQuery query = entry.getTask();
+                queue.order.charge(query.share, (long) (1000 * loads.costs.getMeanMicros(query.request.userName())));
+                taken.add(query);
+                remove(query);
             }
             queue.takenAtNanos = OptionalLong.of(loop.getNanos());
             queue.setTimerIfNotDue();
@@ -171,6 +190,12 @@ final class QueryBatcher {
         return warm.getQueryCount() + cold.getQueryCount() == 0;
     }
 
+    private int countStartedQueries(String userName) {
+        return loads.getRunnableCount(userName)
+                - warm.bursts().getEntries(userName).size()
+                - cold.bursts().getEntries(userName).size();
+    }
+
     private Queues getQueues(Window.Kind kind) {
         return kind == Window.Kind.WARM ? warm : cold;
     }
@@ -191,19 +216,29 @@ final class QueryBatcher {
                                                 - cold.ordinary().queryCount));
     }
 
-    private final class FairQueue {
+    private final class WindowQueue {
         final Window.Kind kind;
         final boolean isBurst;
-        final SequencedMap<String, SequencedSet<PendingQuery>> queriesByUser = new LinkedHashMap<>();
+        final FairQueue<PendingQuery> order;
+        final Map<String, Map<PendingQuery, FairQueue<PendingQuery>.Entry>> queriesByUser = new HashMap<>();
         int queryCount;
         long firstArrivalNanos;
         long lastArrivalNanos;
         OptionalLong takenAtNanos = OptionalLong.empty();
         boolean isTimerSet;
 
-        FairQueue(Window.Kind kind, boolean isBurst) {
+        WindowQueue(Window.Kind kind, boolean isBurst) {
             this.kind = kind;
             this.isBurst = isBurst;
+            order = new FairQueue<>(loop::getNanos);
+        }
+
+        Map<PendingQuery, FairQueue<PendingQuery>.Entry> getEntries(String userName) {
+            return queriesByUser.getOrDefault(userName, Map.of());
+        }
+
+        List<PendingQuery> listQueries(String userName) {
+            return List.copyOf(getEntries(userName).keySet());
         }
 
         void add(PendingQuery query, long arrivalNanos) {
@@ -212,16 +247,17 @@ final class QueryBatcher {
                 firstArrivalNanos = arrivalNanos;
             }
             queriesByUser
-                    .computeIfAbsent(query.request.userName(), _ -> new LinkedHashSet<>())
-                    .add(query);
+                    .computeIfAbsent(query.request.userName(), _ -> new LinkedHashMap<>())
+                    .put(query, order.add(query.share, false, 0, query));
             if (!isTimerSet) {
                 setTimer();
             }
         }
 
         void remove(PendingQuery query) {
-            SequencedSet<PendingQuery> queries = queriesByUser.get(query.request.userName());
-            if (queries != null && queries.remove(query)) {
+            Map<PendingQuery, FairQueue<PendingQuery>.Entry> queries = queriesByUser.get(query.request.userName());
+            if (queries != null && queries.containsKey(query)) {
+                order.remove(queries.remove(query));
                 queryCount--;
                 if (queries.isEmpty()) {
                     queriesByUser.remove(query.request.userName());

@@ -3,6 +3,8 @@ package dev.carpool.coordinator.schedule;
 import dev.carpool.coordinator.cluster.ZoneStatus;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.config.Membership;
+import dev.carpool.core.fairness.Cost;
+import dev.carpool.core.fairness.UserLimits;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.SiteExclusion;
 import dev.carpool.protocol.ResultPage;
@@ -13,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** Runs acknowledged queries for one leader term. Closing it abandons them; the next leader takes them over. */
@@ -23,11 +26,21 @@ public interface QueryScheduler extends AutoCloseable {
      */
     CompletableFuture<Completion> execute(ScheduledQuery query);
 
+    /** Returns what a query has cost in this term, or zero if it has finished. */
+    default Cost getCost(long queryId) {
+        return Cost.ZERO;
+    }
+
     /** Announces the queries of an earlier term. They have waited already, and their transfers may be running. */
     default void expectRecoveredQueries() {}
 
     /** Returns the number of queries that wait for an unreachable site, or behind their user's large results. */
     int getBlockedQueryCount();
+
+    /** Returns the mean cost of each recent user's queries, as a multiple of the mean of all queries. */
+    default Map<String, Double> getRelativeCosts() {
+        return Map.of();
+    }
 
     /** Returns the disconnected or stalled sites that an unfinished query needs. */
     default IntRanges getAwaitedSites(long queryId) {
@@ -80,6 +93,7 @@ public interface QueryScheduler extends AutoCloseable {
      * @param pinnedVersion the exact snapshot version to read, or 0 for the newest
      * @param timeout the time left until the query fails
      * @param requestedTimeout the query's whole timeout, which its error names
+     * @param cost the scheduler keeps it at the cost of all attempts so far
      */
     record ScheduledQuery(
             long queryId,
@@ -90,7 +104,34 @@ public interface QueryScheduler extends AutoCloseable {
             long pinnedVersion,
             SiteExclusion exclusion,
             Duration timeout,
-            Duration requestedTimeout) {}
+            Duration requestedTimeout,
+            UserLimits limits,
+            AtomicReference<Cost> cost) {
+        /** Creates a query of a user without limits. */
+        public ScheduledQuery(
+                long queryId,
+                String userName,
+                CompiledQuery compiled,
+                ExplainMode explainMode,
+                long minVersion,
+                long pinnedVersion,
+                SiteExclusion exclusion,
+                Duration timeout,
+                Duration requestedTimeout) {
+            this(
+                    queryId,
+                    userName,
+                    compiled,
+                    explainMode,
+                    minVersion,
+                    pinnedVersion,
+                    exclusion,
+                    timeout,
+                    requestedTimeout,
+                    UserLimits.DEFAULT,
+                    new AtomicReference<>(Cost.ZERO));
+        }
+    }
 
     /** A complete answer. {@code siteLinkBytes} is the query's share of the transfers that it caused. */
     record QueryOutcome(

@@ -141,6 +141,7 @@ final class QueryTracker {
     }
 
     void completeAttempt(Attempt attempt, RunQuery.Completed completed, String resultId, long sentAtNanos) {
+        attempt.chargeProfile(completed.profile());
         if (completed.confirmation() != null) {
             versions.observeCommit(completed.confirmation().latestCommitVersion());
             // A later copy barrier must be above this answer, also before a heartbeat reports the version as closed.

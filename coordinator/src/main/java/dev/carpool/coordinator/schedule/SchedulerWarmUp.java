@@ -107,6 +107,7 @@ final class SchedulerWarmUp implements HubCaller {
                         Map.of(),
                         CopyReport.EMPTY,
                         new Heartbeat.StoreReport(IntRanges.ALL, List.of(), 1),
+                        List.of(),
                         new LinkReport(Map.of(), Map.of(), new LinkTraffic(1, 0, Map.of()), ExitCause.UNKNOWN));
             case GetInventory _ ->
                 new GetInventory.Reply(1, view.statistics(), new GetInventory.Retained(true, List.of()), List.of());
@@ -122,7 +123,7 @@ final class SchedulerWarmUp implements HubCaller {
                         .collect(Collectors.toMap(
                                 RunQuery::resultId,
                                 _ -> new RunQuery.Completed(
-                                        List.of(hub), 0, 1, 0, null, new RunQuery.Profile(List.of(), 0, 0), null))));
+                                        List.of(hub), 0, 1, 0, null, new RunQuery.Profile(List.of(), 0, 0, 0), null))));
             case ReleaseWindow _ -> new ReleaseWindow.Reply(Map.of());
             default -> throw new IllegalArgumentException("Unexpected request: " + request);
         };

@@ -2,6 +2,8 @@ package dev.carpool.coordinator.schedule;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.LongSupplier;
 
 /**
  * Counts each user's runnable queries. A <i>burst</i> is more than {@link #getBurstSize} of them, from one user or in one
@@ -10,12 +12,15 @@ import java.util.Map;
 final class UserLoads {
     private static final int MAX_BURST_THRESHOLD = 50;
 
+    final UserCosts costs;
+
     private final int maxRunningCount;
     private final Map<String, Integer> countsByUser = new HashMap<>();
     private int runnableCount;
     private volatile int runningLimit;
 
-    UserLoads(int maxRunningCount) {
+    UserLoads(int maxRunningCount, LongSupplier nanoClock) {
+        costs = new UserCosts(nanoClock);
         this.maxRunningCount = maxRunningCount;
         runningLimit = maxRunningCount;
     }
@@ -54,6 +59,18 @@ final class UserLoads {
         return countsByUser.values().stream()
                 .mapToInt(count -> isBurst(count) ? 0 : count)
                 .sum();
+    }
+
+    /** Returns whether a user has a burst, and causes most of the cluster's cost. */
+    boolean isFlooding(String userName) {
+        return isBurst(getRunnableCount(userName)) && costs.isDominant(userName);
+    }
+
+    /** Returns the user that {@link #isFlooding}. */
+    Optional<String> findFloodingUser() {
+        return isBurstRunning()
+                ? countsByUser.keySet().stream().filter(this::isFlooding).findAny()
+                : Optional.empty();
     }
 
     boolean isBurstRunning() {

@@ -8,12 +8,14 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.query.WindowPlan;
 import dev.carpool.planner.QueryDemand;
+import dev.carpool.protocol.CostReport;
 import dev.carpool.protocol.Failure;
 import dev.carpool.protocol.RunQuery;
 import java.io.UncheckedIOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -101,6 +103,10 @@ final class WindowDispatcher implements DispatchedWindow.Listener {
         resolvingAttempts.forEach(attempt -> isMergedByAttempt.put(attempt, true));
         openWindows.values().forEach(window -> isMergedByAttempt.putAll(window.getAttemptsAt(hub)));
         tracker.recordHubLoss(hub, isMergedByAttempt);
+    }
+
+    void chargeCosts(String hub, CostReport report) {
+        Optional.ofNullable(openWindows.get(report.windowId())).ifPresent(window -> window.chargeCosts(hub, report));
     }
 
     long getNextWindowId() {

@@ -12,6 +12,7 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.config.Membership;
 import dev.carpool.core.config.Topology;
+import dev.carpool.core.fairness.Cost;
 import dev.carpool.planner.Planner;
 import dev.carpool.protocol.Failure;
 import dev.carpool.protocol.Heartbeat;
@@ -22,6 +23,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -104,7 +106,7 @@ final class WindowScheduler implements QueryScheduler {
         versions = new VersionSequence(loop, cluster.getClock(), options.versionInterval());
         versions.observeCommit(membership.getSitesVersion());
         copyBarriers = new CopyBarriers(loop, calls, cluster, versions, environment.copyLog);
-        loads = new UserLoads(options.maxRunningQueries());
+        loads = new UserLoads(options.maxRunningQueries(), loop::getNanos);
         batcher = new QueryBatcher(loop, options, loads, this::hasTentativeAttempts, this::closeWindowIfDue);
         Catalog catalog = planner.getCatalog();
         Planners planners = new Planners(
@@ -199,6 +201,19 @@ final class WindowScheduler implements QueryScheduler {
     }
 
     @Override
+    public Cost getCost(long queryId) {
+        PendingQuery query = pendingQueries.get(queryId);
+        return query == null
+                ? Cost.ZERO
+                : Objects.requireNonNull(query.request.cost().get());
+    }
+
+    @Override
+    public Map<String, Double> getRelativeCosts() {
+        return loads.costs.getRelativeCosts();
+    }
+
+    @Override
     public int getBlockedQueryCount() {
         return (int) pendingQueries.values().stream()
                 .filter(query -> query.getState().isBlocked())
@@ -286,6 +301,7 @@ final class WindowScheduler implements QueryScheduler {
 
         @Override
         public void onHeartbeatReply(String hub, Heartbeat.Reply reply) {
+            reply.costs().forEach(report -> dispatcher.chargeCosts(hub, report));
             hubClocks.addReading(hub, reply.clock(), loop.getNanos());
             offlineVersions.setHeadVersions(hub, reply.headVersions());
             copyBarriers.handleReport(hub, reply.copies());

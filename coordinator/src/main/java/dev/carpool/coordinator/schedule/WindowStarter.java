@@ -2,6 +2,7 @@ package dev.carpool.coordinator.schedule;
 
 import dev.carpool.coordinator.cluster.ClusterState;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** Closes the windows that are due, and starts the resolution of their filters. */
 final class WindowStarter {
@@ -52,7 +53,11 @@ final class WindowStarter {
         for (Window.Kind kind : List.of(firstKind, firstKind.getOther())) {
             if (!planners.getPlanner(kind).isBusy()) {
                 startWindows(batcher.takeDueQueries(kind, false, tracker.getRunningAttemptCount()), kind);
-                startWindows(batcher.takeDueQueries(kind, true, tracker.getRunningAttemptCount()), kind);
+                // Another user's burst shares no transfer with a flood, for whose queue it would wait.
+                batcher.takeDueQueries(kind, true, tracker.getRunningAttemptCount()).stream()
+                        .collect(Collectors.partitioningBy(query -> loads.isFlooding(query.request.userName())))
+                        .values()
+                        .forEach(queries -> startWindows(queries, kind));
             }
         }
         if (!planners.cold().isBusy()) {

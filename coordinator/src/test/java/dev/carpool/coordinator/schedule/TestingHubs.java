@@ -441,6 +441,7 @@ final class TestingHubs implements HubCaller {
                                         .map(Shard::id)
                                         .toList(),
                                 getInventoryTag()),
+                        List.of(),
                         heartbeat.control().needsLinkReport()
                                 ? new LinkReport(
                                         Map.of(),
@@ -767,7 +768,7 @@ final class TestingHubs implements HubCaller {
                         ? new RunQuery.InputProfile(1, 2, 0, 0)
                         : new RunQuery.InputProfile(1, 2, 3, 1))
                 .toList();
-        return new RunQuery.Completed(holders, 1, 1, 0, confirmation, new RunQuery.Profile(profiles, 0, 0), null);
+        return new RunQuery.Completed(holders, 1, 1, 0, confirmation, new RunQuery.Profile(profiles, 0, 0, 0), null);
     }
 
     static int getDateOfFirstDay(long version) {

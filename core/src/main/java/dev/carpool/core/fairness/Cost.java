@@ -17,6 +17,14 @@ public record Cost(long hubCpuMicros, long siteCpuMicros, long linkBytes) {
                 hubCpuMicros - other.hubCpuMicros, siteCpuMicros - other.siteCpuMicros, linkBytes - other.linkBytes);
     }
 
+    /** Returns the greater value of each component. */
+    public Cost max(Cost other) {
+        return new Cost(
+                Math.max(hubCpuMicros, other.hubCpuMicros),
+                Math.max(siteCpuMicros, other.siteCpuMicros),
+                Math.max(linkBytes, other.linkBytes));
+    }
+
     /** Returns the share of each of {@code count} queries. */
     public Cost divide(int count) {
         return count <= 1 ? this : new Cost(hubCpuMicros / count, siteCpuMicros / count, linkBytes / count);

@@ -150,6 +150,11 @@ public final class FairQueue<T> {
         return findFirst(_ -> true, (_, _) -> true);
     }
 
+    /** Returns the first waiting task of the users that pass the filter, or null. */
+    public @Nullable Entry findFirst(Predicate<Share> filter) {
+        return findFirst(lane -> filter.test(lane.account.share), (_, _) -> true);
+    }
+
     /** Returns the first waiting task that passes the filter and for which a thread is free, or null. */
     public @Nullable Entry findStartable(int workerCount, BiPredicate<Share, T> filter) {
         return findFirst(lane -> hasFreeThread(lane, workerCount), filter);

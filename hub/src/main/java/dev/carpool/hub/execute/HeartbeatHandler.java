@@ -124,6 +124,9 @@ final class HeartbeatHandler {
                                 .map(Shard::id)
                                 .toList(),
                         inventory.pollTag()),
+                windows.getWindows().stream()
+                        .flatMap(window -> window.meters.takeReport(window.request.windowId()).stream())
+                        .toList(),
                 control.needsLinkReport()
                         ? new LinkReport(
                                 gateway.getConfirmationAgesMs(),

@@ -2,6 +2,7 @@ package dev.carpool.hub.execute;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.fairness.WorkOwner;
 import dev.carpool.engine.compute.WorkerPool;
 import dev.carpool.hub.aggregate.ShardReader;
 import dev.carpool.hub.link.SiteGateway;
@@ -37,6 +38,7 @@ final class HubWindow {
     final WindowFragments fragments = new WindowFragments();
     final WindowQueries queries = new WindowQueries();
     final HubFailover failover = new HubFailover();
+    final WindowMeters meters;
     final PartialResultInbox inbox;
     final PartialResultCache cache;
     final PartialResultReader reader;
@@ -66,9 +68,10 @@ final class HubWindow {
         earliestDispatchNanos = earliest != null && earliest.processId() == now.processId()
                 ? OptionalLong.of(earliest.nanos())
                 : OptionalLong.empty();
+        meters = new WindowMeters(fragments, request.shares().common());
         cache = new PartialResultCache(services.partialResults());
         reader = new PartialResultReader(request, fragments, services, cache, this::fetchKeyHashes);
-        sender = new PartialResultSender(request, dispatchedAtNanos, services, reader, inbox);
+        sender = new PartialResultSender(request, dispatchedAtNanos, services, reader, inbox, meters);
         fetcher = new PartialResultFetcher(this, services);
     }
 
@@ -139,14 +142,15 @@ final class HubWindow {
     }
 
     /** Runs a task on a virtual thread. Closing the window fails it. */
-    <T> void startTask(Task<T> task, Supplier<T> body) {
+    <T> void startTask(Task<T> task, WorkOwner owner, Supplier<T> body) {
         tasks.add(task);
         var _ = task.result.whenComplete((_, _) -> tasks.remove(task));
         if (isClosed) {
             task.result.completeExceptionally(Replies.createReleasedError());
         }
         var _ = task.result.completeAsync(
-                () -> WorkerPool.callWithPriority(reader.getPriority(0), body), Thread::startVirtualThread);
+                () -> owner.call(() -> WorkerPool.callWithPriority(reader.getPriority(0), body)),
+                Thread::startVirtualThread);
     }
 
     /** Throws if the window is closed. */

@@ -74,6 +74,10 @@ record PartialResultData(
                 partialResult, chunks, UUID.randomUUID().toString(), byteCount, freshness, profile);
     }
 
+    PartialResultData addProfile(RunQuery.InputProfile added) {
+        return new PartialResultData(partialResult, chunks, digest, byteCount, freshness, profile.add(added));
+    }
+
     PartialResultData withChunks(List<byte[]> newChunks) {
         return new PartialResultData(partialResult, newChunks, digest, byteCount, freshness, profile);
     }

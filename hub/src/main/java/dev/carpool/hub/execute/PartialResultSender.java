@@ -9,6 +9,7 @@ import dev.carpool.protocol.RunTasks;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** The sending end of one window's exchange. It pushes small partial results, and serves the pulls of large ones. It is thread-safe. */
@@ -20,6 +21,7 @@ final class PartialResultSender {
     private final HubWindow.Services services;
     private final PartialResultReader reader;
     private final PartialResultInbox inbox;
+    private final WindowMeters meters;
 
     /** The pushes that are being computed or sent. */
     private final Set<Subscription> subscriptions = ConcurrentHashMap.newKeySet();
@@ -36,7 +38,9 @@ final class PartialResultSender {
             long dispatchedAtNanos,
             HubWindow.Services services,
             PartialResultReader reader,
-            PartialResultInbox inbox) {
+            PartialResultInbox inbox,
+            WindowMeters meters) {
+        this.meters = meters;
         this.window = window;
         this.dispatchedAtNanos = dispatchedAtNanos;
         this.services = services;
@@ -48,7 +52,7 @@ final class PartialResultSender {
     void pushPartialResult(PartialResult partialResult, String hub) {
         Subscription subscription = new Subscription(partialResult, hub);
         if (subscriptions.add(subscription)) {
-            var _ = reader.readPartialResult(partialResult)
+            var _ = readMetered(partialResult)
                     .whenComplete((aggregateRows, error) -> deliverReply(
                             subscription,
                             error == null
@@ -108,9 +112,15 @@ final class PartialResultSender {
         }
     }
 
+    private CompletableFuture<PartialResultData> readMetered(PartialResult partialResult) {
+        int fragmentIndex = partialResult.fragmentIndex();
+        return meters.getFragmentOwner(fragmentIndex)
+                .call(() -> reader.readPartialResult(partialResult))
+                .thenApply(aggregateRows -> aggregateRows.addProfile(meters.getCpuProfile(fragmentIndex)));
+    }
+
     private LargeRead startRead(PartialResult partialResult) {
-        PartialResultData aggregateRows =
-                reader.readPartialResult(partialResult).join();
+        PartialResultData aggregateRows = readMetered(partialResult).join();
         return new LargeRead(aggregateRows, services.resources().memory().account(aggregateRows.byteCount()));
     }
 

@@ -1,5 +1,6 @@
 package dev.carpool.hub.execute;
 
+import dev.carpool.core.fairness.WorkOwner;
 import dev.carpool.core.query.PartitionedResidual;
 import dev.carpool.hub.link.ReferenceStore;
 import dev.carpool.hub.link.ReferenceStore.ReferenceSnapshot;
@@ -143,7 +144,14 @@ final class PartitionedMerge {
     /** Runs one partition. Cancelling the returned future interrupts it. */
     CompletableFuture<RunPartition.Reply> runPartition(HubWindow window, RunPartition request) {
         Task<RunPartition.Reply> task = new Task<>();
-        window.startTask(task, () -> {
+        // A step that another hub merges counts as work of its first fragment.
+        WorkOwner owner = request.partialResults().stream()
+                .flatMap(List::stream)
+                .findFirst()
+                .filter(_ -> WorkOwner.getCurrent().equals(WorkOwner.BACKGROUND))
+                .map(first -> window.meters.getFragmentOwner(first.fragmentIndex()))
+                .orElse(WorkOwner.getCurrent());
+        window.startTask(task, owner, () -> {
             try {
                 long version = window.request.version();
                 List<List<PartialResultData>> inputs =

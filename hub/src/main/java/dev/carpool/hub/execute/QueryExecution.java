@@ -1,5 +1,6 @@
 package dev.carpool.hub.execute;
 
+import dev.carpool.core.fairness.WorkOwner;
 import dev.carpool.core.query.PartitionedResidual;
 import dev.carpool.hub.link.Freshness;
 import dev.carpool.hub.link.ReferenceStore;
@@ -55,7 +56,7 @@ final class QueryExecution {
 
     CompletableFuture<RunQuery.Reply> start() {
 
-        window.startTask(task, () -> {
+        window.startTask(task, window.meters.getQueryOwner(request.resultId()), () -> {
             try {
                 return runQuery();
             } catch (RuntimeException e) {
@@ -132,7 +133,10 @@ final class QueryExecution {
         EncodedResult result = services.cache.getResult(
                 request, digests, references, () -> computeResult(inputs, references, profiles));
         RunQuery.Profile profile = new RunQuery.Profile(
-                profiles, readyAtNanos - receivedAtNanos, services.nanoClock.getAsLong() - readyAtNanos);
+                profiles,
+                readyAtNanos - receivedAtNanos,
+                services.nanoClock.getAsLong() - readyAtNanos,
+                WorkOwner.getCurrent().meter().getCost().hubCpuMicros());
         List<String> hubs = task.await(services.results.storeResult(request.resultId(), result, request.replicaHubs()));
         return new RunQuery.Completed(
                 hubs,

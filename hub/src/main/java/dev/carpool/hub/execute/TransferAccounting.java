@@ -39,17 +39,23 @@ final class TransferAccounting {
             for (PartialResultData aggregateRows : input) {
                 PartialResult partialResult = aggregateRows.partialResult();
                 InputProfile profile = aggregateRows.profile();
-                if (profile.chargedBytes() > 0) {
+                if (profile.chargedBytes() > 0 || profile.siteCpuMicros() > 0) {
                     int sharedAggregateIndex =
                             fragments.getFragment(partialResult.fragmentIndex()).sharedAggregateIndex();
                     IntRanges chargedSites =
                             chargedSitesBySharedAggregate.getOrDefault(sharedAggregateIndex, IntRanges.EMPTY);
                     chargedSitesBySharedAggregate.put(sharedAggregateIndex, chargedSites.union(partialResult.sites()));
                     // A partial result's profile has no bytes by site, so its sites count as equal.
-                    long repeatedBytes = profile.chargedBytes()
-                            * partialResult.sites().intersect(chargedSites).getSize()
-                            / partialResult.sites().getSize();
-                    profile = profile.add(new InputProfile(0, 0, 0, -repeatedBytes));
+                    long repeatedCount =
+                            partialResult.sites().intersect(chargedSites).getSize();
+                    long siteCount = partialResult.sites().getSize();
+                    profile = profile.add(new InputProfile(
+                            0,
+                            0,
+                            0,
+                            -profile.chargedBytes() * repeatedCount / siteCount,
+                            0,
+                            -profile.siteCpuMicros() * repeatedCount / siteCount));
                 }
                 total = total.add(profile);
             }

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -33,6 +34,10 @@ final class WindowFragments {
 
     Collection<FragmentGroup> getGroups() {
         return groups.values();
+    }
+
+    FragmentGroup getGroup(int sharedAggregateIndex) {
+        return Objects.requireNonNull(groups.get(sharedAggregateIndex));
     }
 
     /** Blocks until the fragment has arrived. Throws CANNOT_CONNECT_NOW after {@link #ARRIVAL_TIMEOUT}. */

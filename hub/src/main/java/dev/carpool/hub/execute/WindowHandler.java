@@ -58,6 +58,7 @@ final class WindowHandler {
 
     private RunTasks.Reply runTasks(RunTasks request) throws InterruptedException {
         HubWindow window = windows.openWindow(request, windowServices);
+        window.meters.addShares(request.shares());
         window.startFragments(FragmentGroupCodec.decode(request.fragmentGroups()));
         window.failover.reassignSites(request.replacements());
         for (RunQuery query : request.queries()) {

@@ -25,6 +25,7 @@ import dev.carpool.core.config.Topology;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expression.Lookup;
+import dev.carpool.core.fairness.Share;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.FragmentFilter;
 import dev.carpool.core.query.FragmentFilter.Domain;
@@ -51,6 +52,7 @@ import dev.carpool.protocol.ResultPage;
 import dev.carpool.protocol.RunPartition;
 import dev.carpool.protocol.RunQuery;
 import dev.carpool.protocol.RunTasks;
+import dev.carpool.protocol.WindowShares;
 import dev.carpool.sql.function.ExpressionFactory;
 import dev.carpool.transport.rpc.RpcMethod;
 import dev.carpool.transport.security.CertificateAuthority;
@@ -551,7 +553,8 @@ class HubExecutorTest {
                 Map.of("hub-1", IntRanges.of(1, 2), "hub-2", secondHubSites),
                 replacements,
                 List.of(FragmentGroupCodec.encode(List.of(group))),
-                queries);
+                queries,
+                new WindowShares(Share.forUser("analyst", Share.DEFAULT_WEIGHT), Map.of(), Map.of()));
     }
 
     private static Heartbeat createHeartbeat(long term) {
