@@ -11,13 +11,13 @@ import dev.carpool.coordinator.query.QueryService;
 import dev.carpool.coordinator.schedule.HubCluster;
 import dev.carpool.coordinator.schedule.QueryScheduler;
 import dev.carpool.coordinator.schedule.ResultReader;
+import dev.carpool.coordinator.table.TableFileService;
 import dev.carpool.core.ComponentStack;
 import dev.carpool.core.Node;
 import dev.carpool.core.catalog.LiveCatalog;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
-import dev.carpool.protocol.HubCaller;
 import dev.carpool.protocol.HubConnections;
 import dev.carpool.transport.http.HttpServer;
 import dev.carpool.transport.http.Routes;
@@ -50,7 +50,8 @@ public final class CoordinatorNode implements Node {
             LoginService logins,
             QueryHistory history,
             AuditLog audit,
-            QueryService queries) {}
+            QueryService queries,
+            TableFileService tableFiles) {}
 
     /** The client-facing layer, which depends on this module. */
     public interface ClientProtocols {
@@ -122,12 +123,13 @@ public final class CoordinatorNode implements Node {
             NodeConfig config,
             QueryScheduler.Factory schedulerFactory,
             ResultReader resultReader,
-            HubCaller hubs,
+            HubConnections hubs,
             HubProbe hubProbe) {
         CoordinatorPeers peers = components.push(new CoordinatorPeers(config, topology, NodeAddress::rpcPort));
         QueryHistory history = components.push(new QueryHistory(config, peers));
         AuditLog audit = components.push(new AuditLog(config, peers));
         QueryLog log = components.push(QueryLog.start(config, topology, history));
+        TableFileService tableFiles = components.push(new TableFileService(config, log, peers, hubs.getHandlers()));
         MembershipService membership =
                 components.push(new MembershipService(config, topology, log, peers, hubs, InstantSource.system()));
         components.push(new HubReachabilityCheck(log, membership, peers, hubProbe));
@@ -143,12 +145,14 @@ public final class CoordinatorNode implements Node {
                 schedulerFactory,
                 resultReader,
                 history.getSubmissions(),
+                tableFiles,
                 InstantSource.system()));
 
         failureCheck = log::findFailure;
         routes.addHealth(log::findUnavailableReason);
         components.push(clientProtocols.start(
-                new Services(config, peers, log, membership, users, logins, history, audit, service), routes));
+                new Services(config, peers, log, membership, users, logins, history, audit, service, tableFiles),
+                routes));
         components.push(HttpServer.start(config, users.getLiveUsers(), routes));
     }
 }

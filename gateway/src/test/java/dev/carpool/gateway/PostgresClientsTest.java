@@ -163,22 +163,25 @@ class PostgresClientsTest {
     }
 
     @Test
-    void temporaryTableTakesBatchesUpToItsLimit() throws Exception {
+    void temporaryTableTakesBatches() throws Exception {
         try (Connection connection = cluster.connect(0, "");
                 PreparedStatement insert = connection.prepareStatement("INSERT INTO t VALUES (?, ?)")) {
             connection.createStatement().execute("CREATE TEMP TABLE t (id int PRIMARY KEY, note text)");
-            for (int id = 0; id < 10_000; id++) {
+            for (int id = 0; id < 1000; id++) {
                 insert.setInt(1, id);
                 insert.setString(2, "it's " + id);
                 insert.addBatch();
             }
             assertThat(insert.executeBatch()).containsOnly(1);
-            insert.setInt(1, -1);
-            assertThatThrownBy(insert::execute).hasMessageContaining("at most 10000 rows");
+            insert.setInt(1, 7);
+            assertThatThrownBy(insert::execute).hasMessageContaining("duplicate key");
             assertThatThrownBy(() -> connection
                             .unwrap(PGConnection.class)
                             .getCopyAPI()
-                            .copyIn("COPY t FROM STDIN", new ByteArrayInputStream(new byte[5 << 20])))
+                            .copyIn(
+                                    "COPY t FROM STDIN",
+                                    new ByteArrayInputStream(
+                                            "7".repeat(17 << 20).getBytes(StandardCharsets.UTF_8))))
                     .hasMessageContaining("exceeds");
             assertThat(TestingCoordinators.queryRows(
                             connection, "SELECT count(*), min(note) FROM t JOIN items USING (id)"))

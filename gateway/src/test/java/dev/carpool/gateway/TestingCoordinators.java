@@ -156,7 +156,10 @@ final class TestingCoordinators implements AutoCloseable {
                 index,
                 CoordinatorNode.start(
                         configs.get(index),
-                        Gateway::start,
+                        (services, routes) -> {
+                            scheduler.tableFilesByNode.put(index, services.tableFiles());
+                            return Gateway.start(services, routes);
+                        },
                         scheduler::startScheduler,
                         scheduler,
                         request -> HUB_NAMES.stream()
@@ -217,6 +220,7 @@ final class TestingCoordinators implements AutoCloseable {
     }
 
     void stopNode(int index) {
+        scheduler.tableFilesByNode.remove(index);
         nodesByIndex.remove(index).close();
     }
 

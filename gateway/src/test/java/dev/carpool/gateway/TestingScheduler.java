@@ -3,8 +3,10 @@ package dev.carpool.gateway;
 import dev.carpool.coordinator.cluster.ZoneStatus;
 import dev.carpool.coordinator.schedule.CopyOrderLog;
 import dev.carpool.coordinator.schedule.QueryScheduler;
+import dev.carpool.coordinator.schedule.QueryScheduler.ScheduledQuery;
 import dev.carpool.coordinator.schedule.ResultHandle;
 import dev.carpool.coordinator.schedule.ResultReader;
+import dev.carpool.coordinator.table.TableFileService;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
@@ -17,6 +19,7 @@ import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.SiteExclusion;
 import dev.carpool.sql.function.PostgresFunctions;
 import dev.carpool.storage.Database;
+import dev.carpool.storage.TableScans;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
@@ -52,6 +55,8 @@ final class TestingScheduler implements ResultReader, AutoCloseable {
     final Queue<ErrorCode> pageReadFailures = new ConcurrentLinkedQueue<>();
     /** The executions that started while isHolding was set. They never finish. */
     final List<CompletableFuture<?>> heldExecutions = new CopyOnWriteArrayList<>();
+
+    final Map<Integer, TableFileService> tableFilesByNode = new ConcurrentHashMap<>();
 
     volatile boolean isHolding;
     volatile Duration lastHeldTimeout = Duration.ZERO;
@@ -154,6 +159,10 @@ final class TestingScheduler implements ResultReader, AutoCloseable {
         database.close();
     }
 
+    private List<byte[]> readChunks(UUID fileId, List<Integer> columnIndexes) {
+        return tableFilesByNode.values().iterator().next().readChunks(fileId, columnIndexes);
+    }
+
     private QueryScheduler.QueryOutcome executeQuery(QueryScheduler.ScheduledQuery query) {
         long snapshotVersion = query.pinnedVersion() != 0
                 ? query.pinnedVersion()
@@ -165,13 +174,16 @@ final class TestingScheduler implements ResultReader, AutoCloseable {
                 ? SiteExclusion.insertSites(query.compiled().residualSql(), excludedSites)
                         .replace(CompiledQuery.SNAPSHOT_VERSION_TOKEN, Long.toString(snapshotVersion))
                 : "SELECT '" + query.explainMode() + "'";
-        List<List<String>> rows = database.query(sql, row -> {
-            String[] values = new String[row.getMetaData().getColumnCount()];
-            for (int index = 0; index < values.length; index++) {
-                values[index] = row.getString(index + 1);
-            }
-            return Arrays.asList(values);
-        });
+        List<List<String>> rows;
+        try (TableScans scans = new TableScans(this::readChunks)) {
+            rows = database.query(scans.openScans(sql), row -> {
+                String[] values = new String[row.getMetaData().getColumnCount()];
+                for (int index = 0; index < values.length; index++) {
+                    values[index] = row.getString(index + 1);
+                }
+                return Arrays.asList(values);
+            });
+        }
         String resultId = UUID.randomUUID().toString();
         rowsByResultId.put(resultId, rows);
         int pageCount = Math.max(1, Math.ceilDiv(rows.size(), PAGE_SIZE));

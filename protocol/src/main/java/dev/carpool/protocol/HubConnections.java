@@ -28,6 +28,7 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class HubConnections implements HubCaller, AutoCloseable {
     private static final Duration PUBLICATION_TIMEOUT = Duration.ofSeconds(2);
 
+    private final RpcHandlers handlers = new RpcHandlers();
     private final RpcClients clients;
     private final Catalog catalog;
     private final boolean isCoordinator;
@@ -43,8 +44,7 @@ public final class HubConnections implements HubCaller, AutoCloseable {
         isCoordinator = config.role() == Role.COORDINATOR;
         clients = new RpcClients(
                 RpcOptions.of(config),
-                new RpcHandlers()
-                        .register(StopAnnouncer.METHOD, (_, call) -> {
+                handlers.register(StopAnnouncer.METHOD, (_, call) -> {
                             stoppedHubs.add(call.getPeerName());
                             return Empty.INSTANCE;
                         })
@@ -60,6 +60,11 @@ public final class HubConnections implements HubCaller, AutoCloseable {
         topology.subscribe(current -> clients.setPeers(current.hubs().stream()
                 .filter(hub -> !hub.name().equals(config.name()))
                 .toList()));
+    }
+
+    /** Returns the methods that the hubs can call over these connections. */
+    public RpcHandlers getHandlers() {
+        return handlers;
     }
 
     /** Throws CONNECTION_FAILURE if the topology has no such hub. */

@@ -15,14 +15,48 @@ import dev.carpool.sql.value.Values;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates a SELECT of constants by binding it, which folds them. */
 public final class ConstantRows {
     private static final Binder BINDER = new Binder(Catalog.of(List.of()));
 
+    private static final Pattern SIMPLE_CONSTANT = Pattern.compile(
+            "(?i)(?<null>null)|(?<integer>-?\\d{1,18})|(?<numeric>-?\\d{1,99}\\.\\d{1,99})|\\$(?<parameter>\\d{1,5})|'(?<string>[^']*+)'");
+
+    /** The text of a value of a type. An untyped literal has the type text. */
+    public record Constant(@Nullable String text, SqlType type) {}
+
     private ConstantRows() {}
+
+    /** Returns the value of a plain literal or parameter, without the cost of binding it. */
+    public static Optional<Constant> findSimpleConstant(String sql, QueryContext context) {
+        Matcher matcher = SIMPLE_CONSTANT.matcher(sql);
+        if (!matcher.matches()) {
+            return Optional.empty();
+        }
+        if (matcher.group("parameter") == null) {
+            boolean isNumber = matcher.group("integer") != null || matcher.group("numeric") != null;
+            return Optional.of(
+                    isNumber
+                            ? new Constant(
+                                    sql,
+                                    matcher.group("integer") != null
+                                            ? SqlType.BIGINT
+                                            : SqlType.numeric(0, SqlType.VARIABLE_SCALE))
+                            : new Constant(matcher.group("string"), SqlType.TEXT));
+        }
+        int index = Integer.parseInt(matcher.group("parameter")) - 1;
+        return index < 0 || index >= context.parameters().size()
+                ? Optional.empty()
+                : Optional.of(context.parameters().get(index))
+                        .map(parameter -> new Constant(
+                                parameter.text(), Objects.requireNonNullElse(parameter.type(), SqlType.TEXT)));
+    }
 
     /** Returns the values of a select list in PostgreSQL's text format, unless a query must compute one of them. */
     public static Optional<List<@Nullable String>> evaluateRow(String selectList, QueryContext context) {

@@ -2,13 +2,66 @@ package dev.carpool.coordinator.access;
 
 import dev.carpool.core.config.User;
 import dev.carpool.core.query.InlineTable;
+import dev.carpool.core.query.RelationName;
+import dev.carpool.core.query.View;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
-/** The user who sends a statement, with the uncommitted view changes and the temporary tables of its session. */
-public record Requester(User user, List<ViewChange> viewChanges, Map<String, InlineTable> temporaryTables) {
+/**
+ * The user who sends a statement, with the state of its session.
+ *
+ * @param viewChanges those of the current transaction
+ * @param temporaryRelations those that the session had before the transaction, by {@link View#name}
+ * @param snapshotVersion the version that the transaction reads, or 0 for the newest
+ */
+public record Requester(
+        User user,
+        List<ViewChange> viewChanges,
+        Map<String, View> temporaryRelations,
+        List<String> searchPath,
+        long snapshotVersion,
+        Map<String, InlineTable> inlineTables) {
+    /** The value of search_path unless a session or a user's defaults set it. */
+    public static final String DEFAULT_SEARCH_PATH = "\"$user\", public";
+
     /** Returns a requester without a session. */
     public static Requester of(User user) {
-        return new Requester(user, List.of(), Map.of());
+        return new Requester(
+                user,
+                List.of(),
+                Map.of(),
+                parseSearchPath(user.settings().getOrDefault("search_path", DEFAULT_SEARCH_PATH)),
+                0,
+                Map.of());
+    }
+
+    /** Returns the schema names in a value of search_path. */
+    public static List<String> parseSearchPath(String value) {
+        return value.equals(DEFAULT_SEARCH_PATH)
+                ? List.of("$user", RelationName.PUBLIC_SCHEMA)
+                : Stream.of(value.split(","))
+                        .map(item -> item.strip().replaceFirst("^\"(.*)\"$", "$1"))
+                        .toList();
+    }
+
+    public Requester withViewChanges(List<ViewChange> newChanges) {
+        return new Requester(user, newChanges, temporaryRelations, searchPath, snapshotVersion, inlineTables);
+    }
+
+    /** Returns this requester with one more temporary relation. */
+    public Requester withTemporaryRelation(View relation) {
+        Map<String, View> relations = new HashMap<>(temporaryRelations);
+        relations.put(relation.name(), relation);
+        return new Requester(user, viewChanges, relations, searchPath, snapshotVersion, inlineTables);
+    }
+
+    public Requester withSnapshotVersion(long newVersion) {
+        return new Requester(user, viewChanges, temporaryRelations, searchPath, newVersion, inlineTables);
+    }
+
+    public Requester withInlineTables(Map<String, InlineTable> newTables) {
+        return new Requester(user, viewChanges, temporaryRelations, searchPath, snapshotVersion, newTables);
     }
 }

@@ -3,8 +3,10 @@ package dev.carpool.coordinator.access;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.carpool.core.CarpoolException;
+import dev.carpool.core.Lists;
 import dev.carpool.core.SqlText;
 import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.config.Privileges;
 import dev.carpool.core.query.Namespace;
 import dev.carpool.core.query.QueryContext;
@@ -35,6 +37,9 @@ final class ViewTypes {
         if (catalogVersion == 0) {
             return view;
         }
+        if (view.isTable()) {
+            return view.withColumns(Lists.map(view.columns(), this::updateEnum));
+        }
         Entry entry = entries.getIfPresent(view);
         if (entry == null || entry.catalogVersion() != catalogVersion) {
             entry = new Entry(catalogVersion, describeColumns(view, views));
@@ -43,16 +48,31 @@ final class ViewTypes {
         return view.withColumns(entry.columns());
     }
 
+    /** Gives a table's column the labels that its enum has gained. */
+    private ResultColumn updateEnum(ResultColumn column) {
+        SqlType old = column.type().isArray() ? column.type().toElementType() : column.type();
+        return old.findEnumLabels()
+                .flatMap(oldLabels -> catalog.tables().stream()
+                        .flatMap(table -> table.columns().stream())
+                        .map(other -> other.type().isArray() ? other.type().toElementType() : other.type())
+                        .filter(type -> type.getPostgresName().equals(old.getPostgresName())
+                                && type.findEnumLabels().orElse(List.of()).containsAll(oldLabels))
+                        .findFirst())
+                .map(type -> new ResultColumn(column.name(), column.type().isArray() ? type.toArrayType() : type))
+                .orElse(column);
+    }
+
     private List<ResultColumn> describeColumns(View view, Map<String, View> views) {
         try {
             return describer
                     .apply(
-                            "TABLE " + SqlText.quoteIdentifier(view.name()),
+                            "TABLE " + SqlText.quoteIdentifier(view.schemaName()) + "."
+                                    + SqlText.quoteIdentifier(view.getLocalName()),
                             new QueryContext(
                                     System.currentTimeMillis() * 1000,
                                     "UTC",
                                     List.of(),
-                                    new Namespace(Privileges.ALL, 0, views, Map.of())))
+                                    new Namespace(Privileges.ALL, 0, Map.copyOf(views), Map.of())))
                     .declaredColumns();
         } catch (CarpoolException e) {
             return view.columns();

@@ -11,6 +11,7 @@ import dev.carpool.core.config.Revocations;
 import dev.carpool.core.config.Topology;
 import dev.carpool.core.config.User;
 import dev.carpool.core.config.UserList;
+import dev.carpool.core.query.Schema;
 import dev.carpool.core.query.View;
 import dev.carpool.protocol.CopyOrder;
 import java.util.List;
@@ -132,8 +133,20 @@ public sealed interface Command {
     /** Ends the console sessions of a user whose generation is at most the given one. */
     record EndSessions(String userName, long generation) implements Command {}
 
-    /** Drops and stores views if they are at expectedVersion. */
-    record ChangeViews(long expectedVersion, List<String> droppedNames, List<View> storedViews) implements Command {}
+    /**
+     * Drops and stores views and saved tables if they are at expectedVersion. A majority of the coordinators must hold the
+     * tables' files.
+     *
+     * @param schemas all schemas; null if they stay as they are
+     * @param nonce identifies the change in {@link ViewState#findOutcome}; 0 in entries that predate it
+     */
+    record ChangeViews(
+            long expectedVersion,
+            List<String> droppedNames,
+            List<View> storedViews,
+            @Nullable Map<String, Schema> schemas,
+            long nonce)
+            implements Command {}
 
     /**
      * Changes roles and grants, and the views of the same transaction, if all of them and the users are at the expected

@@ -5,11 +5,13 @@ import dev.carpool.coordinator.log.QueryRecord.Finished;
 import dev.carpool.coordinator.roles.Authorization;
 import dev.carpool.coordinator.roles.RoleState;
 import dev.carpool.coordinator.schedule.ResultHandle;
+import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.config.ChangeId;
 import dev.carpool.core.config.Membership;
 import dev.carpool.core.config.User;
+import dev.carpool.core.query.Namespace;
 import dev.carpool.protocol.CopyOrder;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -88,7 +90,7 @@ public final class QueryTable {
                 yield Optional.empty();
             }
             case Command.ChangeViews change -> {
-                views = views.apply(change);
+                changeViews(change);
                 yield Optional.empty();
             }
             case Command.ChangeRoles change -> {
@@ -325,7 +327,14 @@ public final class QueryTable {
             return Optional.empty();
         }
         nextQueryId = Math.max(nextQueryId, submit.minQueryId());
-        return Optional.of(addActive(new Active(nextQueryId++, submission)));
+        // The submitting replica may have lacked the last changes of rows.
+        Namespace namespace = submission.context().namespace();
+        Namespace latest = views.findRevisions(
+                        namespace, submission.pinnedVersion() == 0 ? Long.MAX_VALUE : submission.pinnedVersion())
+                .orElse(namespace);
+        return Optional.of(addActive(new Active(
+                nextQueryId++,
+                latest.equals(namespace) ? submission : submission.withTables(latest, submission.pinnedVersion()))));
     }
 
     private void changeUsers(Command.ChangeUsers change) {
@@ -352,6 +361,11 @@ public final class QueryTable {
                 .ifPresent(operator -> views = views.reassignViews(remainingNames, operator.name()));
     }
 
+    /** No answer has the changed rows, so they start above every answered snapshot. Version 1 is that of an empty new table. */
+    private void changeViews(Command.ChangeViews change) {
+        views = views.apply(change, Math.max(latestAnsweredVersion, 1) + 1);
+    }
+
     private void changeRoles(Command.ChangeRoles change) {
         Command.ChangeViews viewChange = change.views();
         if (change.expectedVersion() == roles.version()
@@ -360,7 +374,7 @@ public final class QueryTable {
             users = users.addRevocations(change.addedRevocations());
             roles = roles.apply(change.change(), nextQueryId);
             if (viewChange != null) {
-                views = views.apply(viewChange);
+                changeViews(viewChange);
             }
         }
     }
@@ -439,6 +453,19 @@ public final class QueryTable {
         if (outcome instanceof Outcome.Succeeded succeeded) {
             latestAnsweredVersion =
                     Math.max(latestAnsweredVersion, succeeded.answer().snapshotVersion());
+            long version = succeeded.answer().snapshotVersion();
+            Namespace namespace = submission.context().namespace();
+            Namespace expected = views.findRevisions(namespace, version).orElse(null);
+            if (expected == null) {
+                outcome = new Outcome.Failed(
+                        succeeded.completedAtMs(),
+                        ErrorCode.SNAPSHOT_TOO_OLD,
+                        "A saved table has changed too often since snapshot version " + version);
+            } else if (!expected.equals(namespace)) {
+                // A table changed below the snapshot while the query ran. Every later change is above it.
+                addActive(new Active(queryId, submission.withTables(expected, version)));
+                return Optional.empty();
+            }
         }
         Finished finished = new Finished(
                 queryId,

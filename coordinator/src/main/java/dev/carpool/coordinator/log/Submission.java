@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.carpool.coordinator.roles.Authorization;
 import dev.carpool.coordinator.schedule.QueryScheduler.ExplainMode;
 import dev.carpool.core.Json;
+import dev.carpool.core.query.Namespace;
 import dev.carpool.core.query.QueryContext;
 import dev.carpool.core.query.SiteExclusion;
 import java.util.List;
@@ -73,6 +74,22 @@ public record Submission(
                 exclusion.equals(SiteExclusion.NONE)
                         ? List.of(sql, explainMode, minVersion)
                         : List.of(sql, explainMode, minVersion, exclusion));
+    }
+
+    /** Returns this submission with other revisions of its saved tables, and the snapshot to which they belong. */
+    Submission withTables(Namespace namespace, long newPinnedVersion) {
+        return new Submission(
+                userName,
+                idempotencyKey,
+                sql,
+                explainMode,
+                context.withNamespace(namespace),
+                minVersion,
+                newPinnedVersion,
+                exclusion,
+                timeoutMs,
+                submittedAtMs,
+                authorization);
     }
 
     /** Returns the query's weight at admission: 1 for an ordinary query, more for one whose text needs more memory. */

@@ -1,35 +1,137 @@
 package dev.carpool.coordinator.log;
 
+import dev.carpool.core.config.Privileges;
+import dev.carpool.core.query.Namespace;
+import dev.carpool.core.query.SavedTable;
+import dev.carpool.core.query.Schema;
 import dev.carpool.core.query.View;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
-/** The views in the query log. Their inputs form no cycle, and each input that is a view exists. */
-public record ViewState(long version, Map<String, View> viewsByName) {
-    static final ViewState INITIAL = new ViewState(1, Map.of());
+/**
+ * The views, saved tables and schemas in the query log. The views' inputs form no cycle, and each input that is a
+ * {@link View} exists.
+ *
+ * @param version counts every change
+ * @param definitionVersion the version of the last change of anything but rows
+ * @param recentNonces those of the last changes, newest first
+ */
+public record ViewState(
+        long version,
+        Map<String, View> viewsByName,
+        Map<String, Schema> schemasByName,
+        long definitionVersion,
+        List<Long> recentNonces) {
+    static final ViewState INITIAL = new ViewState(1, Map.of(), Map.of(), 1, List.of());
+    private static final int MAX_NONCE_COUNT = 1024;
 
-    /** Returns whether a submission was compiled against the current views, or reads none. */
-    public boolean permits(Submission submission) {
-        long usedVersion = submission.context().namespace().viewVersion();
-        return usedVersion == 0 || usedVersion == version;
+    public ViewState {
+        // Snapshots before version 4 of the query log lack these components.
+        schemasByName = Objects.requireNonNullElse(schemasByName, Map.of());
+        definitionVersion = definitionVersion == 0 ? version : definitionVersion;
+        recentNonces = Objects.requireNonNullElse(recentNonces, List.of());
     }
 
-    /** Gives newOwnerName each view whose owner is not in remainingNames, so that no later user of that name owns it. */
+    /** Returns whether a submission was compiled against the current definitions, or reads none. */
+    public boolean permits(Submission submission) {
+        long usedVersion = submission.context().namespace().viewVersion();
+        return usedVersion == 0 || usedVersion == definitionVersion;
+    }
+
+    /** Returns the first snapshot version that has the rows of every table. */
+    public long getTableVersion() {
+        return new Namespace(Privileges.ALL, version, viewsByName, Map.of()).getTableVersion();
+    }
+
+    /** Returns whether a command that the log has applied took effect, unless too many changes have followed. */
+    public Optional<Boolean> findOutcome(Command.ChangeViews change) {
+        long index = version - change.expectedVersion() - 1;
+        return index < 0 || index >= recentNonces.size()
+                ? Optional.empty()
+                : Optional.of(recentNonces.get((int) index) == change.nonce());
+    }
+
+    /**
+     * Returns a namespace with its committed tables as they are at a snapshot version; nothing if that revision of one
+     * is no longer known. A dropped table keeps the rows that the namespace has.
+     */
+    Optional<Namespace> findRevisions(Namespace namespace, long snapshotVersion) {
+        if (namespace.getTableVersion() == 0) {
+            return Optional.of(namespace);
+        }
+        Map<String, View> views = new HashMap<>(namespace.views());
+        for (View view : namespace.views().values()) {
+            View current = view.isTable() && view.getTable().version() != 0
+                    ? findById(view).orElse(null)
+                    : null;
+            if (current != null) {
+                Optional<SavedTable> revision = current.getTable().findRevision(snapshotVersion);
+                if (revision.isEmpty()) {
+                    return Optional.empty();
+                }
+                views.put(view.name(), view.withTable(revision.get()));
+            }
+        }
+        return Optional.of(namespace.withViews(namespace.viewVersion(), views));
+    }
+
+    /** Gives newOwnerName each object whose owner is not in remainingNames, so that no later user of that name owns it. */
     ViewState reassignViews(Set<String> remainingNames, String newOwnerName) {
         Map<String, View> views = new TreeMap<>(viewsByName);
         views.replaceAll(
                 (_, view) -> remainingNames.contains(view.ownerName()) ? view : view.withOwnerName(newOwnerName));
-        return views.equals(viewsByName) ? this : new ViewState(version + 1, views);
+        Map<String, Schema> schemas = new TreeMap<>(schemasByName);
+        schemas.replaceAll((_, schema) ->
+                remainingNames.contains(schema.ownerName()) ? schema : schema.withOwnerName(newOwnerName));
+        return views.equals(viewsByName) && schemas.equals(schemasByName) ? this : createNext(views, schemas, true, 0);
     }
 
-    ViewState apply(Command.ChangeViews change) {
+    /** Changed rows belong to the snapshots from commitVersion on. */
+    ViewState apply(Command.ChangeViews change, long commitVersion) {
         if (change.expectedVersion() != version) {
             return this;
         }
         Map<String, View> views = new TreeMap<>(viewsByName);
         change.droppedNames().forEach(views::remove);
-        change.storedViews().forEach(view -> views.put(view.name(), view));
-        return new ViewState(version + 1, views);
+        boolean changesOnlyRows = change.droppedNames().isEmpty()
+                && change.schemas() == null
+                && !change.storedViews().isEmpty();
+        for (View view : change.storedViews()) {
+            View previous = view.isTable() ? findById(view).orElse(null) : null;
+            changesOnlyRows &=
+                    previous != null && previous.withTable(view.getTable()).equals(view);
+            views.put(
+                    view.name(),
+                    view.isTable()
+                            ? view.withTable(
+                                    view.getTable().commitAt(commitVersion, previous == null ? null : previous.table()))
+                            : view);
+        }
+        return createNext(
+                views, Objects.requireNonNullElse(change.schemas(), schemasByName), !changesOnlyRows, change.nonce());
+    }
+
+    private Optional<View> findById(View view) {
+        return Stream.concat(Stream.ofNullable(viewsByName.get(view.name())), viewsByName.values().stream())
+                .filter(other -> other.id().equals(view.id()))
+                .findFirst();
+    }
+
+    private ViewState createNext(
+            Map<String, View> views, Map<String, Schema> schemas, boolean changesDefinitions, long nonce) {
+        return new ViewState(
+                version + 1,
+                views,
+                schemas,
+                changesDefinitions ? version + 1 : definitionVersion,
+                Stream.concat(Stream.of(nonce), recentNonces.stream())
+                        .limit(MAX_NONCE_COUNT)
+                        .toList());
     }
 }

@@ -153,7 +153,11 @@ final class LeaderTerm implements AutoCloseable {
                 submission.userName(),
                 compiled,
                 submission.explainMode(),
-                submission.minVersion(),
+                submission.pinnedVersion() != 0
+                        ? submission.minVersion()
+                        : Math.max(
+                                submission.minVersion(),
+                                submission.context().namespace().getTableVersion()),
                 submission.pinnedVersion(),
                 submission
                         .exclusion()
@@ -172,7 +176,7 @@ final class LeaderTerm implements AutoCloseable {
         });
     }
 
-    /** The log ignores an outcome from before a membership change. The query then runs again, and reuses its result if that is still right. */
+    /** The log ignores an outcome from before a membership change, or from other rows than a saved table has at its snapshot. The query then runs again, and reuses its result if that is still right. */
     private void commitOutcome(QueryRecord.Active query, Command.Finish command, QueryLog.Watch watch) {
         if (!isRunning(watch)) {
             return;
@@ -191,8 +195,8 @@ final class LeaderTerm implements AutoCloseable {
                 Command.Finish next =
                         cause.getCode() == ErrorCode.CANNOT_CONNECT_NOW ? command : createFailure(query, cause);
                 RETRY_EXECUTOR.execute(() -> commitOutcome(query, next, watch));
-            } else if (log.getTable().findQuery(query.queryId()).orElse(null) instanceof QueryRecord.Active) {
-                RETRY_EXECUTOR.execute(() -> startQuery(query, watch));
+            } else if (log.getTable().findQuery(query.queryId()).orElse(null) instanceof QueryRecord.Active current) {
+                RETRY_EXECUTOR.execute(() -> startQuery(current, watch));
             } else {
                 QueryMetrics.recordOutcome(command.outcome(), duration);
             }

@@ -3,6 +3,7 @@ package dev.carpool.coordinator.query;
 import dev.carpool.coordinator.CoordinatorPeers;
 import dev.carpool.coordinator.access.Namespaces;
 import dev.carpool.coordinator.access.Requester;
+import dev.carpool.coordinator.access.ViewCommitter;
 import dev.carpool.coordinator.audit.SubmissionArchive;
 import dev.carpool.coordinator.log.Outcome;
 import dev.carpool.coordinator.log.QueryLog;
@@ -11,6 +12,7 @@ import dev.carpool.coordinator.log.QueryTable;
 import dev.carpool.coordinator.membership.CatalogService;
 import dev.carpool.coordinator.schedule.QueryScheduler;
 import dev.carpool.coordinator.schedule.ResultReader;
+import dev.carpool.coordinator.table.TableFileService;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.config.ClusterStateSettings;
@@ -42,6 +44,7 @@ public final class QueryService implements AutoCloseable {
             2, Thread.ofVirtual().name("backlog-poller").factory());
     private final CatalogService catalog;
     private final Namespaces namespaces;
+    private final ViewCommitter viewCommitter;
     private final PageCache pageCache = new PageCache(Runtime.getRuntime().maxMemory() / 8);
     private final PageReader pageReader;
     private final ResultRecomputer recomputer;
@@ -67,6 +70,7 @@ public final class QueryService implements AutoCloseable {
             QueryScheduler.Factory schedulerFactory,
             ResultReader resultReader,
             SubmissionArchive archive,
+            TableFileService tableFiles,
             InstantSource clock) {
         Settings settings = config.settings();
         this.catalog = catalog;
@@ -81,10 +85,8 @@ public final class QueryService implements AutoCloseable {
                 LoadPoller.createLoad(log, 0));
         compiler = new CompilerPool(config.catalog());
         namespaces = new Namespaces(
-                config.catalog(),
-                catalog,
-                log,
-                (sql, context) -> CarpoolException.joinOrThrow(compiler.describe(sql, context)));
+                config.catalog(), log, (sql, context) -> CarpoolException.joinOrThrow(compiler.describe(sql, context)));
+        viewCommitter = new ViewCommitter(namespaces, log, catalog, tableFiles);
         Duration retention = settings.get(QueryLogSettings.QUERY_RETENTION);
         runner = new QueryRunner(
                 log,
@@ -130,6 +132,10 @@ public final class QueryService implements AutoCloseable {
 
     public Namespaces getNamespaces() {
         return namespaces;
+    }
+
+    public ViewCommitter getViewCommitter() {
+        return viewCommitter;
     }
 
     public PageCache getPageCache() {

@@ -90,9 +90,7 @@ final class ResultRecomputer {
                 key,
                 original.sql(),
                 original.explainMode(),
-                original.context()
-                        .withNamespace(new Namespace(
-                                namespace.privileges(), 0, namespace.views(), namespace.temporaryTables())),
+                original.context().withNamespace(namespace.withViews(0, namespace.views())),
                 0,
                 lost.snapshotVersion(),
                 SiteExclusion.ofSites(lost.excludedSites()),

@@ -6,7 +6,6 @@ import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.planner.Planner;
 import dev.carpool.planner.WarmUp;
-import dev.carpool.protocol.HubCaller;
 import dev.carpool.protocol.HubConnections;
 import io.micrometer.core.instrument.Metrics;
 import java.util.List;
@@ -42,7 +41,7 @@ public final class HubCluster implements ResultReader, AutoCloseable {
         }
     }
 
-    public HubCaller getCaller() {
+    public HubConnections getCaller() {
         return connections;
     }
 

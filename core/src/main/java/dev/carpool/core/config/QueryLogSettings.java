@@ -19,6 +19,10 @@ public final class QueryLogSettings {
             _ -> Math.clamp(512 * getHeapMib(), 1, Integer.MAX_VALUE));
     public static final Setting<Long> HISTORY_MAX_MIB = GROUP.define("history.max_mib", ofMebibytes(1), "1024");
     public static final Setting<Long> AUDIT_MAX_MIB = GROUP.define("audit.max_mib", ofMebibytes(1), "1024");
+    public static final Setting<Long> TABLES_QUOTA_MIB =
+            GROUP.define("tables.quota_mib[.<user>]", ofMebibytes(0), "2048");
+    public static final Setting<Duration> TABLES_FILE_RETENTION =
+            GROUP.define("tables.file_retention_ms", ofMillis(1), "600000");
     public static final Setting<Duration> RAFT_ELECTION_TIMEOUT =
             GROUP.define("raft.election_timeout_ms", ofMillis(10), "600");
     public static final Setting<Integer> RAFT_SNAPSHOT_ENTRIES =

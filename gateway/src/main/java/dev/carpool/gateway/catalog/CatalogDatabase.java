@@ -8,7 +8,9 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.ResultColumn;
+import dev.carpool.core.query.Schema;
 import dev.carpool.core.query.SiteExclusion;
+import dev.carpool.core.query.View;
 import dev.carpool.core.syntax.Lexer;
 import dev.carpool.core.syntax.Token;
 import dev.carpool.gateway.types.Field;
@@ -39,6 +41,7 @@ import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,7 +90,7 @@ public final class CatalogDatabase implements AutoCloseable {
     /** The types of a catalog query's parameters and columns. */
     public record Description(List<WireType> parameterTypes, List<Field> fields) {}
 
-    /** {@code userName} is null unless the user owns a view, so that other users with one schema share a database. */
+    /** {@code userName} is null unless the user owns an object, so that other users with one schema share a database. */
     private record Contents(
             VisibleSchema schema,
             boolean hasViewColumns,
@@ -173,8 +176,10 @@ public final class CatalogDatabase implements AutoCloseable {
                     || COLUMN_RELATION.matcher(compiled.residualSql()).find();
             closeLock.readLock().lock();
             try {
-                boolean ownsView = query.schema().views().stream()
-                        .anyMatch(view -> view.ownerName().equals(query.userName()));
+                boolean ownsView = Stream.concat(
+                                query.schema().views().stream().map(View::ownerName),
+                                query.schema().schemas().stream().map(Schema::ownerName))
+                        .anyMatch(query.userName()::equals);
                 Database database =
                         databases.get(new Contents(query.schema(), hasViewColumns, ownsView ? query.userName() : null));
                 long deadlineNanos = System.nanoTime() + timeout.toNanos();

@@ -6,6 +6,8 @@ import dev.carpool.coordinator.access.VisibleSchema;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.core.query.RelationName;
+import dev.carpool.core.query.Schema;
 import dev.carpool.core.query.View;
 import dev.carpool.gateway.types.ScalarType;
 import dev.carpool.gateway.types.WireType;
@@ -20,23 +22,33 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Creates and fills the emulated catalog for a user's schema. */
 final class CatalogLoader {
     private static final int FIRST_USER_OID = 16_384;
     private static final int USER_OID_COUNT = 1 << 30;
-    private static final int TEMPORARY_SCHEMA_OID = 16_382;
+    private static final int USER_ROLE_OID = 10;
+    private static final int CLASS_CATALOG_OID = 1259;
+    private static final int NAMESPACE_CATALOG_OID = 2615;
+    private static final int REWRITE_CATALOG_OID = 2618;
     private static final int VARIABLE_HEADER_SIZE = 4;
     private static final int ALL_INTERVAL_FIELDS = 0x7FFF << 16;
 
     private final CatalogRows rows;
     private final boolean hasViewColumns;
     private final @Nullable String userName;
-    private final Set<String> relationNames = new HashSet<>();
-    private final Set<String> temporaryNames = new HashSet<>();
+    private final Map<String, Integer> schemaOids =
+            new HashMap<>(Map.of(RelationName.PUBLIC_SCHEMA, 2200, RelationName.TEMPORARY_SCHEMA, 16_382));
+
+    /** For each unqualified name, the schema of the relation that it means. */
+    private final Map<String, String> schemasByVisibleName = new HashMap<>();
+
     private final Set<String> roleNames = new HashSet<>();
     private final Set<String> enumNames = new HashSet<>();
     private final Map<Integer, String> keysByOid = new HashMap<>();
@@ -55,15 +67,88 @@ final class CatalogLoader {
         for (ScalarType type : ScalarType.values()) {
             loader.addTypeNames(type.getOid(), type.getArrayOid(), type.getInternalName(), type.getSqlName());
         }
-        schema.temporaryTables().forEach(table -> loader.temporaryNames.add(table.name()));
-        schema.tables().forEach(table -> loader.addTable(table, 2200));
-        schema.views().forEach(loader::addView);
-        schema.temporaryTables().forEach(table -> loader.addTable(table, TEMPORARY_SCHEMA_OID));
-        if (!schema.temporaryTables().isEmpty()) {
-            loader.addRow("pg_namespace", "oid, nspname, nspowner", TEMPORARY_SCHEMA_OID, "pg_temp", 10);
-        }
+        loader.addSchemas(schema);
+        loader.addRelations(schema);
         loader.rows.flush();
         database.execute(CatalogSchema.readResource("rows.sql"));
+    }
+
+    private void addSchemas(VisibleSchema visible) {
+        for (Schema schema : visible.schemas()) {
+            int oid = assignOid("schema " + schema.id());
+            schemaOids.put(schema.name(), oid);
+            addRow("pg_namespace", "oid, nspname, nspowner", oid, schema.name(), addRole(schema.ownerName()));
+            Optional.ofNullable(schema.comment())
+                    .ifPresent(comment -> addComment(NAMESPACE_CATALOG_OID, oid, 0, comment));
+        }
+        if (visible.views().stream().anyMatch(View::isTemporary)) {
+            addRow(
+                    "pg_namespace",
+                    "oid, nspname, nspowner",
+                    getSchemaOid(RelationName.TEMPORARY_SCHEMA),
+                    RelationName.TEMPORARY_SCHEMA,
+                    USER_ROLE_OID);
+        }
+        for (int index = 0; index < visible.searchPath().size(); index++) {
+            addObject("search_path", index, visible.searchPath().get(index), "");
+        }
+    }
+
+    private void addRelations(VisibleSchema schema) {
+        for (String schemaName : new RelationName(null, "").getSearchedSchemas(schema.searchPath())) {
+            Stream.concat(
+                            schema.views().stream()
+                                    .filter(view -> view.schemaName().equals(schemaName))
+                                    .map(View::getLocalName),
+                            schema.tables().stream()
+                                    .filter(_ -> schemaName.equals(RelationName.PUBLIC_SCHEMA))
+                                    .map(TableSchema::name))
+                    .forEach(name -> schemasByVisibleName.putIfAbsent(name, schemaName));
+        }
+        Map<String, Integer> oidsByName = new HashMap<>();
+        schema.tables()
+                .forEach(table ->
+                        oidsByName.put(table.name(), addTable(table, RelationName.PUBLIC_SCHEMA, USER_ROLE_OID)));
+        schema.views().forEach(view -> oidsByName.put(view.name(), addView(view)));
+        schema.views().stream().filter(view -> !view.isTable()).forEach(view -> addDependencies(view, oidsByName));
+    }
+
+    /** dbt reads them to know which views a DROP with CASCADE removes. */
+    private void addDependencies(View view, Map<String, Integer> oidsByName) {
+        int ruleOid = assignOid("rule " + view.name());
+        int viewOid = Objects.requireNonNull(oidsByName.get(view.name()));
+        addRow(
+                "pg_rewrite",
+                "oid, rulename, ev_class, ev_type, ev_enabled, is_instead, ev_qual",
+                ruleOid,
+                "_RETURN",
+                viewOid,
+                1,
+                'O',
+                true,
+                "<>");
+        String columns = "classid, objid, refclassid, refobjid, deptype";
+        addRow("pg_depend", columns, REWRITE_CATALOG_OID, ruleOid, CLASS_CATALOG_OID, viewOid, 'i');
+        view.inputs().keySet().stream()
+                .flatMap(name -> Stream.ofNullable(oidsByName.get(name)))
+                .forEach(inputOid ->
+                        addRow("pg_depend", columns, REWRITE_CATALOG_OID, ruleOid, CLASS_CATALOG_OID, inputOid, 'n'));
+    }
+
+    private void addComment(int catalogOid, int objectOid, int columnNumber, String text) {
+        addRow("pg_description", "objoid, classoid, objsubid, description", objectOid, catalogOid, columnNumber, text);
+    }
+
+    private int addRole(String name) {
+        int oid = name.equals(userName) ? USER_ROLE_OID : assignOid("role " + name);
+        if (roleNames.add(name)) {
+            addObject("regrole", oid, name, name);
+        }
+        return oid;
+    }
+
+    private int getSchemaOid(String name) {
+        return Objects.requireNonNull(schemaOids.get(name), name);
     }
 
     private void addTypeNames(int oid, int arrayOid, String name, String sqlName) {
@@ -106,11 +191,11 @@ final class CatalogLoader {
         addRow("pg_object", "class, oid, name, definition", objectClass, oid, name, definition);
     }
 
-    private void addTable(TableSchema table, int namespaceOid) {
+    private int addTable(TableSchema table, String schemaName, int ownerOid) {
         int tableOid = addRelation(
-                table.name(), 'r', table.columns(), !table.primaryKey().isEmpty(), namespaceOid, 10);
+                table.name(), 'r', table.columns(), !table.primaryKey().isEmpty(), schemaName, ownerOid);
         if (table.primaryKey().isEmpty()) {
-            return;
+            return tableOid;
         }
         String keyName = table.name() + "_pkey";
         List<ColumnSchema> columns =
@@ -120,9 +205,8 @@ final class CatalogLoader {
                 .toList();
         List<WireType> types =
                 columns.stream().map(column -> WireType.of(column.type())).toList();
-        int indexOid = addRelation(keyName, 'i', columns, false, namespaceOid, 10);
-        int constraintOid =
-                assignOid("constraint " + keyName + (namespaceOid == TEMPORARY_SCHEMA_OID ? " temporary" : ""));
+        int indexOid = addRelation(keyName, 'i', columns, false, schemaName, ownerOid);
+        int constraintOid = assignOid("constraint " + RelationName.toKey(schemaName, keyName));
         addRow(
                 "pg_index",
                 "indexrelid, indrelid, indnatts, indnkeyatts, indkey, indcollation, indclass, indoption, indisunique,"
@@ -149,7 +233,7 @@ final class CatalogLoader {
                         + " connoinherit, confupdtype, confdeltype, confmatchtype",
                 constraintOid,
                 keyName,
-                namespaceOid,
+                getSchemaOid(schemaName),
                 'p',
                 true,
                 tableOid,
@@ -168,7 +252,7 @@ final class CatalogLoader {
                 indexOid,
                 keyName,
                 "CREATE UNIQUE INDEX %s ON %s USING btree %s"
-                        .formatted(formatName(keyName), qualifyName(table.name(), namespaceOid), columnList));
+                        .formatted(formatName(keyName), qualifyName(table.name(), schemaName), columnList));
         for (int index = 0; index < columns.size(); index++) {
             addObject(
                     Integer.toString(index + 1),
@@ -176,31 +260,45 @@ final class CatalogLoader {
                     keyName,
                     formatName(columns.get(index).name()));
         }
+        return tableOid;
     }
 
-    private void addView(View view) {
-        int ownerOid = view.ownerName().equals(userName) ? 10 : assignOid("role " + view.ownerName());
-        int oid = addRelation(view.name(), 'v', VisibleSchema.toColumns(view.columns()), false, 2200, ownerOid);
-        if (roleNames.add(view.ownerName())) {
-            addObject("regrole", ownerOid, view.ownerName(), view.ownerName());
+    private int addView(View view) {
+        TableSchema table = VisibleSchema.toTableSchema(view);
+        int ownerOid = addRole(view.ownerName());
+        int oid = view.isTable()
+                ? addTable(table, view.schemaName(), ownerOid)
+                : addRelation(table.name(), 'v', table.columns(), false, view.schemaName(), ownerOid);
+        if (!view.isTable()) {
+            addObject("view", oid, table.name(), view.sql() + ";");
         }
-        addObject("view", oid, view.name(), view.sql() + ";");
+        view.comments()
+                .forEach((key, text) ->
+                        addComment(CLASS_CATALOG_OID, oid, view.getColumnNames().indexOf(key) + 1, text));
+        return oid;
     }
 
     /** Derives an OID from a key, since a client uses it in later queries, when other objects may have come or gone. */
     private int assignOid(String key) {
-        int oid = FIRST_USER_OID + Math.floorMod(key.hashCode(), USER_OID_COUNT);
+        int oid = computeOid(key);
         while (!keysByOid.computeIfAbsent(oid, _ -> key).equals(key)) {
             oid++;
         }
         return oid;
     }
 
+    private static int computeOid(String key) {
+        return FIRST_USER_OID + Math.floorMod(key.hashCode(), USER_OID_COUNT);
+    }
+
     private int addRelation(
-            String name, char kind, List<ColumnSchema> columns, boolean hasIndex, int namespaceOid, int ownerOid) {
-        int oid = assignOid(kind + " " + name + (relationNames.add(name) ? "" : " " + relationNames.size()));
-        String qualifiedName = qualifyName(name, namespaceOid);
-        boolean isHidden = namespaceOid != TEMPORARY_SCHEMA_OID && temporaryNames.contains(name);
+            String name, char kind, List<ColumnSchema> columns, boolean hasIndex, String schemaName, int ownerOid) {
+        String key = kind + " " + RelationName.toKey(schemaName, name);
+        int oid = assignOid(keysByOid.containsKey(computeOid(key)) ? key + " " + keysByOid.size() : key);
+        String qualifiedName = qualifyName(name, schemaName);
+        boolean isHidden = !schemasByVisibleName
+                .getOrDefault(name, RelationName.PUBLIC_SCHEMA)
+                .equals(schemaName);
         addObject("regclass", oid, isHidden ? qualifiedName : formatName(name), qualifiedName);
         addRow(
                 "pg_class",
@@ -213,10 +311,10 @@ final class CatalogLoader {
                 hasIndex,
                 kind == 'r' ? 2 : kind == 'i' ? 403 : 0,
                 kind == 'r' ? 'd' : 'n',
-                namespaceOid,
+                getSchemaOid(schemaName),
                 ownerOid,
                 -1,
-                namespaceOid == TEMPORARY_SCHEMA_OID ? 't' : 'p',
+                schemaName.equals(RelationName.TEMPORARY_SCHEMA) ? 't' : 'p',
                 kind == 'v',
                 true);
         for (int index = 0; index < columns.size(); index++) {
@@ -278,7 +376,7 @@ final class CatalogLoader {
                 + (type.kind() == SqlType.Kind.NUMERIC ? (type.precision() << 16) | type.scale() : type.precision());
     }
 
-    private static String qualifyName(String name, int namespaceOid) {
-        return (namespaceOid == TEMPORARY_SCHEMA_OID ? "pg_temp." : "public.") + formatName(name);
+    private static String qualifyName(String name, String schemaName) {
+        return formatName(schemaName) + "." + formatName(name);
     }
 }

@@ -5,6 +5,7 @@ import static dev.carpool.sql.value.SqlErrors.unsupported;
 
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.syntax.TokenCursor;
+import java.nio.charset.Charset;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -12,11 +13,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * The options of a COPY statement.
  *
  * @param forcedQuoteColumns the names in FORCE_QUOTE, or {@code *}
+ * @param matchesHeader whether the header must have the columns' names
  */
 public record CopyFormat(
         Kind kind,
@@ -25,14 +28,32 @@ public record CopyFormat(
         String nullText,
         char quote,
         char escape,
-        List<String> forcedQuoteColumns) {
+        List<String> forcedQuoteColumns,
+        boolean matchesHeader,
+        Charset charset,
+        List<String> forcedNullColumns,
+        List<String> forcedNotNullColumns) {
     /** The signature, the flags and the length of the header extension of the binary format, in ISO 8859-1. */
     static final String BINARY_HEADER = "PGCOPY\n\377\r\n\0" + "\0".repeat(8);
 
     private static final Map<Kind, Set<String>> OPTION_NAMES = Map.of(
             Kind.TEXT, Set.of("format", "encoding", "header", "delimiter", "null"),
-            Kind.CSV, Set.of("format", "encoding", "header", "delimiter", "null", "quote", "escape", "force_quote"),
+            Kind.CSV,
+                    Set.of(
+                            "format",
+                            "encoding",
+                            "header",
+                            "delimiter",
+                            "null",
+                            "quote",
+                            "escape",
+                            "force_quote",
+                            "force_null",
+                            "force_not_null"),
             Kind.BINARY, Set.of("format", "encoding"));
+
+    /** PostgreSQL's names of the encodings that COPY FROM reads, without punctuation. */
+    private static final String INPUT_ENCODINGS = "utf8|latin[129]|iso8859([1-9]|1[35])|win(dows)?125[0-8]";
 
     /** The values of the option FORMAT. */
     public enum Kind {
@@ -42,7 +63,7 @@ public record CopyFormat(
     }
 
     /** Parses the rest of a statement, in the parenthesized syntax or in that of PostgreSQL 8. */
-    public static CopyFormat parse(TokenCursor tokens) {
+    public static CopyFormat parse(TokenCursor tokens, boolean isInput) {
         Map<String, List<String>> options = new HashMap<>();
         tokens.accept("with");
         if (tokens.peek().is("(")) {
@@ -51,6 +72,10 @@ public record CopyFormat(
         while (!tokens.isAtEnd()) {
             if (tokens.accept("force", "quote")) {
                 options.put("force_quote", tokens.parseList(() -> tokens.next().text()));
+            } else if (tokens.accept("force", "null")) {
+                options.put("force_null", tokens.parseList(tokens::expectLabel));
+            } else if (tokens.accept("force", "not", "null")) {
+                options.put("force_not_null", tokens.parseList(tokens::expectLabel));
             } else if (tokens.peek().isAnyOf("csv", "binary")) {
                 options.put("format", readValues(tokens));
             } else if (tokens.accept("header")) {
@@ -61,7 +86,16 @@ public record CopyFormat(
                 options.put(name, readValues(tokens));
             }
         }
-        return create(options);
+        // It only tunes PostgreSQL's storage.
+        options.remove("freeze");
+        return create(options, isInput);
+    }
+
+    /** Returns the columns that FORCE_NULL and FORCE_NOT_NULL name. */
+    public List<String> getOptionColumnNames() {
+        return Stream.concat(forcedNullColumns.stream(), forcedNotNullColumns.stream())
+                .distinct()
+                .toList();
     }
 
     private static List<String> readValues(TokenCursor tokens) {
@@ -74,19 +108,24 @@ public record CopyFormat(
         return List.of(tokens.peek().isAnyOf(",", ")") ? "true" : tokens.next().text());
     }
 
-    private static CopyFormat create(Map<String, List<String>> options) {
+    private static CopyFormat create(Map<String, List<String>> options, boolean isInput) {
         BinaryOperator<String> getOption = (name, fallback) ->
                 options.getOrDefault(name, List.of(fallback)).getFirst();
         Kind kind = Kind.valueOf(checkValue("format", getOption.apply("format", "text"), "text|csv|binary")
                 .toUpperCase(Locale.ROOT));
         for (String name : options.keySet()) {
-            if (!OPTION_NAMES.getOrDefault(kind, Set.of()).contains(name)) {
+            if (!OPTION_NAMES.getOrDefault(kind, Set.of()).contains(name)
+                    || name.matches(isInput ? "force_quote" : "force.*null")) {
                 throw unsupported("COPY option \"%s\" in format %s".formatted(name, kind));
             }
         }
         boolean isCsv = kind == Kind.CSV;
-        checkValue("encoding", getOption.apply("encoding", "utf8"), "(?i)utf-?8");
-        String header = checkValue("header", getOption.apply("header", "false"), "(?i)true|on|1|false|off|0");
+        String encoding = checkValue(
+                "encoding",
+                getOption.apply("encoding", "utf8").toLowerCase(Locale.ROOT).replaceAll("[-_]", ""),
+                isInput ? INPUT_ENCODINGS : "utf8");
+        String header = checkValue(
+                "header", getOption.apply("header", "false"), "(?i)true|on|1|false|off|0" + (isInput ? "|match" : ""));
         String character = "[\\p{ASCII}&&[^\\r\\n]]";
         String quote = checkValue("quote", getOption.apply("quote", "\""), character);
         String delimiter = checkValue(
@@ -97,13 +136,17 @@ public record CopyFormat(
         checkValue("null", nullText, "[^\\r\\n" + Pattern.quote(isCsv ? delimiter + quote : delimiter) + "]*");
         return new CopyFormat(
                 kind,
-                header.matches("(?i)true|on|1"),
+                header.matches("(?i)true|on|1|match"),
                 delimiter.charAt(0),
                 nullText,
                 quote.charAt(0),
                 checkValue("escape", getOption.apply("escape", quote), character)
                         .charAt(0),
-                options.getOrDefault("force_quote", List.of()));
+                options.getOrDefault("force_quote", List.of()),
+                header.equalsIgnoreCase("match"),
+                Charset.forName(encoding.replaceFirst("^win(dows)?", "windows-").replaceFirst("^iso8859", "iso-8859-")),
+                options.getOrDefault("force_null", List.of()),
+                options.getOrDefault("force_not_null", List.of()));
     }
 
     private static String checkValue(String name, String value, String regex) {

@@ -61,7 +61,7 @@ record CatalogSubmission(Requester requester, String sql) {
         // The comment identifies the request in the history, and for the check of its idempotency key.
         String comment = sql.lines().collect(Collectors.joining("\n-- ", "-- ", "\n"));
         return new CatalogSubmission(
-                new Requester(user, List.of(), Map.of(TABLE_NAME, createTable(answer))),
+                requester.withInlineTables(Map.of(TABLE_NAME, createTable(answer))),
                 comment + "SELECT " + selectList + " FROM " + TABLE_NAME + " t ORDER BY t.row_index");
     }
 

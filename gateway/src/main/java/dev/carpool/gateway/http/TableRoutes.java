@@ -2,6 +2,7 @@ package dev.carpool.gateway.http;
 
 import dev.carpool.coordinator.access.Requester;
 import dev.carpool.coordinator.access.ViewChange;
+import dev.carpool.coordinator.access.ViewCommitter;
 import dev.carpool.coordinator.access.VisibleSchema;
 import dev.carpool.coordinator.audit.AuditLog;
 import dev.carpool.coordinator.query.QueryService;
@@ -30,7 +31,7 @@ public final class TableRoutes {
     private final QueryService service;
     private final AuditLog auditLog;
 
-    /** {@code kind} is "site table", "reference table" or "view". Only a view has an owner and a definition. */
+    /** {@code kind} is "site table", "reference table", "saved table" or "view". The last two have an owner, and a view has a definition. */
     record Table(
             String name,
             String kind,
@@ -68,11 +69,11 @@ public final class TableRoutes {
         Stream<Table> views = schema.views().stream()
                 .map(view -> new Table(
                         view.name(),
-                        "view",
-                        describeColumns(VisibleSchema.toColumns(view.columns())),
-                        List.of(),
+                        view.isTable() ? "saved table" : "view",
+                        describeColumns(VisibleSchema.toTableSchema(view).columns()),
+                        VisibleSchema.toTableSchema(view).primaryKey(),
                         view.ownerName(),
-                        view.sql()));
+                        view.isTable() ? null : view.sql()));
         return HttpResponse.json(
                 200,
                 Stream.concat(tables, views)
@@ -85,17 +86,27 @@ public final class TableRoutes {
                 Objects.toString(request.readJson(ViewRequest.class).sql(), ""));
         if (statements.size() != 1 || !(statements.getFirst() instanceof ViewStatement statement)) {
             throw new CarpoolException(
-                    ErrorCode.FEATURE_NOT_SUPPORTED, "sql must be one CREATE VIEW or DROP VIEW statement");
+                    ErrorCode.FEATURE_NOT_SUPPORTED,
+                    "sql must be one CREATE VIEW, CREATE SCHEMA, ALTER, COMMENT or DROP statement");
         }
         StatementAudit audit = new StatementAudit(auditLog, HistoryRoutes.getActor(request));
         try {
-            ViewChange change = ViewCommands.createChange(
-                    service, Requester.of(request.getUser()), "UTC", service.getNowMicros(), statement);
-            Requester requester = new Requester(request.getUser(), List.of(change), Map.of());
-            service.getNamespaces().checkViewChanges(requester);
-            List<String> dependentNames = service.getNamespaces().commitViewChanges(requester);
-            audit.recordViewChanges(requester.viewChanges(), dependentNames);
-            return HttpResponse.json(200, Map.of("command", ViewCommands.getTag(statement)));
+            Requester requester = Requester.of(request.getUser());
+            List<ViewChange> changes =
+                    ViewCommands.createChange(service, requester, "UTC", service.getNowMicros(), statement).stream()
+                            .toList();
+            if (changes.stream().anyMatch(ViewChange::isTemporary)) {
+                throw new CarpoolException(
+                        ErrorCode.FEATURE_NOT_SUPPORTED, "a temporary view needs a PostgreSQL session");
+            }
+            ViewCommitter committer = service.getViewCommitter();
+            audit.recordViewChanges(
+                    changes,
+                    committer
+                            .commitChanges(
+                                    requester.withViewChanges(changes), committer.createStagedFiles(request.getUser()))
+                            .dependentNames());
+            return HttpResponse.json(200, Map.of("command", statement.tag()));
         } catch (CarpoolException e) {
             audit.recordError(e);
             throw e;

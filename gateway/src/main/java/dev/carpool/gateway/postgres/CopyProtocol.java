@@ -6,12 +6,12 @@ import dev.carpool.gateway.copy.CopyEncoder;
 import dev.carpool.gateway.copy.CopyFormat;
 import dev.carpool.gateway.session.Session;
 import dev.carpool.gateway.types.Field;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.nio.channels.Channels;
+import java.nio.ByteBuffer;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,35 +32,40 @@ record CopyProtocol(MessageStream stream) implements Session.CopyInput {
     }
 
     @Override
-    public byte[] receiveData(CopyFormat format, int columnCount, int maxByteCount) {
+    public Supplier<@Nullable ByteBuffer> receiveData(CopyFormat format, int columnCount) {
         try {
             stream.write(createResponse('G', format, columnCount));
             stream.flush();
-            ByteArrayOutputStream data = new ByteArrayOutputStream();
-            for (FrontendMessage message = stream.readMessage();
-                    message.getType() != 'c';
-                    message = stream.readMessage()) {
-                switch (message.getType()) {
-                    case 'd' -> Channels.newChannel(data).write(message.readRemaining());
-                    case 'H', 'S' -> {} // A client sends these after Execute, before it knows that a COPY has begun.
-                    case 'f' ->
-                        throw new CarpoolException(
-                                ErrorCode.QUERY_CANCELED, "COPY from stdin failed: " + message.readString());
-                    default ->
-                        throw new CarpoolException(
-                                ErrorCode.PROTOCOL_VIOLATION,
-                                "unexpected message type during COPY from stdin: " + (int) message.getType());
-                }
-                if (data.size() > maxByteCount) {
-                    throw new CarpoolException(
-                            ErrorCode.PROGRAM_LIMIT_EXCEEDED,
-                            "the data of COPY FROM exceeds %d bytes".formatted(maxByteCount));
-                }
-            }
-            return data.toByteArray();
         } catch (IOException e) {
-            throw new CarpoolException(ErrorCode.CONNECTION_FAILURE, "the connection failed during COPY from stdin", e);
+            throw createConnectionError(e);
         }
+        return this::readData;
+    }
+
+    private @Nullable ByteBuffer readData() {
+        try {
+            FrontendMessage message = stream.readMessage();
+            return switch (message.getType()) {
+                case 'd' -> message.readRemaining();
+                case 'c' -> null;
+                // A client sends these after Execute, before it knows that a COPY has begun.
+                case 'H', 'S' -> ByteBuffer.allocate(0);
+                case 'f' ->
+                    throw new CarpoolException(
+                            ErrorCode.QUERY_CANCELED, "COPY from stdin failed: " + message.readString());
+                default ->
+                    throw new CarpoolException(
+                            ErrorCode.PROTOCOL_VIOLATION,
+                            "unexpected message type during COPY from stdin: " + (int) message.getType());
+            };
+        } catch (IOException e) {
+            throw createConnectionError(e);
+        }
+    }
+
+    private static CarpoolException createConnectionError(IOException cause) {
+        return new CarpoolException(
+                ErrorCode.CONNECTION_FAILURE, "the connection failed during COPY from stdin", cause);
     }
 
     private void sendData(Optional<byte[]> bytes) throws IOException {

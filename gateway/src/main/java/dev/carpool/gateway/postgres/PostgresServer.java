@@ -208,7 +208,7 @@ public final class PostgresServer implements AutoCloseable {
             throw e;
         } finally {
             cancelRouter.removeSession(key);
-            session.finishStatement();
+            session.close();
         }
     }
 }

@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -112,8 +113,15 @@ final class QueryProtocol {
         latestSql = sql;
         session.getStatements().remove("");
         session.getPortals().remove("");
-        for (SessionStatement statement : StatementParser.parseAll(sql)) {
+        for (Iterator<SessionStatement> statements =
+                        StatementParser.parseAll(sql).iterator();
+                statements.hasNext(); ) {
+            SessionStatement statement = statements.next();
             Result result = session.executeStatement(statement, List.of());
+            if (!statements.hasNext() && result.fields() == null) {
+                // As in PostgreSQL, the last command tag is sent only after the commit.
+                session.commitImplicitTransaction();
+            }
             if (result.fields() != null && !(statement instanceof SessionStatement.CopyTo)) {
                 stream.write(BackendMessage.createRowDescription(result.fields(), new BitSet()));
             }

@@ -1,5 +1,6 @@
 package dev.carpool.gateway.session;
 
+import dev.carpool.coordinator.access.Requester;
 import dev.carpool.coordinator.log.Outcome;
 import dev.carpool.coordinator.log.QueryRecord;
 import dev.carpool.coordinator.query.PageCache;
@@ -16,6 +17,7 @@ import dev.carpool.core.config.User;
 import dev.carpool.core.query.Namespace;
 import dev.carpool.core.query.QueryContext;
 import dev.carpool.core.query.SiteExclusion;
+import dev.carpool.core.query.View;
 import dev.carpool.core.syntax.Lexer;
 import dev.carpool.gateway.types.Argument;
 import dev.carpool.gateway.types.Field;
@@ -52,6 +54,7 @@ final class ClusterQueries {
     private final BooleanSupplier isClientGone;
     private final PageReservation reservation = new PageReservation();
     private @Nullable PreparedQuery runningStatement;
+    private @Nullable View extraRelation;
     private @Nullable RowIterator batchOwner;
     private Iterator<List<@Nullable String>> batch = Collections.emptyIterator();
     private volatile boolean isCancelRequested;
@@ -76,7 +79,7 @@ final class ClusterQueries {
 
     QueryDescription describeQuery(String sql, List<Argument> arguments) {
         synchronizeSchema(sql);
-        return service.describeQuery(transaction.getRequester(), sql, createContext(arguments));
+        return service.describeQuery(getRequester(), sql, createContext(arguments));
     }
 
     /** Waits for every acknowledged change of tables and views, unless the statement cannot refer to one. */
@@ -104,22 +107,38 @@ final class ClusterQueries {
         return runQuery(sql, arguments, true);
     }
 
+    /** Runs an action whose queries can also read a temporary relation that is not the session's. */
+    <T> T callWithRelation(View relation, Supplier<T> action) {
+        extraRelation = relation;
+        try {
+            return action.get();
+        } finally {
+            extraRelation = null;
+        }
+    }
+
+    private Requester getRequester() {
+        return extraRelation == null
+                ? transaction.getRequester()
+                : transaction.getRequester().withTemporaryRelation(extraRelation);
+    }
+
     private Result runQuery(String sql, List<Argument> arguments, boolean isSaved) {
         Supplier<QueryDescription> description =
-                () -> service.describeQuery(transaction.getRequester(), sql, createContext(arguments));
+                () -> service.describeQuery(getRequester(), sql, createContext(arguments));
         return runQuery(sql, arguments, snapshotPolicy.chooseExclusion(isSaved, description), description);
     }
 
     private Result runQuery(
             String sql, List<Argument> arguments, SiteExclusion exclusion, Supplier<QueryDescription> description) {
         long queryId = service.submitQuery(
-                transaction.getRequester(),
+                getRequester(),
                 new QueryRequest(
                         sql,
                         createContext(arguments),
                         null,
                         settings.getTimeoutMs(),
-                        Long.parseLong(settings.getValue("carpool.min_version")),
+                        Math.max(Long.parseLong(settings.getValue("carpool.min_version")), transaction.getMinVersion()),
                         transaction.getPinnedVersion(),
                         exclusion));
         return switch (awaitOutcome(queryId)) {
@@ -230,7 +249,15 @@ final class ClusterQueries {
 
     /** Throws QUERY_CANCELED after a cancel request, the end of the connection, or the timeout from startNanos. */
     void checkInterruption(long startNanos, String timeoutDetail) {
-        if (isCancelRequested || isClientGone.getAsBoolean()) {
+        if (isClientGone.getAsBoolean()) {
+            throw createCancellation();
+        }
+        checkCancellation(startNanos, timeoutDetail);
+    }
+
+    /** Like {@link #checkInterruption}, but does not read from the connection. */
+    void checkCancellation(long startNanos, String timeoutDetail) {
+        if (isCancelRequested) {
             throw createCancellation();
         }
         if (System.nanoTime() - startNanos > TimeUnit.MILLISECONDS.toNanos(settings.getTimeoutMs())) {

@@ -1,19 +1,18 @@
 package dev.carpool.gateway.session;
 
+import dev.carpool.coordinator.access.ViewChange;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** The savepoints of a transaction, within a limit on the memory of the states that they keep. */
 final class Savepoints {
     private static final long MAX_BYTES = 16 << 20;
     private static final int SAVEPOINT_BYTES = 1024;
-    private static final int ROW_REFERENCE_BYTES = 8;
-    private static final int VALUE_OVERHEAD_BYTES = 48;
+    private static final int REFERENCE_BYTES = 8;
 
     private final List<Savepoint> savepoints = new ArrayList<>();
     private final Map<String, Integer> countsByName = new HashMap<>();
@@ -27,7 +26,7 @@ final class Savepoints {
     void add(Savepoint savepoint) {
         savepoints.add(savepoint);
         countsByName.merge(savepoint.name(), 1, Integer::sum);
-        byteCount += estimateBytes(savepoints.size() - 1);
+        byteCount += estimateBytes(savepoint);
         for (int index = 0; byteCount > MAX_BYTES && index < savepoints.size() - 1; ) {
             if (countsByName.getOrDefault(savepoints.get(index).name(), 0) > 1) {
                 remove(index);
@@ -75,46 +74,18 @@ final class Savepoints {
     }
 
     private void remove(int index) {
-        byteCount -= estimateBytes(index) + estimateBytes(index + 1);
+        byteCount -= estimateBytes(savepoints.get(index));
         countsByName.compute(
                 savepoints.remove(index).name(), (_, count) -> count == null || count == 1 ? null : count - 1);
-        byteCount += estimateBytes(index);
     }
 
-    /** Returns what a savepoint keeps beyond its predecessor, or 0 if the index is past the end. */
-    private long estimateBytes(int index) {
-        if (index >= savepoints.size()) {
-            return 0;
-        }
-        Map<String, TemporaryTable> earlierTables =
-                index == 0 ? Map.of() : savepoints.get(index - 1).relations().tables();
-        Savepoint savepoint = savepoints.get(index);
-        return SAVEPOINT_BYTES
-                + 2L * savepoint.name().length()
-                + savepoint.relations().tables().entrySet().stream()
-                        .mapToLong(entry -> estimateAddedBytes(entry.getValue(), earlierTables.get(entry.getKey())))
-                        .sum();
-    }
-
-    @SuppressWarnings("ReferenceEquality") // An insertion copies the list of rows, and shares the rows themselves.
-    private static long estimateAddedBytes(TemporaryTable table, @Nullable TemporaryTable earlier) {
-        if (table == earlier) {
-            return 0;
-        }
-        List<?> rows = table.content().rows();
-        boolean sharesRows = earlier != null
-                && !rows.isEmpty()
-                && !earlier.content().rows().isEmpty()
-                && rows.getFirst() == earlier.content().rows().getFirst();
-        return (long) ROW_REFERENCE_BYTES * rows.size()
-                + estimateValueBytes(table)
-                - (earlier != null && sharesRows ? estimateValueBytes(earlier) : 0);
-    }
-
-    private static long estimateValueBytes(TemporaryTable table) {
-        return 2 * table.length()
-                + (long) VALUE_OVERHEAD_BYTES
-                        * table.content().rows().size()
-                        * table.definitions().size();
+    /** Returns the size of a savepoint and of its lists, whose elements it shares with the others. */
+    private static long estimateBytes(Savepoint savepoint) {
+        List<ViewChange> changes = savepoint.relations().changes();
+        long fileCount = ViewChange.streamRowChanges(changes)
+                .mapToLong(
+                        rows -> rows.addedFiles().size() + rows.removedFiles().size())
+                .sum();
+        return SAVEPOINT_BYTES + 2L * savepoint.name().length() + REFERENCE_BYTES * (changes.size() + fileCount);
     }
 }

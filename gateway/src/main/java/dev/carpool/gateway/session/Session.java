@@ -3,6 +3,7 @@ package dev.carpool.gateway.session;
 import dev.carpool.coordinator.query.QueryService;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.Lists;
 import dev.carpool.core.config.User;
 import dev.carpool.gateway.catalog.CatalogDatabase;
 import dev.carpool.gateway.catalog.CatalogQuery;
@@ -35,6 +36,7 @@ import dev.carpool.gateway.types.Field;
 import dev.carpool.gateway.types.WireType;
 import dev.carpool.sql.QueryDescription;
 import dev.carpool.sql.value.LegacyZones;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -44,12 +46,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The SQL state of one PostgreSQL connection. Only {@link #requestCancel} may be called from another thread. */
-public final class Session {
+public final class Session implements AutoCloseable {
     private final NamedObjects<PreparedQuery> statements = NamedObjects.forStatements();
     private final NamedObjects<Portal> portals = NamedObjects.forPortals();
     private final List<Portal> runningPortals = new ArrayList<>();
@@ -86,8 +89,8 @@ public final class Session {
     /** The client's side of COPY FROM STDIN. */
     @FunctionalInterface
     public interface CopyInput {
-        /** Asks the client for its data. It throws PROGRAM_LIMIT_EXCEEDED as soon as that exceeds maxByteCount. */
-        byte[] receiveData(CopyFormat format, int columnCount, int maxByteCount);
+        /** Asks the client for its data. The supplier returns each part of it, and then null. */
+        Supplier<@Nullable ByteBuffer> receiveData(CopyFormat format, int columnCount);
     }
 
     public Session(QueryService service, CatalogDatabase catalog, Client client) {
@@ -97,10 +100,10 @@ public final class Session {
         this.client = client;
         settings = new SessionSettings(
                 client.user().name(), convertStoredDefaults(client.user().settings()), client.startupSettings());
-        relations = new SessionRelations(client.user(), service.getNamespaces(), client.audit());
+        relations = new SessionRelations(client.user(), service, settings, client.audit());
         transaction = new SessionTransaction(settings, relations, portals);
         clusterQueries = new ClusterQueries(service, client.user(), settings, transaction, client.isGone());
-        tableCommands = new TableCommands(relations, clusterQueries, client.copyInput());
+        tableCommands = new TableCommands(service, relations, clusterQueries, client.copyInput());
     }
 
     /** Throws the error of SET unless a session accepts all of the values as a user's defaults. */
@@ -162,7 +165,14 @@ public final class Session {
         }
     }
 
-    /** Call it once a statement's rows have been sent, and when the connection ends. */
+    /** Releases the session's rows and files. */
+    @Override
+    public void close() {
+        finishStatement();
+        relations.close();
+    }
+
+    /** Call it once a statement's rows have been sent. */
     public void finishStatement() {
         runningPortals.clear();
         clusterQueries.releaseRows();
@@ -213,13 +223,7 @@ public final class Session {
             case CopyTo copy ->
                 new Signature(describeQuery(copy.query(), placeholders).parameterTypes(), null);
             case TableStatement command ->
-                new Signature(
-                        tableCommands
-                                .findSource(command)
-                                .map(source ->
-                                        describeQuery(source, placeholders).parameterTypes())
-                                .orElse(List.of()),
-                        null);
+                new Signature(Lists.map(tableCommands.describeParameters(command, placeholders), WireType::of), null);
             case Execute execute ->
                 new Signature(List.of(), statements.get(execute.name()).fields());
             case SetConfig calls ->
@@ -267,7 +271,7 @@ public final class Session {
             case Query query -> executeQuery(query, arguments);
             case CopyTo copy -> executeQuery(copy.query(), arguments).withTag(rowCount -> "COPY " + rowCount);
             case TableStatement command -> tableCommands.executeStatement(command, arguments);
-            case ViewStatement command -> runCommand(ViewCommands.getTag(command), () -> changeViews(command));
+            case ViewStatement command -> runCommand(command.tag(), () -> changeViews(command));
             case Assign assign -> runCommand(assign.tag(), () -> assignSettings(assign.values(), assign.isLocal()));
             case ResetAll _ -> runCommand("RESET", settings::resetAll);
             case Show(String name) ->
@@ -350,13 +354,9 @@ public final class Session {
     }
 
     private void changeViews(ViewStatement command) {
-        if (settings.isReadOnly()) {
-            throw new CarpoolException(
-                    ErrorCode.READ_ONLY_SQL_TRANSACTION,
-                    "cannot execute %s in a read-only transaction".formatted(ViewCommands.getTag(command)));
-        }
-        relations.addViewChange(ViewCommands.createChange(
-                service, relations.getRequester(), getTimeZone(), clusterQueries.getNowMicros(), command));
+        ViewCommands.createChange(
+                        service, relations.getRequester(), getTimeZone(), clusterQueries.getNowMicros(), command)
+                .ifPresent(change -> relations.addChange(change, command.tag()));
     }
 
     private void addPreparedQuery(Prepare prepare) {
@@ -420,7 +420,7 @@ public final class Session {
                     ErrorCode.ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
         }
         settings.resetAll();
-        relations.changeTables(Map::clear);
+        relations.dropTemporaryRelations();
         statements.removeOneOrAll(null);
         portals.removeOneOrAll(null);
     }

@@ -3,137 +3,214 @@ package dev.carpool.gateway.session;
 import static dev.carpool.sql.value.SqlErrors.fail;
 
 import dev.carpool.coordinator.access.Namespaces;
+import dev.carpool.coordinator.access.RelationSet;
 import dev.carpool.coordinator.access.Requester;
 import dev.carpool.coordinator.access.ViewChange;
+import dev.carpool.coordinator.access.ViewCommitter;
 import dev.carpool.coordinator.access.VisibleSchema;
+import dev.carpool.coordinator.query.QueryService;
+import dev.carpool.coordinator.table.StagedFiles;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.config.User;
+import dev.carpool.core.query.TableFile;
+import dev.carpool.core.query.View;
 import dev.carpool.gateway.session.SessionStatement.CommitAction;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.Consumer;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** A session's temporary tables, and the view changes of its current transaction. */
-final class SessionRelations {
-    /** The rows of temporary tables travel through the query log with each query that reads them. */
-    static final int MAX_ROW_COUNT = 10_000;
-
-    static final int MAX_VALUE_COUNT = 50_000;
-    static final int MAX_LENGTH = 1 << 20;
-    private static final int MAX_TABLE_COUNT = 100;
-    private static final int MAX_VIEW_CHANGE_COUNT = 500;
+/** A session's temporary relations, the changes of its current transaction, and the files of both. */
+final class SessionRelations implements AutoCloseable {
+    private static final int MAX_CHANGE_COUNT = 500;
 
     private final User user;
     private final Namespaces namespaces;
+    private final ViewCommitter committer;
+    private final SessionSettings settings;
     private final StatementAudit audit;
-    private State committed = new State(List.of(), Map.of());
-    private State current = committed;
+    private final StagedFiles files;
 
-    record State(List<ViewChange> viewChanges, Map<String, TemporaryTable> tables) {}
+    /** By {@link View#id}. */
+    private final Map<String, CommitAction> commitActions = new HashMap<>();
 
-    SessionRelations(User user, Namespaces namespaces, StatementAudit audit) {
-        this.audit = audit;
+    private final Set<TableFile> savepointFiles = new HashSet<>();
+    private Map<String, View> temporaryRelations = Map.of();
+    private List<ViewChange> changes = List.of();
+    private long snapshotVersion;
+    private long writtenVersion;
+
+    /** What a savepoint restores. */
+    record State(List<ViewChange> changes) {}
+
+    SessionRelations(User user, QueryService service, SessionSettings settings, StatementAudit audit) {
         this.user = user;
-        this.namespaces = namespaces;
-    }
-
-    /** Throws PROGRAM_LIMIT_EXCEEDED unless one session can hold this much. */
-    static void checkSize(long rowCount, long valueCount, long length) {
-        if (rowCount > MAX_ROW_COUNT || valueCount > MAX_VALUE_COUNT || length > MAX_LENGTH) {
-            throw fail(
-                    ErrorCode.PROGRAM_LIMIT_EXCEEDED,
-                    "the temporary tables of a session hold at most %d rows, %d values and %d characters",
-                    MAX_ROW_COUNT,
-                    MAX_VALUE_COUNT,
-                    MAX_LENGTH);
-        }
+        namespaces = service.getNamespaces();
+        committer = service.getViewCommitter();
+        this.settings = settings;
+        this.audit = audit;
+        files = committer.createStagedFiles(user);
     }
 
     Requester getRequester() {
-        return createRequester(current.viewChanges());
+        return new Requester(
+                user,
+                changes,
+                temporaryRelations,
+                Requester.parseSearchPath(settings.getValue("search_path")),
+                snapshotVersion,
+                Map.of());
+    }
+
+    RelationSet getRelations() {
+        return namespaces.getRelations(getRequester());
     }
 
     VisibleSchema getVisibleSchema() {
-        VisibleSchema schema = namespaces.getVisibleSchema(getRequester());
-        // A Requester has no constraints of the temporary tables.
-        return new VisibleSchema(
-                schema.tables(),
-                schema.views(),
-                new TreeMap<>(current.tables())
-                        .entrySet().stream()
-                                .map(entry -> entry.getValue().toSchema(entry.getKey()))
-                                .toList());
+        return namespaces.getVisibleSchema(getRequester());
+    }
+
+    StagedFiles getFiles() {
+        return files;
+    }
+
+    /** Returns a snapshot version that has every row which this session has committed, or on which its changes build. */
+    long getWrittenVersion() {
+        return writtenVersion;
+    }
+
+    /** Makes the current transaction read the tables at one version. */
+    void setSnapshotVersion(long version) {
+        snapshotVersion = version;
     }
 
     State getState() {
-        return current;
+        streamChangedFiles().forEach(savepointFiles::add);
+        return new State(changes);
     }
 
     void restoreState(State state) {
-        current = state;
+        changes = state.changes();
     }
 
-    void addViewChange(ViewChange change) {
-        if (current.viewChanges().size() == MAX_VIEW_CHANGE_COUNT) {
-            throw fail(
-                    ErrorCode.PROGRAM_LIMIT_EXCEEDED,
-                    "a transaction can change views at most %d times",
-                    MAX_VIEW_CHANGE_COUNT);
+    /** Throws unless the transaction may change a relation. */
+    void checkWritable(boolean isTemporary, String command) {
+        if (!isTemporary && settings.isReadOnly()) {
+            throw fail(ErrorCode.READ_ONLY_SQL_TRANSACTION, "cannot execute %s in a read-only transaction", command);
         }
-        List<ViewChange> changes =
-                Stream.concat(current.viewChanges().stream(), Stream.of(change)).toList();
-        namespaces.checkViewChanges(createRequester(changes));
-        current = new State(changes, current.tables());
     }
 
-    /** Applies a change to a copy of the tables, and keeps the result if it is within the limits. */
-    void changeTables(Consumer<Map<String, TemporaryTable>> change) {
-        Map<String, TemporaryTable> tables = new HashMap<>(current.tables());
-        change.accept(tables);
-        if (tables.size() > MAX_TABLE_COUNT) {
-            throw fail(ErrorCode.PROGRAM_LIMIT_EXCEEDED, "a session has at most %d temporary tables", MAX_TABLE_COUNT);
+    void addChange(ViewChange change, String command) {
+        checkWritable(change.isTemporary(), command);
+        setChanges(Stream.concat(changes.stream(), Stream.of(change)).toList());
+    }
+
+    /** Returns whether the transaction has changed the rows of a table. */
+    boolean hasChangedRows(View table) {
+        return findRowChange(table).isPresent();
+    }
+
+    /** Merges a change into the transaction's earlier one of that table, so that many statements leave few changes and files. */
+    void addRowChange(ViewChange.ChangeRows change) {
+        Optional<ViewChange.ChangeRows> earlier = findRowChange(change.table());
+        ViewChange.ChangeRows merged =
+                earlier.map(rows -> rows.mergeWith(change)).orElse(change);
+        List<ViewChange> newChanges = new ArrayList<>(changes);
+        earlier.ifPresent(newChanges::remove);
+        newChanges.add(new ViewChange.ChangeRows(
+                merged.table(),
+                merged.isTruncation(),
+                merged.removedFiles(),
+                files.mergeLastFiles(merged.addedFiles())));
+        setChanges(newChanges);
+        writtenVersion = Math.max(writtenVersion, change.table().getTable().version());
+        releaseUnusedFiles();
+    }
+
+    void setCommitAction(View table, CommitAction action) {
+        if (action != CommitAction.PRESERVE_ROWS) {
+            commitActions.put(table.id(), action);
         }
-        checkSize(
-                tables.values().stream()
-                        .mapToLong(table -> table.content().rows().size())
-                        .sum(),
-                tables.values().stream()
-                        .mapToLong(table -> (long) table.content().rows().size()
-                                * table.definitions().size())
-                        .sum(),
-                tables.values().stream().mapToLong(TemporaryTable::length).sum());
-        current = new State(current.viewChanges(), tables);
+    }
+
+    void dropTemporaryRelations() {
+        List<View> relations = getRelations().getTemporaryRelations();
+        if (!relations.isEmpty()) {
+            addChange(new ViewChange.Drop(relations, true, true), "DISCARD");
+        }
     }
 
     /** If it throws, the caller must roll back. */
     void commit() {
-        if (!current.viewChanges().isEmpty()) {
-            List<String> dependentNames = namespaces.commitViewChanges(getRequester());
-            audit.recordViewChanges(current.viewChanges(), dependentNames);
+        if (!changes.isEmpty()) {
+            for (View table :
+                    commitActions.isEmpty() ? List.<View>of() : getRelations().getTemporaryRelations()) {
+                CommitAction action = commitActions.getOrDefault(table.id(), CommitAction.PRESERVE_ROWS);
+                if (action == CommitAction.DROP) {
+                    addChange(new ViewChange.Drop(List.of(table), true, true), "COMMIT");
+                } else if (action == CommitAction.DELETE_ROWS) {
+                    addRowChange(new ViewChange.ChangeRows(table, true, Set.of(), List.of()));
+                }
+            }
+            ViewCommitter.Commit commit = committer.commitChanges(getRequester(), files);
+            audit.recordViewChanges(changes, commit.dependentNames());
+            temporaryRelations = commit.temporaryRelations();
+            writtenVersion = Math.max(writtenVersion, commit.version());
+            commitActions
+                    .keySet()
+                    .retainAll(
+                            temporaryRelations.values().stream().map(View::id).toList());
         }
-        changeTables(tables -> {
-            tables.values().removeIf(table -> table.commitAction() == CommitAction.DROP);
-            tables.replaceAll(
-                    (_, table) -> table.commitAction() == CommitAction.DELETE_ROWS ? table.removeRows() : table);
-        });
-        committed = new State(List.of(), current.tables());
-        current = committed;
+        rollBack();
     }
 
+    /** Forgets the current transaction. */
     void rollBack() {
-        current = committed;
+        changes = List.of();
+        snapshotVersion = 0;
+        savepointFiles.clear();
+        releaseUnusedFiles();
     }
 
-    private Requester createRequester(List<ViewChange> viewChanges) {
-        return new Requester(
-                user,
-                viewChanges,
-                current.tables().entrySet().stream()
-                        .collect(Collectors.toMap(
-                                Map.Entry::getKey, entry -> entry.getValue().content())));
+    @Override
+    public void close() {
+        files.retainFiles(Set.of());
+    }
+
+    private void setChanges(List<ViewChange> newChanges) {
+        if (newChanges.size() > MAX_CHANGE_COUNT) {
+            throw fail(
+                    ErrorCode.PROGRAM_LIMIT_EXCEEDED,
+                    "a transaction can change views and tables at most %d times",
+                    MAX_CHANGE_COUNT);
+        }
+        var _ = namespaces.getRelations(getRequester().withViewChanges(newChanges));
+        changes = newChanges;
+    }
+
+    private Optional<ViewChange.ChangeRows> findRowChange(View table) {
+        return ViewChange.streamRowChanges(changes)
+                .filter(rows -> rows.table().id().equals(table.id()))
+                .findFirst();
+    }
+
+    private Stream<TableFile> streamChangedFiles() {
+        return ViewChange.streamRowChanges(changes).flatMap(rows -> rows.addedFiles().stream());
+    }
+
+    private void releaseUnusedFiles() {
+        if (!files.isEmpty()) {
+            files.retainFiles(Stream.of(
+                            savepointFiles.stream(),
+                            streamChangedFiles(),
+                            temporaryRelations.values().stream().flatMap(view -> view.getFiles().stream()))
+                    .flatMap(stream -> stream)
+                    .collect(Collectors.toSet()));
+        }
     }
 }

@@ -1,10 +1,13 @@
 package dev.carpool.gateway.session;
 
 import dev.carpool.coordinator.access.ViewChange;
+import dev.carpool.core.query.RelationName;
+import dev.carpool.core.query.View;
 import dev.carpool.gateway.copy.CopyFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A parsed statement of a PostgreSQL session. */
@@ -68,28 +71,60 @@ public sealed interface SessionStatement {
     /** COPY TO STDOUT. */
     record CopyTo(Query query, CopyFormat format) implements SessionStatement {}
 
-    /** A statement that changes views. */
-    sealed interface ViewStatement extends SessionStatement {}
+    /** A statement that changes the definitions of views, tables or schemas, and writes no rows. */
+    sealed interface ViewStatement extends SessionStatement {
+        String tag();
+    }
 
-    record CreateView(String name, List<String> columnNames, Query query, boolean allowsReplacement)
-            implements ViewStatement {}
+    record CreateView(RelationName name, List<String> columnNames, Query query, boolean allowsReplacement)
+            implements ViewStatement {
+        @Override
+        public String tag() {
+            return "CREATE VIEW";
+        }
+    }
 
-    record DropViews(ViewChange.Drop change) implements ViewStatement {}
+    /** The kind of relation that a statement applies to. ALTER TABLE and COMMENT ON COLUMN accept any. */
+    enum RelationKind {
+        TABLE,
+        VIEW,
+        ANY
+    }
 
-    /** A statement that changes temporary tables. An empty list of column names stands for all columns. */
+    /** The existing relation that a statement names. */
+    record Target(RelationKind kind, RelationName name, boolean allowsMissing) {}
+
+    record DropRelations(String tag, List<Target> targets, boolean isCascade) implements ViewStatement {}
+
+    /** ALTER or COMMENT. {@code createChange} gets the target. */
+    record AlterRelation(String tag, Target target, Function<View, ViewChange> createChange) implements ViewStatement {}
+
+    /** A statement on schemas. {@code createChange} gets the name of the user who runs it. */
+    record ChangeSchemas(String tag, Function<String, ViewChange> createChange) implements ViewStatement {}
+
+    /** CREATE INDEX, which is checked and has no effect, since queries scan whole columns. */
+    record CreateIndex(RelationName tableName, List<String> columnNames) implements ViewStatement {
+        @Override
+        public String tag() {
+            return "CREATE INDEX";
+        }
+    }
+
+    /** A statement that can write rows of saved or temporary tables. An empty list of column names stands for all columns. */
     sealed interface TableStatement extends SessionStatement {}
 
-    /** CREATE TEMPORARY TABLE. With a query, it has no column types, and may name only the first columns. */
+    /** CREATE TABLE. With a query, it has no column types, and may name only the first columns. */
     record CreateTable(
-            String name,
+            RelationName name,
             boolean allowsExisting,
             List<ColumnDefinition> columns,
             List<String> primaryKey,
             CommitAction commitAction,
-            @Nullable Query query)
+            @Nullable Query query,
+            boolean hasData)
             implements TableStatement {}
 
-    /** A column of CREATE TEMPORARY TABLE, with the source text of its type. */
+    /** A column of CREATE TABLE, with the source text of its type. */
     record ColumnDefinition(String name, String typeSql, boolean isNullable) {}
 
     /** The ON COMMIT clause of a temporary table. */
@@ -100,15 +135,20 @@ public sealed interface SessionStatement {
     }
 
     /** INSERT. If its source is a plain VALUES list, {@code rows} has the source text of each value; otherwise it is empty. */
-    record Insert(String tableName, List<String> columnNames, Query source, List<List<String>> rows)
+    record Insert(RelationName tableName, List<String> columnNames, Query source, List<List<String>> rows)
             implements TableStatement {}
 
     /** COPY FROM STDIN. */
-    record CopyFrom(String tableName, List<String> columnNames, CopyFormat format) implements TableStatement {}
+    record CopyFrom(RelationName tableName, List<String> columnNames, CopyFormat format) implements TableStatement {}
 
-    record DropTables(List<String> names, boolean allowsMissing) implements TableStatement {}
+    /** DELETE, with the source text of its USING list and of its condition. */
+    record Delete(
+            RelationName tableName,
+            String alias,
+            @Nullable String usingSql,
+            @Nullable String conditionSql) implements TableStatement {}
 
-    record Truncate(List<String> names) implements TableStatement {}
+    record Truncate(List<RelationName> names) implements TableStatement {}
 
     record DiscardTables() implements TableStatement {}
 }

@@ -74,6 +74,15 @@ final class SessionTransaction {
         return settings.getValue("transaction_isolation").startsWith("read ") ? 0 : firstSnapshotVersion;
     }
 
+    /** Returns a lower bound of the snapshot that the next query would fix, so that the transaction reads the session's own writes. */
+    long getMinVersion() {
+        return relations.getWrittenVersion() == 0
+                        || firstSnapshotVersion != 0
+                        || settings.getValue("transaction_isolation").startsWith("read ")
+                ? 0
+                : relations.getWrittenVersion();
+    }
+
     /** Returns the sites that the snapshot of {@link #getPinnedVersion} leaves out. */
     IntRanges getPinnedExcludedSites() {
         return getPinnedVersion() == 0 ? IntRanges.EMPTY : firstExcludedSites;
@@ -83,6 +92,7 @@ final class SessionTransaction {
         if (firstSnapshotVersion == 0) {
             firstSnapshotVersion = version;
             firstExcludedSites = excludedSites;
+            relations.setSnapshotVersion(getPinnedVersion());
         }
     }
 

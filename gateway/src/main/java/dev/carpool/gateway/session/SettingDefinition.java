@@ -1,5 +1,6 @@
 package dev.carpool.gateway.session;
 
+import dev.carpool.coordinator.access.Requester;
 import dev.carpool.sql.value.TimeZones;
 import dev.carpool.sql.value.ZoneDatabase;
 import java.util.Arrays;
@@ -64,7 +65,7 @@ record SettingDefinition(
                             .map(DurationText::formatMilliseconds)),
             defineChoice("carpool.unavailable_sites", "wait", "wait|exclude"),
             defineChoice("carpool.min_version", "0", "\\d{1,18}"),
-            defineIgnored("search_path", "\"$user\", public"),
+            new SettingDefinition("search_path", Requester.DEFAULT_SEARCH_PATH, false, Optional::of),
             defineIgnored("default_transaction_read_only", "off"),
             defineIgnored("transaction_read_only", "off"),
             defineIgnored("default_transaction_deferrable", "off"),

@@ -4,6 +4,10 @@ import dev.carpool.coordinator.access.ViewChange;
 import dev.carpool.coordinator.audit.AuditLog;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.Lists;
+import dev.carpool.core.query.RelationName;
+import dev.carpool.core.query.TableFile;
+import dev.carpool.core.query.View;
 import java.util.List;
 import java.util.Set;
 
@@ -19,26 +23,59 @@ public record StatementAudit(AuditLog log, AuditLog.Actor actor) {
         }
     }
 
-    /** Records each committed change, and each dependent view that CASCADE has dropped. */
+    /** Records each committed change of a relation that is not temporary, and each one that CASCADE has dropped. */
     public void recordViewChanges(List<ViewChange> changes, List<String> dependentNames) {
-        changes.forEach(this::recordViewChange);
-        dependentNames.forEach(name -> log.recordEvent(actor, "view_dropped", name));
+        changes.stream().filter(change -> !change.isTemporary()).forEach(this::recordViewChange);
+        dependentNames.stream()
+                .filter(name -> !name.startsWith(RelationName.toKey(RelationName.TEMPORARY_SCHEMA, "")))
+                .forEach(name -> recordEvent("view_dropped", name));
     }
 
     private void recordViewChange(ViewChange change) {
         switch (change) {
-            case ViewChange.Create create ->
-                log.recordEvent(
-                        actor,
-                        "view_created",
-                        create.view().name() + " AS " + create.view().sql());
+            case ViewChange.Create(View view, boolean _) ->
+                recordEvent(view.getKindName() + "_created", view.name() + (view.isTable() ? "" : " AS " + view.sql()));
             case ViewChange.Drop drop ->
-                log.recordEvent(
-                        actor,
-                        "view_dropped",
-                        (drop.allowsMissing() ? "IF EXISTS " : "")
-                                + String.join(", ", drop.names())
-                                + (drop.isCascade() ? " CASCADE" : ""));
+                recordEvent(
+                        drop.views().getFirst().getKindName() + "_dropped",
+                        formatDrop(Lists.map(drop.views(), View::name), drop.allowsMissing(), drop.isCascade()));
+            case ViewChange.Rename(View view, String schemaName, String localName) ->
+                recordEvent(
+                        view.getKindName() + "_changed",
+                        view.name() + " RENAME TO " + RelationName.toKey(schemaName, localName));
+            case ViewChange.RenameColumn(View view, String oldName, String newName) ->
+                recordEvent(view.getKindName() + "_changed", view.name() + " RENAME " + oldName + " TO " + newName);
+            case ViewChange.Comment comment ->
+                recordEvent(
+                        comment.view().getKindName() + "_changed",
+                        comment.view().name() + " COMMENT");
+            case ViewChange.ChangeRows rows ->
+                recordEvent(
+                        "table_written",
+                        "%s%s: %+d rows"
+                                .formatted(
+                                        rows.table().name(),
+                                        rows.isTruncation() ? " TRUNCATE" : "",
+                                        TableFile.countRows(rows.addedFiles())
+                                                - TableFile.countRows(rows.removedFiles())));
+            case ViewChange.CreateSchema create ->
+                recordEvent(
+                        "schema_created",
+                        (create.allowsExisting() ? "IF NOT EXISTS " : "")
+                                + create.schema().name());
+            case ViewChange.DropSchemas drop ->
+                recordEvent("schema_dropped", formatDrop(drop.names(), drop.allowsMissing(), drop.isCascade()));
+            case ViewChange.RenameSchema(String oldName, String newName) ->
+                recordEvent("schema_altered", oldName + " RENAME TO " + newName);
+            case ViewChange.CommentSchema comment -> recordEvent("schema_altered", comment.name() + " COMMENT");
         }
+    }
+
+    private void recordEvent(String event, String detail) {
+        log.recordEvent(actor, event, detail);
+    }
+
+    private static String formatDrop(List<String> names, boolean allowsMissing, boolean isCascade) {
+        return (allowsMissing ? "IF EXISTS " : "") + String.join(", ", names) + (isCascade ? " CASCADE" : "");
     }
 }

@@ -1,8 +1,15 @@
 package dev.carpool.gateway.session;
 
+import static dev.carpool.sql.value.SqlErrors.fail;
+import static dev.carpool.sql.value.SqlErrors.unsupported;
+
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.query.RelationName;
 import dev.carpool.core.syntax.Token;
 import dev.carpool.core.syntax.TokenCursor;
 import dev.carpool.gateway.session.SessionStatement.Query;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 
 /** The tokens of one statement. Its expressions and queries are kept as source text, for the compiler to parse. */
@@ -16,6 +23,41 @@ final class StatementCursor extends TokenCursor {
             throw createSyntaxError();
         }
         return next();
+    }
+
+    /** Reads a name that the statement stores. */
+    String readLabel() {
+        String name = expectLabel();
+        if (name.getBytes(StandardCharsets.UTF_8).length > Token.MAX_IDENTIFIER_BYTES) {
+            throw fail(
+                    ErrorCode.PROGRAM_LIMIT_EXCEEDED,
+                    "the name \"%s\" has more than %d bytes",
+                    name,
+                    Token.MAX_IDENTIFIER_BYTES);
+        }
+        return name;
+    }
+
+    List<String> readNameParts() {
+        List<String> parts = new ArrayList<>();
+        do {
+            parts.add(readLabel());
+        } while (accept("."));
+        return parts;
+    }
+
+    RelationName readRelationName() {
+        return toRelationName(readNameParts());
+    }
+
+    /** Returns the names of a parenthesized list, or none if no list comes next. */
+    List<String> readColumnNames() {
+        return peek().is("(") ? parseParenthesizedList(this::readLabel) : List.of();
+    }
+
+    static RelationName toRelationName(List<String> parts) {
+        return RelationName.parse(parts)
+                .orElseThrow(() -> unsupported("the cross-database reference " + String.join(".", parts)));
     }
 
     /** Consumes the rest of the statement. */

@@ -2,302 +2,273 @@ package dev.carpool.gateway.session;
 
 import static dev.carpool.sql.value.SqlErrors.fail;
 
-import dev.carpool.core.CarpoolException;
+import dev.carpool.coordinator.access.RelationSet;
+import dev.carpool.coordinator.access.ViewChange;
+import dev.carpool.coordinator.query.QueryService;
+import dev.carpool.coordinator.table.PrimaryKeyCheck;
+import dev.carpool.coordinator.table.RowWriter;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.Lists;
 import dev.carpool.core.SqlText;
 import dev.carpool.core.catalog.SqlType;
-import dev.carpool.core.query.InlineTable;
-import dev.carpool.core.query.QueryContext;
+import dev.carpool.core.query.RelationName;
 import dev.carpool.core.query.ResultColumn;
-import dev.carpool.gateway.copy.CopyDecoder;
+import dev.carpool.core.query.SavedTable;
+import dev.carpool.core.query.TableFile;
+import dev.carpool.core.query.TableScan;
+import dev.carpool.core.query.View;
 import dev.carpool.gateway.session.SessionStatement.ColumnDefinition;
 import dev.carpool.gateway.session.SessionStatement.CopyFrom;
 import dev.carpool.gateway.session.SessionStatement.CreateTable;
+import dev.carpool.gateway.session.SessionStatement.Delete;
 import dev.carpool.gateway.session.SessionStatement.DiscardTables;
-import dev.carpool.gateway.session.SessionStatement.DropTables;
 import dev.carpool.gateway.session.SessionStatement.Insert;
 import dev.carpool.gateway.session.SessionStatement.Query;
 import dev.carpool.gateway.session.SessionStatement.TableStatement;
 import dev.carpool.gateway.session.SessionStatement.Truncate;
 import dev.carpool.gateway.types.Argument;
-import dev.carpool.gateway.types.Field;
-import dev.carpool.gateway.types.WireType;
-import dev.carpool.sql.ConstantRows;
 import dev.carpool.sql.parser.SqlParser;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
-import java.util.Iterator;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.Spliterator;
-import java.util.Spliterators;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntFunction;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.util.stream.StreamSupport;
-import org.jspecify.annotations.Nullable;
 
-/** Runs the statements that change a session's temporary tables. */
+/** Runs the statements that write the rows of saved and temporary tables. */
 final class TableCommands {
-    /** Leaves room for UTF-8, quotes and the binary format's lengths in the data of a table of the maximum size. */
-    private static final int MAX_COPY_BYTES = 4 * SessionRelations.MAX_LENGTH;
+    private static final int MAX_COLUMN_COUNT = 1600;
 
+    /** The name under which the query of a DELETE reads its table with the rows' positions. No user's relation can have it. */
+    private static final String NUMBERED_TABLE_NAME = "pg_numbered_rows";
+
+    private final QueryService service;
     private final SessionRelations relations;
     private final ClusterQueries queries;
     private final Session.CopyInput copyInput;
 
-    TableCommands(SessionRelations relations, ClusterQueries queries, Session.CopyInput copyInput) {
+    TableCommands(
+            QueryService service, SessionRelations relations, ClusterQueries queries, Session.CopyInput copyInput) {
+        this.service = service;
         this.relations = relations;
         this.queries = queries;
         this.copyInput = copyInput;
     }
 
-    /** Returns the query that has the statement's parameters, if any. */
-    Optional<Query> findSource(TableStatement statement) {
+    /** Returns the types of the statement's parameters. */
+    List<SqlType> describeParameters(TableStatement statement, List<Argument> placeholders) {
+        Function<String, List<SqlType>> describe =
+                sql -> queries.describeQuery(sql, placeholders).parameterTypes();
         return switch (statement) {
-            case CreateTable create -> Optional.ofNullable(create.query());
+            case CreateTable create
+            when create.query() != null -> describe.apply(create.query().sql());
             case Insert insert ->
-                Optional.of(
-                        insert.rows().isEmpty()
-                                ? insert.source()
-                                : new Query(formatRows(insert).stream()
-                                        .collect(Collectors.joining("), (", "VALUES (", ")"))));
-            default -> Optional.empty();
+                describe.apply(new RowSources(queries, getTable(insert.tableName(), "INSERT")).getSourceSql(insert));
+            case Delete delete ->
+                queries.callWithRelation(
+                        numberRows(getTable(delete.tableName(), "DELETE")),
+                        () -> describe.apply(toPositionSql(delete)));
+            default -> List.of();
         };
     }
 
     Result executeStatement(TableStatement statement, List<Argument> arguments) {
         return switch (statement) {
             case CreateTable create -> createTable(create, arguments);
-            case Insert insert -> insertRows(insert, arguments, "INSERT 0 ");
-            case CopyFrom copy -> copyRows(copy);
-            case DiscardTables _ -> changeTables("DISCARD TEMP", Map::clear);
-            case Truncate(List<String> names) ->
-                changeTables(
-                        "TRUNCATE TABLE",
-                        tables -> names.forEach(
-                                name -> tables.put(name, getTable(name).removeRows())));
-            case DropTables drop ->
-                changeTables(
-                        "DROP TABLE",
-                        tables -> drop.names().forEach(name -> {
-                            if (tables.remove(name) == null
-                                    && (!drop.allowsMissing()
-                                            || relations
-                                                    .getVisibleSchema()
-                                                    .getRelationNames()
-                                                    .contains(name))) {
-                                throw createMissingTableError(name);
-                            }
-                        }));
+            case Insert insert -> insertRows(getTable(insert.tableName(), "INSERT"), insert, arguments);
+            case CopyFrom copy -> {
+                View table = getTable(copy.tableName(), "INSERT");
+                yield Result.ofCommand("COPY "
+                        + addRows(
+                                table, consumer -> new RowSources(queries, table).readCopy(copy, copyInput, consumer)));
+            }
+            case Delete delete -> deleteRows(delete, arguments);
+            case Truncate(List<RelationName> names) -> {
+                Lists.map(names, name -> getTable(name, "TRUNCATE"))
+                        .forEach(table ->
+                                relations.addRowChange(new ViewChange.ChangeRows(table, true, Set.of(), List.of())));
+                yield Result.ofCommand("TRUNCATE TABLE");
+            }
+            case DiscardTables _ -> {
+                relations.dropTemporaryRelations();
+                yield Result.ofCommand("DISCARD TEMP");
+            }
         };
     }
 
-    private Result changeTables(String tag, Consumer<Map<String, TemporaryTable>> change) {
-        relations.changeTables(change);
-        return Result.ofCommand(tag);
+    /** Returns a table on which the session may use a privilege, with the files that the transaction sees. */
+    private View getTable(RelationName name, String privilege) {
+        RelationSet current = relations.getRelations();
+        if (current.findRelation(name)
+                .filter(table -> table.isTemporary() || (privilege.equals("INSERT") && relations.hasChangedRows(table)))
+                .isEmpty()) {
+            service.synchronizeWithLeader();
+            current = relations.getRelations();
+        }
+        View table = ViewCommands.getTable(current, name);
+        current.checkTablePrivilege(table, privilege);
+        relations.checkWritable(table.isTemporary(), privilege);
+        return current.getVisibleRevision(table);
     }
 
     private Result createTable(CreateTable create, List<Argument> arguments) {
-        if (relations.getState().tables().containsKey(create.name())) {
-            if (!create.allowsExisting()) {
-                throw fail(ErrorCode.DUPLICATE_TABLE, "relation \"%s\" already exists", create.name());
-            }
-            return Result.ofCommand("CREATE TABLE");
+        if (!RelationName.TEMPORARY_SCHEMA.equals(create.name().schemaName())) {
+            service.synchronizeWithLeader();
         }
+        RelationSet current = relations.getRelations();
+        String schemaName = current.chooseSchema(create.name());
+        String localName = create.name().localName();
         Query query = create.query();
-        List<ResultColumn> columns = ColumnLists.renameColumns(
-                query == null
-                        ? ParameterLists.describeTypes(
-                                queries,
-                                create.columns().stream()
-                                        .map(ColumnDefinition::typeSql)
-                                        .toList())
-                        : queries.describeQuery(query.sql(), arguments).declaredColumns(),
-                create.columns().stream().map(ColumnDefinition::name).toList());
-        List<ColumnDefinition> definitions = query == null
-                ? create.columns()
-                : columns.stream()
-                        .map(column -> new ColumnDefinition(column.name(), formatColumnType(column), true))
-                        .toList();
-        InlineTable content = new InlineTable(columns, List.of());
-        Function<List<Integer>, TemporaryTable> withKey =
-                keyIndexes -> new TemporaryTable(definitions, keyIndexes, create.commitAction(), content, List.of(), 0);
+        if (create.allowsExisting() && current.isNameTaken(schemaName, localName)) {
+            return Result.ofCommand(query == null ? "CREATE TABLE" : "CREATE TABLE AS");
+        }
+        List<ResultColumn> columns = describeColumns(create, arguments);
         List<Integer> keyIndexes = create.primaryKey().isEmpty()
                 ? List.of()
-                : withKey.apply(List.of()).getColumnIndexes(create.primaryKey());
-        relations.changeTables(tables -> tables.put(create.name(), withKey.apply(keyIndexes)));
-        return query == null
-                ? Result.ofCommand("CREATE TABLE")
-                : insertRows(new Insert(create.name(), List.of(), query, List.of()), arguments, "SELECT ");
-    }
-
-    private String formatColumnType(ResultColumn column) {
-        SqlType type = column.type();
-        SqlType scalar = type.isArray() ? type.toElementType() : type;
-        String modifiers = "";
-        if (column.intervalUnit() != null) {
-            modifiers = " " + column.intervalUnit();
-        } else if (column.timePrecision() != null) {
-            modifiers = "(" + column.timePrecision() + ")";
-        } else if (scalar.precision() > 0) {
-            modifiers = "(" + scalar.precision() + (scalar.isString() ? "" : "," + scalar.scale()) + ")";
-        }
-        return queries.formatType(WireType.of(scalar)) + modifiers + (type.isArray() ? "[]" : "");
-    }
-
-    /** A list of constants needs no query on the cluster. */
-    private Result insertRows(Insert insert, List<Argument> arguments, String tagPrefix) {
-        TemporaryTable table = getTable(insert.tableName());
-        QueryContext context = queries.createContext(arguments);
-        for (List<String> row : insert.rows()) {
-            table.checkAssignable(
-                    getTargetIndexes(insert, row.size()), ConstantRows.findTypes(String.join(", ", row), context));
-        }
-        List<List<@Nullable String>> constantRows = formatRows(insert).stream()
-                .flatMap(casts -> ConstantRows.evaluateRow(casts, context).stream())
+                : ColumnLists.getIndexes(Lists.map(columns, ResultColumn::name), create.primaryKey());
+        List<Integer> notNullIndexes = IntStream.range(0, create.columns().size())
+                .filter(index -> keyIndexes.contains(index)
+                        || !create.columns().get(index).isNullable())
+                .boxed()
                 .toList();
-        if (!constantRows.isEmpty() && constantRows.size() == insert.rows().size()) {
-            List<Integer> columnIndexes =
-                    getTargetIndexes(insert, constantRows.getFirst().size());
-            return Result.ofCommand(tagPrefix + addRows(insert.tableName(), columnIndexes, constantRows.stream()));
+        View table = View.createTable(
+                        localName,
+                        current.getCreatorName(),
+                        columns,
+                        SavedTable.createEmpty(notNullIndexes, keyIndexes))
+                .withName(schemaName, localName);
+        // The query must not see the new table, which could hide another of that name.
+        SessionRelations.State before = relations.getState();
+        ViewChange creation = new ViewChange.Create(table, false);
+        relations.addChange(creation, "CREATE TABLE");
+        relations.setCommitAction(table, create.commitAction());
+        if (query == null || !create.hasData()) {
+            return Result.ofCommand(query == null ? "CREATE TABLE" : "CREATE TABLE AS");
         }
-        String sourceSql = findSource(insert).orElseThrow().sql();
-        Result source = queries.executeSavedQuery(sourceSql, arguments);
-        List<WireType> types = Objects.requireNonNull(source.fields()).stream()
-                .map(Field::type)
-                .toList();
-        List<Integer> columnIndexes = getTargetIndexes(insert, types.size());
-        table.checkAssignable(
-                columnIndexes, types.stream().map(WireType::toSqlType).toList());
-        List<String> sourceCasts = IntStream.range(0, types.size())
-                .mapToObj(index -> {
-                    WireType type = types.get(index);
-                    if (!type.equals(WireType.TEXT)) {
-                        return type.isEnum() ? "" : "::" + queries.formatType(type);
-                    }
-                    // PostgreSQL reads a parameter as an interval before it applies the column's qualifier.
-                    boolean isIntervalParameter = !arguments.isEmpty()
-                            && hasIntervalUnit(table, columnIndexes.get(index))
-                            && SqlParser.parse(sourceSql).isParameterColumn(index, types.size());
-                    return isIntervalParameter ? "::interval" : "";
-                })
-                .toList();
-        int rowCount = addRows(
-                insert.tableName(),
-                columnIndexes,
-                StreamSupport.stream(Spliterators.spliteratorUnknownSize(source.rows(), Spliterator.ORDERED), false)
-                        .map(row -> convertRow(table, columnIndexes, row, sourceCasts::get)));
-        return new Result(null, Collections.emptyIterator(), _ -> tagPrefix + rowCount, source.notices());
+        relations.restoreState(before);
+        List<Notice> notices = new ArrayList<>();
+        long rowCount = addRows(table, consumer -> {
+            notices.addAll(new RowSources(queries, table)
+                    .readInsert(new Insert(create.name(), List.of(), query, List.of()), arguments, consumer));
+            relations.addChange(creation, "CREATE TABLE");
+        });
+        return new Result(null, Collections.emptyIterator(), _ -> "SELECT " + rowCount, notices);
     }
 
-    private Result copyRows(CopyFrom copy) {
-        TemporaryTable table = getTable(copy.tableName());
-        List<Integer> columnIndexes = table.getColumnIndexes(copy.columnNames());
-        List<WireType> types =
-                columnIndexes.stream().map(table::getType).map(WireType::of).toList();
-        CopyDecoder decoder = new CopyDecoder(
-                copy.format(), types, copyInput.receiveData(copy.format(), types.size(), MAX_COPY_BYTES));
-        Stream<List<@Nullable String>> rows = IntStream.iterate(1, rowNumber -> rowNumber + 1)
-                .mapToObj(rowNumber -> {
-                    try {
-                        return Optional.ofNullable(decoder.readRow())
-                                .map(row -> convertRow(table, columnIndexes, row, _ -> ""));
-                    } catch (CarpoolException e) {
-                        throw new CarpoolException(
-                                e.getCode(),
-                                "COPY %s, row %d: %s".formatted(copy.tableName(), rowNumber, e.getMessage()),
-                                e);
-                    }
-                })
-                .takeWhile(Optional::isPresent)
-                .map(Optional::orElseThrow);
-        return Result.ofCommand("COPY " + addRows(copy.tableName(), columnIndexes, rows));
-    }
-
-    /** Stops reading as soon as the rows alone exceed the session's limits. */
-    private int addRows(String tableName, List<Integer> columnIndexes, Stream<List<@Nullable String>> source) {
-        List<List<@Nullable String>> rows = new ArrayList<>();
-        long length = 0;
-        for (Iterator<List<@Nullable String>> iterator = source.iterator(); iterator.hasNext(); ) {
-            rows.add(iterator.next());
-            length += InlineTable.getLength(rows.getLast());
-            SessionRelations.checkSize(
-                    rows.size(),
-                    (long) rows.size() * getTable(tableName).definitions().size(),
-                    length);
+    private List<ResultColumn> describeColumns(CreateTable create, List<Argument> arguments) {
+        Query query = create.query();
+        if (query != null) {
+            // The service would accept an EXPLAIN prefix.
+            var _ = SqlParser.parse(query.sql());
         }
-        relations.changeTables(
-                tables -> tables.put(tableName, getTable(tableName).addRows(columnIndexes, rows)));
-        return rows.size();
+        checkColumnCount(create.columns().size());
+        List<ResultColumn> columns = query == null
+                ? ParameterLists.describeTypes(queries, Lists.map(create.columns(), ColumnDefinition::typeSql))
+                : queries.describeQuery(query.sql(), arguments).declaredColumns();
+        checkColumnCount(columns.size());
+        return ColumnLists.renameColumns(columns, Lists.map(create.columns(), ColumnDefinition::name));
     }
 
-    /** Converts texts to the columns' types. {@code getSourceCast} gives the type, if any, that a text already has. */
-    private List<@Nullable String> convertRow(
-            TemporaryTable table,
-            List<Integer> columnIndexes,
-            List<@Nullable String> texts,
-            IntFunction<String> getSourceCast) {
-        List<String> valueSqls = IntStream.range(0, texts.size())
-                .mapToObj(index -> {
-                    String text = texts.get(index);
-                    // An interval qualifier gives its unit to a literal, but not to a parameter.
-                    boolean hasUnit = hasIntervalUnit(table, columnIndexes.get(index));
-                    return (hasUnit && text != null ? SqlText.quoteLiteral(text) : "$" + (index + 1))
-                            + getSourceCast.apply(index);
-                })
-                .toList();
-        List<Argument> arguments =
-                texts.stream().map(text -> new Argument(text, null)).toList();
-        String casts = table.formatCasts(columnIndexes, valueSqls);
-        // The binder leaves a failing cast unfolded, and running it raises its error.
-        return ConstantRows.evaluateRow(casts, queries.createContext(arguments))
-                .orElseGet(() -> queries.executeSavedQuery("SELECT " + casts, arguments)
-                        .rows()
-                        .next());
-    }
-
-    private static boolean hasIntervalUnit(TemporaryTable table, int columnIndex) {
-        return table.content().columns().get(columnIndex).intervalUnit() != null;
-    }
-
-    private List<String> formatRows(Insert insert) {
-        if (insert.rows().stream().map(List::size).distinct().count() > 1) {
-            throw fail(ErrorCode.SYNTAX_ERROR, "VALUES lists must all be the same length");
+    private static void checkColumnCount(int columnCount) {
+        if (columnCount > MAX_COLUMN_COUNT) {
+            throw fail(ErrorCode.TOO_MANY_COLUMNS, "tables can have at most %d columns", MAX_COLUMN_COUNT);
         }
-        return insert.rows().stream()
-                .map(row -> getTable(insert.tableName()).formatCasts(getTargetIndexes(insert, row.size()), row))
-                .toList();
     }
 
-    private List<Integer> getTargetIndexes(Insert insert, int valueCount) {
-        List<Integer> indexes = getTable(insert.tableName()).getColumnIndexes(insert.columnNames());
-        if (valueCount > indexes.size() || valueCount < insert.columnNames().size()) {
-            throw fail(
-                    ErrorCode.SYNTAX_ERROR,
-                    "INSERT has %d expressions for %d target columns",
-                    valueCount,
-                    indexes.size());
+    private Result insertRows(View table, Insert insert, List<Argument> arguments) {
+        List<Notice> notices = new ArrayList<>();
+        long rowCount = addRows(
+                table,
+                consumer -> notices.addAll(new RowSources(queries, table).readInsert(insert, arguments, consumer)));
+        return new Result(null, Collections.emptyIterator(), _ -> "INSERT 0 " + rowCount, notices);
+    }
+
+    /** Adds the rows that {@code source} produces, and returns their number. It stops at the first file that exceeds a limit. */
+    private long addRows(View table, Consumer<RowSources.RowConsumer> source) {
+        long startNanos = System.nanoTime();
+        Consumer<List<TableFile>> checkLimits = written -> {
+            queries.checkCancellation(startNanos, "");
+            ViewChange.ChangeRows.checkRowCount(
+                    table, TableFile.countRows(table.getFiles()) + TableFile.countRows(written));
+            service.getViewCommitter()
+                    .checkQuota(relations.getRelations(), table.ownerName(), TableFile.countBytes(written));
+        };
+        List<TableFile> files;
+        try (RowWriter writer =
+                new RowWriter(relations.getFiles(), Lists.map(table.columns(), ResultColumn::type), checkLimits)) {
+            source.accept(writer::addRow);
+            files = writer.finishFiles();
         }
-        return indexes.subList(0, valueCount);
+        PrimaryKeyCheck.checkKeys(relations.getFiles(), table, files, table.getFiles());
+        if (!files.isEmpty()) {
+            relations.addRowChange(new ViewChange.ChangeRows(table, false, Set.of(), files));
+        }
+        return TableFile.countRows(files);
     }
 
-    private TemporaryTable getTable(String name) {
-        return Optional.ofNullable(relations.getState().tables().get(name))
-                .orElseThrow(() -> createMissingTableError(name));
+    /** A query finds the positions of the rows, and each file that has one is replaced. */
+    private Result deleteRows(Delete delete, List<Argument> arguments) {
+        View table = getTable(delete.tableName(), "DELETE");
+        BitSet positions = new BitSet();
+        List<Notice> notices = List.of();
+        if (delete.conditionSql() == null && delete.usingSql() == null) {
+            positions.set(0, Math.toIntExact(TableFile.countRows(table.getFiles())));
+        } else {
+            relations.getRelations().checkTablePrivilege(table, "SELECT");
+            Result result = queries.callWithRelation(
+                    numberRows(table), () -> queries.executeSavedQuery(toPositionSql(delete), arguments));
+            result.rows()
+                    .forEachRemaining(row -> positions.set(Integer.parseInt(Objects.requireNonNull(row.getFirst()))));
+            notices = result.notices();
+        }
+        Set<TableFile> removedFiles = new HashSet<>();
+        List<TableFile> addedFiles = new ArrayList<>();
+        int offset = 0;
+        for (TableFile file : table.getFiles()) {
+            BitSet keptRows = positions.get(offset, offset + file.rowCount());
+            offset += file.rowCount();
+            if (!keptRows.isEmpty()) {
+                removedFiles.add(file);
+                keptRows.flip(0, file.rowCount());
+                if (!keptRows.isEmpty()) {
+                    addedFiles.add(relations
+                            .getFiles()
+                            .writeFile(relations
+                                    .getFiles()
+                                    .readFile(file, List.of())
+                                    .selectRows(keptRows.stream().toArray())));
+                }
+            }
+        }
+        if (!removedFiles.isEmpty()) {
+            relations.addRowChange(new ViewChange.ChangeRows(table, false, removedFiles, addedFiles));
+        }
+        return new Result(null, Collections.emptyIterator(), _ -> "DELETE " + positions.cardinality(), notices);
     }
 
-    private CarpoolException createMissingTableError(String name) {
-        return relations.getVisibleSchema().getRelationNames().contains(name)
-                ? fail(
-                        ErrorCode.READ_ONLY_SQL_TRANSACTION,
-                        "cannot change \"%s\", which is not a temporary table",
-                        name)
-                : fail(ErrorCode.UNDEFINED_TABLE, "relation \"%s\" does not exist", name);
+    private static View numberRows(View table) {
+        return table.withName(RelationName.TEMPORARY_SCHEMA, NUMBERED_TABLE_NAME)
+                .withColumns(Stream.concat(
+                                table.columns().stream(),
+                                Stream.of(new ResultColumn(TableScan.POSITION_NAME, SqlType.BIGINT)))
+                        .toList())
+                .withTable(table.getTable().withUncommittedFiles(table.getFiles()));
+    }
+
+    private static String toPositionSql(Delete delete) {
+        String alias = SqlText.quoteIdentifier(delete.alias());
+        return "SELECT %s%s.%s FROM pg_temp.%s AS %2$s%s WHERE (%s\n)"
+                .formatted(
+                        delete.usingSql() == null ? "" : "DISTINCT ",
+                        alias,
+                        TableScan.POSITION_NAME,
+                        NUMBERED_TABLE_NAME,
+                        delete.usingSql() == null ? "" : ", " + delete.usingSql(),
+                        Objects.requireNonNullElse(delete.conditionSql(), "true"));
     }
 }

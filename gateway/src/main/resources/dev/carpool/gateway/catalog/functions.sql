@@ -40,7 +40,8 @@ SELECT rolname AS usename, oid AS usesysid, false AS usecreatedb, false AS usesu
 FROM pg_roles;
 
 CREATE FUNCTION version() RETURN 'PostgreSQL 15.0 (Carpool), 64-bit';
-CREATE FUNCTION current_schemas(has_implicit) RETURN CASE WHEN has_implicit THEN ARRAY['pg_catalog', 'public'] ELSE ARRAY['public'] END;
+CREATE FUNCTION current_schemas(has_implicit) RETURN CASE WHEN has_implicit THEN ARRAY['pg_catalog'] ELSE '{}'::text[] END
+    || (SELECT array_agg(name ORDER BY oid) FROM pg_object WHERE class = 'search_path');
 CREATE FUNCTION pg_client_encoding() RETURN 'UTF8';
 CREATE FUNCTION pg_encoding_to_char(encoding_id) RETURN 'UTF8';
 CREATE FUNCTION getdatabaseencoding() RETURN 'UTF8';
@@ -78,7 +79,10 @@ CREATE FUNCTION pg_get_constraintdef(object_id, is_pretty DEFAULT false) RETURN 
 CREATE FUNCTION pg_get_viewdef(target, is_pretty DEFAULT false) RETURN pg_get_definition('view', target::regclass);
 CREATE FUNCTION pg_get_indexdef(object_id, column_number DEFAULT 0, is_pretty DEFAULT false)
 RETURN pg_get_definition(column_number::text, object_id);
--- The name of a relation that a temporary table hides is qualified, like its definition.
+CREATE FUNCTION col_description(object_id, column_number) RETURN (
+    SELECT min(description) FROM pg_description WHERE objoid = object_id::oid AND objsubid = column_number);
+CREATE FUNCTION obj_description(object_id, catalog_name DEFAULT NULL) RETURN col_description(object_id, 0);
+-- The name of a relation that the search path does not find is qualified, like its definition.
 CREATE FUNCTION pg_table_is_visible(object_id)
 RETURN object_id::oid NOT IN (SELECT oid FROM pg_object WHERE class = 'regclass' AND name = definition);
 CREATE FUNCTION pg_type_is_visible(object_id) RETURN true;
@@ -118,9 +122,7 @@ CREATE FUNCTION pg_has_role(a, b, c DEFAULT NULL) RETURN pg_is_read_privilege(co
 
 -- Properties that no object has, or that the coordinator does not know.
 
-CREATE FUNCTION obj_description(object_id, catalog_name DEFAULT NULL) RETURN NULL;
 CREATE FUNCTION shobj_description(object_id, catalog_name DEFAULT NULL) RETURN NULL;
-CREATE FUNCTION col_description(object_id, column_number) RETURN NULL;
 CREATE FUNCTION pg_get_expr(tree, object_id, is_pretty DEFAULT false) RETURN NULL;
 CREATE FUNCTION pg_get_triggerdef(object_id, is_pretty DEFAULT false) RETURN NULL;
 CREATE FUNCTION pg_get_ruledef(object_id, is_pretty DEFAULT false) RETURN NULL;
@@ -166,7 +168,7 @@ CREATE FUNCTION n(pair) RETURN pair[2];
 -- Views over the user's relations.
 
 CREATE VIEW pg_tables AS
-SELECT pg_get_name('regnamespace', relnamespace) AS schemaname, relname AS tablename, current_user AS tableowner, NULL AS tablespace,
+SELECT pg_get_name('regnamespace', relnamespace) AS schemaname, relname AS tablename, pg_get_userbyid(relowner) AS tableowner, NULL AS tablespace,
     relhasindex AS hasindexes, false AS hasrules, false AS hastriggers, false AS rowsecurity
 FROM pg_class WHERE relkind = 'r';
 CREATE VIEW pg_indexes AS
@@ -174,10 +176,10 @@ SELECT pg_get_name('regnamespace', t.relnamespace) AS schemaname, t.relname AS t
     pg_get_indexdef(i.oid) AS indexdef
 FROM pg_index JOIN pg_class t ON t.oid = indrelid JOIN pg_class i ON i.oid = indexrelid;
 CREATE VIEW pg_views AS
-SELECT 'public' AS schemaname, relname AS viewname, pg_get_userbyid(relowner) AS viewowner, pg_get_viewdef(oid) AS definition
+SELECT pg_get_name('regnamespace', relnamespace) AS schemaname, relname AS viewname, pg_get_userbyid(relowner) AS viewowner, pg_get_viewdef(oid) AS definition
 FROM pg_class WHERE relkind = 'v';
 CREATE VIEW "information_schema.schemata" AS
-SELECT 'carpool' AS catalog_name, nspname AS schema_name, current_user AS schema_owner, NULL AS default_character_set_catalog,
+SELECT 'carpool' AS catalog_name, nspname AS schema_name, pg_get_userbyid(nspowner) AS schema_owner, NULL AS default_character_set_catalog,
     NULL AS default_character_set_schema, NULL AS default_character_set_name, NULL AS sql_path
 FROM pg_namespace;
 CREATE VIEW "information_schema.views" AS

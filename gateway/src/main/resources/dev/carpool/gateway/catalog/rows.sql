@@ -8,7 +8,8 @@ INSERT INTO pg_tablespace (oid, spcname, spcowner) VALUES (1663, 'pg_default', 1
 INSERT INTO pg_database (oid, datname, datdba, encoding, datlocprovider, datallowconn, datconnlimit, dattablespace, datcollate, datctype)
 VALUES (16383, 'carpool', 10, 6, 'c', true, -1, 1663, 'C', 'C');
 
-INSERT INTO pg_object VALUES ('regclass', 1259, 'pg_class', 'pg_catalog.pg_class');
+INSERT INTO pg_object VALUES ('regclass', 1259, 'pg_class', 'pg_catalog.pg_class'),
+    ('regclass', 2615, 'pg_namespace', 'pg_catalog.pg_namespace'), ('regclass', 2618, 'pg_rewrite', 'pg_catalog.pg_rewrite');
 INSERT INTO pg_object SELECT 'regnamespace', oid, nspname, NULL FROM pg_namespace;
 INSERT INTO pg_object SELECT 'regproc', oid, proname, NULL FROM pg_proc;
 

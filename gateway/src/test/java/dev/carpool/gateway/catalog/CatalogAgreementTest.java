@@ -52,23 +52,26 @@ class CatalogAgreementTest {
 
     /** The columns whose values differ on purpose. docs/postgres-protocol.md gives the reasons. */
     private static final Map<String, Set<String>> EXPECTED_DIFFERENCES = Map.of(
+            "pg_rewrite",
+            Set.of("ev_action"),
             "pg_class",
-                    Set.of(
-                            "relfilenode",
-                            "relfrozenxid",
-                            "relminmxid",
-                            "relpages",
-                            "reltoastrelid",
-                            "reltuples",
-                            "reltype"),
-            "pg_database", Set.of("datfrozenxid", "datminmxid"),
-            "pg_namespace", Set.of("nspacl"),
-            "pg_roles", ROLE_ATTRIBUTES,
-            "pg_authid", ROLE_ATTRIBUTES,
-            "pg_user", Set.of("usesuper", "usecreatedb", "userepl", "usebypassrls"),
-            "pg_settings", Set.of("boot_val", "category", "reset_val", "short_desc", "source"),
-            "information_schema.columns", Set.of("is_updatable"),
-            "information_schema.tables", Set.of("is_insertable_into"));
+            Set.of("relfilenode", "relfrozenxid", "relminmxid", "relpages", "reltoastrelid", "reltuples", "reltype"),
+            "pg_database",
+            Set.of("datfrozenxid", "datminmxid"),
+            "pg_namespace",
+            Set.of("nspacl"),
+            "pg_roles",
+            ROLE_ATTRIBUTES,
+            "pg_authid",
+            ROLE_ATTRIBUTES,
+            "pg_user",
+            Set.of("usesuper", "usecreatedb", "userepl", "usebypassrls"),
+            "pg_settings",
+            Set.of("boot_val", "category", "reset_val", "short_desc", "source"),
+            "information_schema.columns",
+            Set.of("is_updatable"),
+            "information_schema.tables",
+            Set.of("is_insertable_into"));
 
     /** The types that stand for PostgreSQL's in the emulated catalog. */
     private static final Map<String, String> SUBSTITUTE_TYPES = Map.of(
@@ -77,15 +80,17 @@ class CatalogAgreementTest {
     private static final CatalogDatabase CATALOG = new CatalogDatabase(Duration.ofMinutes(10));
     private static final VisibleSchema SCHEMA = new VisibleSchema(
             parseTables(TABLES_SQL, "All types", "keyless"),
-            List.of(new View(
-                    "one",
-                    TestingPostgres.USER,
-                    " SELECT 1 AS n",
-                    List.of(new ResultColumn("n", SqlType.INTEGER)),
-                    Map.of(),
-                    "UTC",
-                    0)),
-            parseTables(TEMPORARY_TABLE_SQL, "notes"));
+            List.of(
+                    new View(
+                            "one",
+                            TestingPostgres.USER,
+                            " SELECT 1 AS n",
+                            List.of(new ResultColumn("n", SqlType.INTEGER)),
+                            Map.of(),
+                            "UTC",
+                            0),
+                    CatalogDatabaseTest.createTemporaryTable(
+                            parseTables(TEMPORARY_TABLE_SQL, "notes").getFirst(), TestingPostgres.USER)));
 
     private static TestingPostgres server;
     private static Connection postgres;
@@ -164,7 +169,8 @@ class CatalogAgreementTest {
         database.apply("""
                 SELECT * FROM (SELECT oid, relname AS name FROM pg_class UNION ALL SELECT oid, typname FROM pg_type
                     UNION ALL SELECT oid, nspname FROM pg_namespace UNION ALL SELECT oid, conname FROM pg_constraint
-                    UNION ALL SELECT oid, enumlabel FROM pg_enum UNION ALL SELECT oid, datname FROM pg_database) o
+                    UNION ALL SELECT oid, enumlabel FROM pg_enum UNION ALL SELECT oid, datname FROM pg_database
+                    UNION ALL SELECT r.oid, 'rule of ' || relname FROM pg_rewrite r JOIN pg_class c ON c.oid = ev_class) o
                 WHERE oid >= 12000""").values().forEach(row -> namesByOid.put(row.get("oid"), row.get("name")));
         List<Map<String, String>> rows =
                 database.apply("SELECT * FROM " + relation).values();

@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.carpool.coordinator.access.VisibleSchema;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.Lists;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.query.QueryContext;
+import dev.carpool.core.query.RelationName;
 import dev.carpool.core.query.ResultColumn;
+import dev.carpool.core.query.SavedTable;
 import dev.carpool.core.query.View;
 import dev.carpool.gateway.types.WireType;
 import java.time.Duration;
@@ -29,8 +32,8 @@ class CatalogDatabaseTest {
     /** On a busy machine, the default timeout can come before a size limit. */
     private static final CatalogDatabase CATALOG = new CatalogDatabase(Duration.ofMinutes(10));
 
-    private static final VisibleSchema SCHEMA =
-            new VisibleSchema(List.of(createTable("sales")), List.of(), List.of(createTable("Notes")));
+    private static final VisibleSchema SCHEMA = new VisibleSchema(
+            List.of(createTable("sales")), List.of(createTemporaryTable(createTable("Notes"), "ann")));
 
     @AfterAll
     static void closeCatalog() {
@@ -78,7 +81,7 @@ class CatalogDatabaseTest {
                 JOIN pg_catalog.pg_attribute a ON c.oid = a.attrelid
                 JOIN pg_catalog.pg_type t ON a.atttypid = t.oid
                 WHERE a.attnum >= 0 AND c.oid = 'orders'::regclass::oid
-                """, new VisibleSchema(List.of(table), List.of(), List.of()));
+                """, new VisibleSchema(List.of(table), List.of()));
 
         assertThat(CATALOG.executeQuery(query).rows()).map(List::getFirst).isEqualTo(names);
     }
@@ -119,7 +122,7 @@ class CatalogDatabaseTest {
         List<View> views = IntStream.range(0, 200)
                 .mapToObj(index -> new View("v" + index, "bob", "SELECT 1", columns, Map.of(), "UTC", 0))
                 .toList();
-        VisibleSchema schema = new VisibleSchema(SCHEMA.tables(), views, List.of());
+        VisibleSchema schema = new VisibleSchema(SCHEMA.tables(), views);
 
         assertThat(queryRow("SELECT count(*), min(viewowner) FROM pg_views", schema))
                 .containsExactly("200", "bob");
@@ -137,6 +140,17 @@ class CatalogDatabaseTest {
 
         assertThat(description.parameterTypes()).extracting(WireType::oid).containsExactly(1028, 1007);
         assertThat(description.fields().getFirst().type().oid()).isEqualTo(1028);
+    }
+
+    static View createTemporaryTable(TableSchema table, String ownerName) {
+        List<Integer> keyIndexes =
+                Lists.map(table.primaryKey(), name -> table.columns().indexOf(table.getColumn(name)));
+        return View.createTable(
+                        table.name(),
+                        ownerName,
+                        Lists.map(table.columns(), column -> new ResultColumn(column.name(), column.type())),
+                        SavedTable.createEmpty(keyIndexes, keyIndexes))
+                .withName(RelationName.TEMPORARY_SCHEMA, table.name());
     }
 
     private static TableSchema createTable(String name) {

@@ -12,6 +12,7 @@ import dev.carpool.engine.memory.MemoryPool;
 import dev.carpool.hub.link.ReferenceStore;
 import dev.carpool.hub.residual.ResidualCache;
 import dev.carpool.hub.residual.ResidualRunner;
+import dev.carpool.hub.residual.TableFileCache;
 import dev.carpool.hub.result.ResultService;
 import dev.carpool.hub.store.AggregateStore;
 import dev.carpool.protocol.ExitCause;
@@ -39,6 +40,7 @@ public final class HubExecutor implements AutoCloseable {
     private final WindowRegistry windows;
     private final FilterEvaluator filters;
     private final ResultService results;
+    private final TableFileCache tableFiles;
     private final HeartbeatHandler heartbeatHandler;
     private final WindowHandler windowHandler;
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
@@ -75,6 +77,7 @@ public final class HubExecutor implements AutoCloseable {
                 new PartialResultOutbox(peers),
                 resources,
                 PartialResultCache.createSharedCache(resources.memory));
+        tableFiles = new TableFileCache(topology, resources.memory);
         ResidualRunner runner = new ResidualRunner(
                 config.catalog(),
                 resources.serial,
@@ -82,7 +85,8 @@ public final class HubExecutor implements AutoCloseable {
                 () -> 2 * resources.workers.getIdleCount() > resources.workers.getWorkerCount(),
                 settings.get(QuerySettings.RESULT_MAX_MIB) << 20,
                 resources.memory,
-                DatabaseMemory.from(settings).createGuard(resources.serial));
+                DatabaseMemory.from(settings).createGuard(resources.serial),
+                tableFiles);
         InputLoader loader = new InputLoader(resources.memory, resources.workers);
         QueryExecution.Services services = new QueryExecution.Services(
                 sources.references,
@@ -123,6 +127,7 @@ public final class HubExecutor implements AutoCloseable {
         heartbeatHandler.registerMethods(handlers, topology, previousExit);
         windowHandler.registerMethods(handlers, topology);
         results.registerMethods(handlers, topology);
+        handlers.addListener(tableFiles);
     }
 
     public Optional<String> findDiskStall() {

@@ -6,6 +6,7 @@ import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.query.CompiledQuery;
+import dev.carpool.core.query.TableScan;
 import dev.carpool.engine.memory.MemoryPool;
 import dev.carpool.hub.link.ReferenceStore.ReferenceSnapshot;
 import dev.carpool.protocol.RunQuery;
@@ -62,7 +63,9 @@ final class ResidualInterpreter {
         request.referenceColumns().forEach((table, names) -> tables.put(table, getColumns(table, names)));
         return plans.get(
                         new Statement(request.residualSql(), tables),
-                        statement -> InterpretedQuery.planQuery(statement.sql, statement.tables))
+                        statement -> TableScan.hasToken(statement.sql)
+                                ? Optional.empty()
+                                : InterpretedQuery.planQuery(statement.sql, statement.tables))
                 .flatMap(
                         query -> loadTables(tables, chunks, request, references).flatMap(query::execute));
     }

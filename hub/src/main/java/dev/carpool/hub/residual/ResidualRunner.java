@@ -22,6 +22,7 @@ import dev.carpool.storage.ChunkScan;
 import dev.carpool.storage.ConnectionInterrupter;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.NativeMemoryGuard;
+import dev.carpool.storage.TableScans;
 import dev.carpool.storage.columnar.Block;
 import dev.carpool.storage.columnar.BlockLayout;
 import dev.carpool.storage.columnar.ColumnAggregator;
@@ -69,6 +70,7 @@ public final class ResidualRunner {
     private final Database parallel;
     private final long maxResultSize;
     private final NativeMemoryGuard memoryGuard;
+    private final TableScans.FileReader tableFiles;
 
     public ResidualRunner(
             Catalog catalog,
@@ -77,7 +79,9 @@ public final class ResidualRunner {
             BooleanSupplier isIdle,
             long maxResultSize,
             MemoryPool memory,
-            NativeMemoryGuard memoryGuard) {
+            NativeMemoryGuard memoryGuard,
+            TableScans.FileReader tableFiles) {
+        this.tableFiles = tableFiles;
         aggregator = new ColumnAggregator(
                 serial,
                 catalog,
@@ -231,7 +235,9 @@ public final class ResidualRunner {
             CompletableFuture<?> query,
             Consumer<ColumnBatch> consumer) {
         List<ChunkScan> scans = new ArrayList<>();
-        try {
+        try (TableScans tableScans = new TableScans(tableFiles)) {
+            String bodySql = tableScans.openScans(
+                    request.sql().replace(CompiledQuery.SNAPSHOT_VERSION_TOKEN, Long.toString(version)));
             Map<String, String> relations = new LinkedHashMap<>();
             for (int index = 0; index < chunks.size(); index++) {
                 scans.add(ChunkScan.open(request.inputs().get(index).columns(), chunks.get(index)));
@@ -241,7 +247,8 @@ public final class ResidualRunner {
             long maxSerialAggregateRows = request.referenceTables().isEmpty() && isIdle.getAsBoolean()
                     ? MAX_SERIAL_AGGREGATE_ROWS_WHEN_IDLE
                     : MAX_SERIAL_AGGREGATE_ROWS;
-            boolean isSmall = chunks.stream().mapToLong(ChunkCodec::getRowCount).sum() <= maxSerialAggregateRows;
+            boolean isSmall = chunks.stream().mapToLong(ChunkCodec::getRowCount).sum() + tableScans.getRowCount()
+                    <= maxSerialAggregateRows;
             for (String table : request.referenceTables()) {
                 String relationSql = Objects.requireNonNull(references).getRelationSql(table);
                 if (!isSmall) {
@@ -250,8 +257,7 @@ public final class ResidualRunner {
                 }
                 relations.put(table, relationSql);
             }
-            String sql = toWithClause(relations)
-                    + request.sql().replace(CompiledQuery.SNAPSHOT_VERSION_TOKEN, Long.toString(version));
+            String sql = toWithClause(relations) + bodySql;
             Database database = isSmall ? serial : parallel;
             CancellationScope.callDatabase(database, connection -> {
                 try (ConnectionInterrupter interrupter = new ConnectionInterrupter(connection)) {

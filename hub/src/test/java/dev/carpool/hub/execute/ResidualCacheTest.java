@@ -36,7 +36,14 @@ class ResidualCacheTest {
     private final Database serial = Database.openInMemory();
     private final Database parallel = Database.openInMemory();
     private final ResidualRunner runner = new ResidualRunner(
-            CATALOG, serial, parallel, () -> false, 1 << 20, new MemoryPool(1 << 20), NativeMemoryGuard.create(1024));
+            CATALOG,
+            serial,
+            parallel,
+            () -> false,
+            1 << 20,
+            new MemoryPool(1 << 20),
+            NativeMemoryGuard.create(1024),
+            (_, _) -> List.of());
     private final ResidualCache cache = new ResidualCache(CATALOG, new MemoryPool(1 << 20));
     private int runCount;
 

@@ -140,7 +140,8 @@ class JavaStepTest {
                 () -> false,
                 1 << 24,
                 new MemoryPool(poolBytes),
-                NativeMemoryGuard.create(1024));
+                NativeMemoryGuard.create(1024),
+                (_, _) -> List.of());
     }
 
     private String createQuery() {

@@ -14,6 +14,7 @@ import dev.carpool.core.Lists;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.core.query.RelationName;
 import dev.carpool.sql.function.BindingSession;
 import dev.carpool.sql.function.Conditionals;
 import dev.carpool.sql.function.ExpressionFactory;
@@ -84,12 +85,23 @@ final class FromBinder {
     }
 
     private static Input expose(Plan plan, FromItem.Alias alias, List<Expression> primaryKey) {
+        return expose(plan, alias, primaryKey, RelationName.PUBLIC_SCHEMA);
+    }
+
+    private static Input expose(Plan plan, FromItem.Alias alias, List<Expression> primaryKey, String schemaName) {
         List<String> names = plan.rename(alias.name(), alias.columnNames()).names();
         return new Input(
                 plan.relation(),
                 IntStream.range(0, names.size())
                         .mapToObj(index -> new Field(
-                                alias.name(), names.get(index), plan.values().get(index), false, primaryKey))
+                                alias.name(),
+                                names.get(index),
+                                plan.values().get(index),
+                                false,
+                                primaryKey,
+                                null,
+                                false,
+                                schemaName))
                         .toList(),
                 plan.order());
     }
@@ -103,7 +115,7 @@ final class FromBinder {
             return expose(commonTable.get(), alias, List.of());
         }
         TableBinder.Reference reference = queries.getTables().bindName(parts);
-        return expose(reference.plan(), alias, reference.primaryKey());
+        return expose(reference.plan(), alias, reference.primaryKey(), reference.schemaName());
     }
 
     private Input bindFunction(FromItem.FunctionTable function, @Nullable Scope lateral) {

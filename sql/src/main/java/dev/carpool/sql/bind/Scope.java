@@ -9,6 +9,7 @@ import static dev.carpool.sql.value.SqlErrors.fail;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.Lists;
 import dev.carpool.core.expression.Expression;
+import dev.carpool.core.query.RelationName;
 import dev.carpool.sql.function.BindingSession;
 import dev.carpool.sql.function.ExpressionFactory;
 import dev.carpool.sql.parser.Node;
@@ -99,14 +100,6 @@ final class Scope {
         return outerReferenceCount;
     }
 
-    /** Removes the database and the schema from a table name. */
-    static Optional<String> findTableName(List<String> parts) {
-        List<String> prefix = parts.subList(0, parts.size() - 1);
-        boolean isPublic =
-                prefix.isEmpty() || prefix.equals(List.of("public")) || prefix.equals(List.of("carpool", "public"));
-        return isPublic ? Optional.of(parts.getLast()) : Optional.empty();
-    }
-
     boolean hasColumn(String name) {
         return Lists.anyMatch(fields, field -> !field.isMerged() && field.name().equals(name));
     }
@@ -186,9 +179,9 @@ final class Scope {
     }
 
     private List<Integer> findFields(List<String> qualifier) {
-        String table = qualifier.isEmpty()
+        RelationName table = qualifier.isEmpty()
                 ? null
-                : findTableName(
+                : RelationName.parse(
                                 qualifier.size() == 2 && qualifier.getFirst().matches("pg_catalog|information_schema")
                                         ? qualifier.subList(1, 2)
                                         : qualifier)
@@ -197,7 +190,7 @@ final class Scope {
         for (int index = 0; index < fields.size(); index++) {
             if (table == null
                     ? !fields.get(index).isMerged()
-                    : table.equals(fields.get(index).table())) {
+                    : fields.get(index).belongsTo(table)) {
                 indexes.add(index);
             }
         }

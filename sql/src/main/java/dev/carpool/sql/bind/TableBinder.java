@@ -13,7 +13,9 @@ import dev.carpool.core.expression.Expression.Literal;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.core.query.InlineTable;
 import dev.carpool.core.query.Namespace;
+import dev.carpool.core.query.RelationName;
 import dev.carpool.core.query.ResultColumn;
+import dev.carpool.core.query.TableScan;
 import dev.carpool.core.query.View;
 import dev.carpool.sql.function.BindingSession;
 import dev.carpool.sql.function.ExpressionFactory;
@@ -43,7 +45,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Resolves the names of tables, views and temporary tables. It creates every scan of a user table, and a column that
+ * Resolves the names of tables and views. It creates every scan of a user table, and a column that
  * the user may not read is in none of them, so no later stage can expose it.
  */
 final class TableBinder {
@@ -56,10 +58,15 @@ final class TableBinder {
     private final @Nullable View enclosingView;
 
     private final List<Reference> references = new ArrayList<>();
+    private final Map<String, Set<String>> writtenNames = new HashMap<>();
     private final Map<List<Expression>, SiteLocalKey> siteLocalKeys = new HashMap<>();
 
     /** One occurrence of a relation's name. Its primary key is empty unless all of it is visible. */
-    record Reference(String name, boolean isView, Plan plan, List<Expression> primaryKey) {}
+    record Reference(String name, boolean isView, Plan plan, List<Expression> primaryKey, String schemaName) {
+        Reference(String name, boolean isView, Plan plan, List<Expression> primaryKey) {
+            this(name, isView, plan, primaryKey, RelationName.PUBLIC_SCHEMA);
+        }
+    }
 
     /** A primary key without the site column. {@code siteColumn} is null if the user may not read it. */
     record SiteLocalKey(String tableName, @Nullable Expression siteColumn) {}
@@ -83,6 +90,7 @@ final class TableBinder {
                 .orElseThrow(() ->
                         fail(ErrorCode.UNDEFINED_TABLE, "relation \"%s\" does not exist", String.join(".", parts)));
         references.add(reference);
+        writtenNames.computeIfAbsent(reference.name(), _ -> new TreeSet<>()).add(String.join(".", parts));
         return reference;
     }
 
@@ -96,7 +104,15 @@ final class TableBinder {
         for (Reference reference : references) {
             Plan plan = reference.plan();
             View.Input input = inputs.computeIfAbsent(
-                    reference.name(), _ -> new View.Input(reference.isView(), plan.names(), new TreeSet<>()));
+                    reference.name(),
+                    name -> new View.Input(
+                            reference.isView(),
+                            plan.names(),
+                            new TreeSet<>(),
+                            Optional.ofNullable(namespace.views().get(name))
+                                    .map(View::id)
+                                    .orElse(null),
+                            writtenNames.getOrDefault(name, Set.of())));
             IntStream.range(0, plan.names().size())
                     .filter(index ->
                             Expressions.streamColumns(plan.values().get(index)).anyMatch(usedColumns::contains))
@@ -128,25 +144,41 @@ final class TableBinder {
     private Optional<Reference> findName(List<String> parts) {
         String name = parts.getLast();
         if (enclosingView != null) {
-            return Optional.of(bindInput(enclosingView, name));
+            return Optional.of(bindInput(enclosingView, enclosingView.getInputName(parts)));
         }
-        InlineTable temporary = namespace.temporaryTables().get(name);
-        if (temporary != null && (parts.size() == 1 || parts.equals(List.of("pg_temp", name)))) {
-            return Optional.of(new Reference(name, false, bindRows(temporary), List.of()));
+        InlineTable inline = namespace.inlineTables().get(name);
+        if (inline != null && (parts.size() == 1 || parts.equals(List.of("pg_temp", name)))) {
+            return Optional.of(new Reference(name, false, bindRows(inline), List.of()));
         }
         Optional<SystemObjects> systemObjects = context.findSystemObjects();
         if (systemObjects.isPresent()) {
             return findSystemRelation(systemObjects.get(), parts);
         }
-        boolean isInDeclaredSchema = parts.size() == 2
-                && context.getCatalog()
-                        .findDeclaredTable(name)
-                        .map(TableSchema::namespace)
-                        .filter(parts.getFirst()::equals)
-                        .isPresent();
-        return isInDeclaredSchema
-                ? findRelation(name)
-                : Scope.findTableName(parts).flatMap(this::findRelation);
+        return RelationName.parse(parts).flatMap(this::findRelation);
+    }
+
+    private Optional<Reference> findRelation(RelationName name) {
+        for (String schemaName : name.getSearchedSchemas(namespace.searchPath())) {
+            Optional<View> view = name.findIn(schemaName, namespace.views());
+            boolean isDeclaredSchema = schemaName.equals(RelationName.PUBLIC_SCHEMA)
+                    || context.getCatalog()
+                            .findDeclaredTable(name.localName())
+                            .map(TableSchema::namespace)
+                            .filter(schemaName::equals)
+                            .isPresent();
+            Optional<Reference> table = isDeclaredSchema ? findTable(name.localName()) : Optional.empty();
+            if (view.isPresent() && table.isPresent()) {
+                throw fail(
+                        ErrorCode.DUPLICATE_TABLE,
+                        "\"%s\" is the name of a %s and of a table that was added later; drop or rename the %2$s",
+                        name,
+                        view.get().isTable() ? "saved table" : "view");
+            }
+            if (view.isPresent() || table.isPresent()) {
+                return view.map(this::bindView).or(() -> table);
+            }
+        }
+        return Optional.empty();
     }
 
     private Optional<Reference> findSystemRelation(SystemObjects objects, List<String> parts) {
@@ -161,24 +193,13 @@ final class TableBinder {
                         List.of()));
     }
 
-    private Optional<Reference> findRelation(String name) {
-        View view = namespace.views().get(name);
-        Optional<Reference> table = findTable(name);
-        if (view != null && table.isPresent()) {
-            throw fail(
-                    ErrorCode.DUPLICATE_TABLE,
-                    "\"%s\" is the name of a view and of a table that was added later; drop the view",
-                    name);
-        }
-        return view == null ? table : Optional.of(bindView(view));
-    }
-
     /** A column that the view does not use may have been dropped, or be hidden from this user. It only keeps its position. */
     private Reference bindInput(View view, String name) {
         View.Input input = Objects.requireNonNull(view.inputs().get(name), name);
         Reference current = (input.isView()
                         ? Optional.ofNullable(namespace.views().get(name)).map(this::bindView)
                         : findTable(name))
+                .map(reference -> input.isView() ? restoreColumnNames(reference, input) : reference)
                 .filter(reference -> reference.plan().names().containsAll(input.usedColumnNames()))
                 .orElseThrow(() -> fail(
                         ErrorCode.UNDEFINED_COLUMN,
@@ -195,7 +216,21 @@ final class TableBinder {
                 name,
                 input.isView(),
                 new Plan(plan.relation(), input.columnNames(), values, plan.order()),
-                current.primaryKey());
+                current.primaryKey(),
+                current.schemaName());
+    }
+
+    /** The columns of a view or saved table can be renamed, but keep their positions. */
+    private static Reference restoreColumnNames(Reference reference, View.Input input) {
+        List<String> names = input.columnNames().stream()
+                .limit(reference.plan().names().size())
+                .toList();
+        return new Reference(
+                reference.name(),
+                true,
+                reference.plan().rename(reference.name(), names),
+                reference.primaryKey(),
+                reference.schemaName());
     }
 
     private Optional<Reference> findTable(String name) {
@@ -231,14 +266,36 @@ final class TableBinder {
                 primaryKey.size() == table.primaryKey().size() ? primaryKey : List.of());
     }
 
+    private Reference bindSavedTable(View table) {
+        List<ScanColumn> columns = new ArrayList<>();
+        for (ResultColumn column : table.columns()) {
+            int index = column.name().equals(TableScan.POSITION_NAME) ? TableScan.POSITION_INDEX : columns.size();
+            columns.add(new ScanColumn(
+                    createDeclaredColumn(column.type(), column.timePrecision(), column.intervalUnit()),
+                    Integer.toString(index)));
+        }
+        Relation.Scan scan = new Relation.Scan(TableScan.toScanName(table.getFiles()), columns);
+        return new Reference(
+                table.name(),
+                true,
+                new Plan(scan, table.getColumnNames(), List.copyOf(scan.getOutput())),
+                Lists.map(
+                        table.getTable().keyIndexes(),
+                        index -> columns.get(index).output()),
+                table.schemaName());
+    }
+
     private Reference bindView(View view) {
+        if (view.isTable()) {
+            return bindSavedTable(view);
+        }
         Plan plan = BindingSession.runWithLiteralContext(
                         view.timeZone(),
                         view.creationMicros(),
                         () -> new QueryBinder(context, new TableBinder(context, namespace, view))
                                 .bind(SqlParser.parse(view.sql()), null))
                 .rename(view.name(), view.getColumnNames());
-        return new Reference(view.name(), true, plan.project(context), List.of());
+        return new Reference(view.name(), true, plan.project(context), List.of(), view.schemaName());
     }
 
     private Plan bindRows(InlineTable table) {

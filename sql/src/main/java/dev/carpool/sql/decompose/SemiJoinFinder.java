@@ -8,6 +8,7 @@ import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.Reduction;
+import dev.carpool.core.query.TableScan;
 import dev.carpool.sql.function.Casts;
 import dev.carpool.sql.function.ExpressionFactory;
 import dev.carpool.sql.plan.Relation;
@@ -241,13 +242,14 @@ final class SemiJoinFinder {
     private static boolean dropsRows(Relation operator) {
         return operator instanceof Filter
                 || operator instanceof Values
+                || (operator instanceof Scan scan && TableScan.isScanName(scan.name()))
                 || (operator instanceof Sort sort && sort.limit() >= 0);
     }
 
     /** Returns whether an operator gives the same rows in the key query and in the query itself. */
     private boolean isRepeatable(Relation operator) {
         return switch (operator) {
-            case Scan scan -> catalog.findTable(scan.name()).isPresent();
+            case Scan scan -> catalog.findTable(scan.name()).isPresent() || TableScan.isScanName(scan.name());
             case Filter _, Project _, Join _, Apply _, Values _ -> true;
             case SetOperation operation -> operation.output().stream().allMatch(SemiJoinFinder::hasExactEquality);
             case Aggregate aggregate ->

@@ -1,5 +1,6 @@
 package dev.carpool.sql.write;
 
+import dev.carpool.core.Lists;
 import dev.carpool.core.SqlText;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.SqlType;
@@ -8,6 +9,7 @@ import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expression.Lookup;
 import dev.carpool.core.expression.Expressions;
+import dev.carpool.core.query.TableScan;
 import dev.carpool.sql.function.AggregateFunctions;
 import dev.carpool.sql.function.Comparisons;
 import dev.carpool.sql.function.ExpressionFactory;
@@ -180,7 +182,18 @@ public final class RelationWriter {
         List<String> items = scan.columns().stream()
                 .map(column -> toItem(alias + "." + SqlText.quoteIdentifier(column.storedName()), column.output()))
                 .toList();
-        return "SELECT " + toList(items) + " FROM " + SqlText.quoteIdentifier(scan.name()) + " AS " + alias;
+        return "SELECT " + toList(items) + " FROM " + toSourceSql(scan) + " AS " + alias;
+    }
+
+    private static String toSourceSql(Scan scan) {
+        return TableScan.isScanName(scan.name())
+                ? TableScan.toToken(
+                        scan.name(),
+                        Lists.map(
+                                scan.columns(),
+                                column -> new Column(
+                                        column.storedName(), column.output().type())))
+                : SqlText.quoteIdentifier(scan.name());
     }
 
     private String toSubquerySql(Apply apply, FromClause fromClause) {

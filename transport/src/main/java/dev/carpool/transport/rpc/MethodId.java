@@ -64,6 +64,9 @@ public enum MethodId {
     READ_SIGNED_STATE(100),
     SIGN_STATE(101),
     ANNOUNCE_STOP(102),
+    READ_TABLE_FILE(170),
+    HOLD_TABLE_FILES(171),
+    STORE_TABLE_FILE(172),
     RUN_PARTITION(110);
 
     private final int value;

@@ -1,0 +1,285 @@
+package dev.carpool.coordinator.access;
+
+import static dev.carpool.sql.value.SqlErrors.fail;
+
+import dev.carpool.coordinator.log.ViewState;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.core.config.User.UserRole;
+import dev.carpool.core.query.RelationName;
+import dev.carpool.core.query.Schema;
+import dev.carpool.core.query.View;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/** The views, saved tables and schemas of one requester: those of the query log, its temporary ones, and its changes of both. */
+public final class RelationSet {
+    private final ViewState state;
+    private final Requester requester;
+    private final Catalog catalog;
+    private final ViewTypes viewTypes;
+    private final Map<String, View> views;
+    private final Map<String, Schema> schemas;
+    private final List<String> droppedDependentNames = new ArrayList<>();
+
+    /** Throws the error of the first of the requester's changes that does not apply. */
+    RelationSet(ViewState state, Requester requester, Catalog catalog, ViewTypes viewTypes) {
+        this.state = state;
+        this.requester = requester;
+        this.catalog = catalog;
+        this.viewTypes = viewTypes;
+        if (requester.viewChanges().isEmpty() && requester.temporaryRelations().isEmpty()) {
+            views = Collections.unmodifiableMap(state.viewsByName());
+            schemas = Collections.unmodifiableMap(state.schemasByName());
+            return;
+        }
+        views = new TreeMap<>(state.viewsByName());
+        views.putAll(requester.temporaryRelations());
+        schemas = new TreeMap<>(state.schemasByName());
+        requester.viewChanges().forEach(change -> change.applyTo(this));
+    }
+
+    /** Returns the relation that a name means, unless that is none, a hidden one, or a site or reference table. */
+    public Optional<View> findRelation(RelationName name) {
+        for (String schemaName : name.getSearchedSchemas(getSearchPath())) {
+            Optional<View> view = name.findIn(schemaName, views).filter(this::isKnown);
+            if (view.isPresent() || isSourceTable(new RelationName(schemaName, name.localName()))) {
+                return view;
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Returns whether a name can mean a site or reference table that the requester may read. */
+    public boolean isSourceTable(RelationName name) {
+        return findSourceTable(name)
+                .filter(table ->
+                        !requester.user().privileges().filterColumns(table).isEmpty())
+                .isPresent();
+    }
+
+    /** Returns the schema of a new relation: the one in its name, or the first of the search path in which the requester may create it. */
+    public String chooseSchema(RelationName name) {
+        return Objects.requireNonNullElseGet(
+                name.schemaName(),
+                () -> getSearchPath().stream()
+                        .filter(schemaName -> schemaName.equals(RelationName.PUBLIC_SCHEMA)
+                                || findSchema(schemaName)
+                                        .filter(this::mayCreateIn)
+                                        .isPresent())
+                        .findFirst()
+                        .orElseThrow(
+                                () -> fail(ErrorCode.INVALID_SCHEMA_NAME, "no schema has been selected to create in")));
+    }
+
+    /** Returns whether a relation has this name, whoever may read it. */
+    public boolean isNameTaken(String schemaName, String localName) {
+        return views.containsKey(RelationName.toKey(schemaName, localName))
+                || findSourceTable(new RelationName(schemaName, localName)).isPresent();
+    }
+
+    public List<View> getTemporaryRelations() {
+        return views.values().stream().filter(View::isTemporary).toList();
+    }
+
+    Optional<Schema> findSchema(String name) {
+        return Optional.ofNullable(schemas.get(name));
+    }
+
+    /** Returns a table with its files at the snapshot that the requester reads. */
+    public View getVisibleRevision(View table) {
+        return updateTypes(table)
+                .withTable(table.getTable()
+                        .findRevision(requester.snapshotVersion() == 0 ? Long.MAX_VALUE : requester.snapshotVersion())
+                        .orElseThrow(() -> fail(
+                                ErrorCode.SNAPSHOT_TOO_OLD,
+                                "table \"%s\" has changed too often since snapshot version %d",
+                                table.name(),
+                                requester.snapshotVersion())));
+    }
+
+    /** Throws unless the requester has a privilege, such as "INSERT", on a table. */
+    public void checkTablePrivilege(View table, String privilege) {
+        if (!hasTablePrivilege(table, privilege)) {
+            throw fail(ErrorCode.INSUFFICIENT_PRIVILEGE, "permission denied for table %s", table.name());
+        }
+    }
+
+    public void checkOwner(View view) {
+        if (!isOwner(view.ownerName())) {
+            throw fail(ErrorCode.INSUFFICIENT_PRIVILEGE, "must be owner of %s %s", view.getKindName(), view.name());
+        }
+    }
+
+    /** Returns the owner of the objects that the requester creates. */
+    public String getCreatorName() {
+        return requester.user().name();
+    }
+
+    /** Returns the schemas of search_path that exist. "$user" needs a schema that the user owns, so that no other user can capture its queries. */
+    List<String> getSearchPath() {
+        String userName = getCreatorName();
+        return requester.searchPath().stream()
+                .filter(name -> name.equals("$user")
+                        ? findSchema(userName)
+                                .filter(schema -> schema.ownerName().equals(userName))
+                                .isPresent()
+                        : name.equals(RelationName.PUBLIC_SCHEMA) || schemas.containsKey(name))
+                .map(name -> name.equals("$user") ? userName : name)
+                .toList();
+    }
+
+    Requester getRequester() {
+        return requester;
+    }
+
+    ViewState getState() {
+        return state;
+    }
+
+    /** Returns every relation by name. A {@link ViewChange} modifies the map. */
+    Map<String, View> getViews() {
+        return views;
+    }
+
+    /** Returns every created schema by name. A {@link ViewChange} modifies the map. */
+    Map<String, Schema> getSchemas() {
+        return schemas;
+    }
+
+    /** Returns the relations that CASCADE has dropped, including those that are hidden from the requester. */
+    List<String> getDroppedDependentNames() {
+        return droppedDependentNames;
+    }
+
+    /** Returns a view with the types that its query now returns. */
+    View updateTypes(View view) {
+        return viewTypes.updateTypes(view, views);
+    }
+
+    /** Returns the relation that a statement has resolved earlier, or throws if another transaction has dropped it. */
+    View getCurrent(View resolved) {
+        return findCurrent(resolved)
+                .orElseThrow(() -> fail(
+                        ErrorCode.SERIALIZATION_FAILURE,
+                        "%s \"%s\" was dropped concurrently",
+                        resolved.getKindName(),
+                        resolved.name()));
+    }
+
+    Optional<View> findCurrent(View resolved) {
+        return Stream.concat(Stream.ofNullable(views.get(resolved.name())), views.values().stream())
+                .filter(view -> view.id().equals(resolved.id()))
+                .findFirst();
+    }
+
+    /** Returns a schema that the requester may drop or change. */
+    Schema getOwnedSchema(String name) {
+        if (ViewChange.isBuiltInSchema(name) || !isOwner(getSchema(name).ownerName())) {
+            throw fail(ErrorCode.INSUFFICIENT_PRIVILEGE, "must be owner of schema %s", name);
+        }
+        return getSchema(name);
+    }
+
+    /** Throws unless the requester may put a relation into a schema, and no other has its name there. */
+    void checkNewName(String schemaName, String localName) {
+        boolean isOpen =
+                schemaName.equals(RelationName.PUBLIC_SCHEMA) || schemaName.equals(RelationName.TEMPORARY_SCHEMA);
+        if (!isOpen && (ViewChange.isBuiltInSchema(schemaName) || !mayCreateIn(getSchema(schemaName)))) {
+            throw fail(ErrorCode.INSUFFICIENT_PRIVILEGE, "permission denied for schema %s", schemaName);
+        }
+        if (isNameTaken(schemaName, localName)) {
+            throw fail(ErrorCode.DUPLICATE_TABLE, "relation \"%s\" already exists", localName);
+        }
+    }
+
+    /** Gives a relation another name, which the views that read it follow. */
+    void moveRelation(View view, String schemaName, String localName) {
+        View moved = view.withName(schemaName, localName);
+        views.remove(view.name());
+        views.replaceAll((_, other) -> other.streamInputViewNames().anyMatch(view.name()::equals)
+                ? other.withRenamedInput(view.name(), moved.name())
+                : other);
+        views.put(moved.name(), moved);
+    }
+
+    /** Returns the given names, and those of the views that read them directly or indirectly. */
+    Set<String> findDependents(Collection<String> names) {
+        Set<String> found = new TreeSet<>(names);
+        for (int previousCount = 0; previousCount < found.size(); ) {
+            previousCount = found.size();
+            for (View view : views.values()) {
+                if (view.streamInputViewNames().anyMatch(found::contains)) {
+                    found.add(view.name());
+                }
+            }
+        }
+        return found;
+    }
+
+    /** Adds a relation and those that it reads, if the requester may read everything that they use. */
+    boolean addIfVisible(String name, Map<String, View> visibleViews) {
+        View view = views.get(name);
+        if (view == null || visibleViews.containsKey(name)) {
+            return view != null;
+        }
+        if (view.isTable() && !hasTablePrivilege(view, "SELECT")) {
+            return false;
+        }
+        for (Map.Entry<String, View.Input> input : view.inputs().entrySet()) {
+            if (input.getValue().isView()
+                    ? !input.getValue().matches(views.get(input.getKey()))
+                            || !addIfVisible(input.getKey(), visibleViews)
+                    : !requester
+                            .user()
+                            .privileges()
+                            .allowsColumns(input.getKey(), input.getValue().usedColumnNames())) {
+                return false;
+            }
+        }
+        visibleViews.put(name, view);
+        return true;
+    }
+
+    /** Returns whether a statement can name the relation. An owner can still drop a view that its privileges no longer cover. */
+    private boolean isKnown(View view) {
+        return view.ownerName().equals(getCreatorName()) || addIfVisible(view.name(), new HashMap<>());
+    }
+
+    private boolean hasTablePrivilege(View table, @SuppressWarnings("UnusedVariable") String privilege) {
+        return table.isTemporary() || isOwner(table.ownerName());
+    }
+
+    private boolean mayCreateIn(Schema schema) {
+        return isOwner(schema.ownerName());
+    }
+
+    private boolean isOwner(String ownerName) {
+        return requester.user().role() == UserRole.OPERATOR
+                || ownerName.equals(requester.user().name());
+    }
+
+    private Schema getSchema(String name) {
+        return findSchema(name)
+                .orElseThrow(() -> fail(ErrorCode.INVALID_SCHEMA_NAME, "schema \"%s\" does not exist", name));
+    }
+
+    private Optional<TableSchema> findSourceTable(RelationName name) {
+        String schemaName = name.schemaName();
+        return catalog.findDeclaredTable(name.localName())
+                .filter(table -> schemaName == null
+                        || schemaName.equals(RelationName.PUBLIC_SCHEMA)
+                        || schemaName.equals(table.namespace()));
+    }
+}
