@@ -26,6 +26,9 @@ def create_parser() -> argparse.ArgumentParser:
     prepare = commands.add_parser("prepare", parents=[common], help="write every node's configuration")
     prepare.add_argument("--coordinators", nargs="+", required=True, metavar="HOST")
     prepare.add_argument("--hubs", nargs="+", required=True, metavar="HOST")
+    prepare.add_argument(
+        "--hub-zones", type=int, default=0, metavar="N", help="assigns N zones to the hubs in turn, and one to each coordinator"
+    )
     prepare.add_argument("--head-office", required=True, metavar="HOST", help="site 0")
     prepare.add_argument("--sites", nargs="+", required=True, metavar="HOST", help="the stores, then the warehouses")
     prepare.add_argument("--warehouses", type=int, required=True, metavar="N")

@@ -3,6 +3,7 @@
 import argparse
 import json
 from collections import Counter
+from itertools import cycle
 
 from cluster_driver import ClusterDriver, Json, parse_settings
 
@@ -25,6 +26,10 @@ def prepare_cluster(arguments: argparse.Namespace) -> None:
         node_counts_by_host[host] += 1
         return {"host": host, "port": arguments.port + PORTS_PER_NODE * (node_counts_by_host[host] - 1)}
 
+    def describe_servers(hosts: list[str], zone_count: int) -> list[Json]:
+        zones = [{"zone": f"zone-{index + 1}"} for index in range(zone_count)] if arguments.hub_zones else [{}]
+        return [allocate_address(host) | zone for host, zone in zip(hosts, cycle(zones))]
+
     def describe_site(site_id: int, host: str) -> Json:
         link = arguments.links[(site_id - 1) * len(arguments.links) // len(arguments.sites)] if site_id else {}
         # The path starts at the node's directory, which is STATE_DIRECTORY/CLUSTER/nodes/NAME.
@@ -38,8 +43,8 @@ def prepare_cluster(arguments: argparse.Namespace) -> None:
     topology = {
         "schema": "data/schema.sql",
         "reference_tables": sorted(file.stem for file in (cluster.data_directory / "site_0").glob("*.parquet")),
-        "coordinators": [allocate_address(host) for host in arguments.coordinators],
-        "hubs": [allocate_address(host) for host in arguments.hubs],
+        "coordinators": describe_servers(arguments.coordinators, len(arguments.coordinators)),
+        "hubs": describe_servers(arguments.hubs, arguments.hub_zones),
         "sites": [describe_site(*site) for site in enumerate([arguments.head_office, *arguments.sites])],
         "settings": settings,
     }
