@@ -11,6 +11,7 @@ import dev.carpool.core.Json;
 import dev.carpool.core.SqlText;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.QueryLogSettings;
+import dev.carpool.core.fairness.Cost;
 import dev.carpool.transport.rpc.MethodId;
 import java.io.IOException;
 import java.time.Duration;
@@ -39,6 +40,8 @@ public final class QueryHistory implements QueryLog.OutcomeListener, AutoCloseab
      *
      * @param timeMs the time of the outcome; for a running query, the current time
      * @param bytes the query's share of the transfers over site links
+     * @param hubCpuMs its share of the CPU time of the hubs' workers
+     * @param siteCpuMs its share of the CPU time of the sites' scans
      */
     record Entry(
             long timeMs,
@@ -50,6 +53,8 @@ public final class QueryHistory implements QueryLog.OutcomeListener, AutoCloseab
             long waitMs,
             @Nullable Long rowCount,
             @Nullable Long bytes,
+            @Nullable Double hubCpuMs,
+            @Nullable Double siteCpuMs,
             @Nullable Long snapshotVersion,
             @Nullable Long stalenessMs,
             @Nullable String errorCode,
@@ -141,6 +146,8 @@ public final class QueryHistory implements QueryLog.OutcomeListener, AutoCloseab
         String parameters = submission.context().parameters().stream()
                 .map(parameter -> parameter.text() == null ? "NULL" : SqlText.quoteLiteral(parameter.text()))
                 .collect(Collectors.joining(", "));
+        Cost cost = outcome == null ? null : outcome.cost();
+        Long linkBytes = cost == null ? null : cost.linkBytes();
         return new Entry(
                 timeMs,
                 Long.toString(query.queryId()),
@@ -150,7 +157,9 @@ public final class QueryHistory implements QueryLog.OutcomeListener, AutoCloseab
                 state,
                 Math.max(0, timeMs - submission.submittedAtMs()),
                 answer == null ? null : answer.result().rowCount(),
-                answer == null ? null : answer.siteLinkBytes(),
+                answer == null ? linkBytes : Long.valueOf(answer.siteLinkBytes()),
+                cost == null ? null : cost.hubCpuMicros() / 1000.0,
+                cost == null ? null : cost.siteCpuMicros() / 1000.0,
                 answer == null ? null : answer.snapshotVersion(),
                 answer == null ? null : answer.stalenessMs(),
                 failure == null ? null : failure.code().getSqlState(),

@@ -11,6 +11,7 @@ import dev.carpool.core.config.Revocations;
 import dev.carpool.core.config.Topology;
 import dev.carpool.core.config.User;
 import dev.carpool.core.config.UserList;
+import dev.carpool.core.fairness.Cost;
 import dev.carpool.core.query.Schema;
 import dev.carpool.core.query.View;
 import dev.carpool.protocol.CopyOrder;
@@ -106,8 +107,17 @@ public sealed interface Command {
     /** Records that sites have connected in the epoch of epochVersion, and have no later catalog than the log. */
     record ReportSites(long epochVersion, IntRanges sites) implements Command {}
 
-    /** Cancels a query that has no outcome yet. */
-    record Cancel(long queryId, long cancelledAtMs) implements Command {}
+    /**
+     * Cancels a query that has no outcome yet.
+     *
+     * @param cost null in entries that predate it
+     */
+    record Cancel(
+            long queryId, long cancelledAtMs, @Nullable Cost cost) implements Command {
+        public Cancel(long queryId, long cancelledAtMs) {
+            this(queryId, cancelledAtMs, null);
+        }
+    }
 
     /**
      * Replaces the users if they are at expectedVersion, and gives the views of removed users to the first operator. The

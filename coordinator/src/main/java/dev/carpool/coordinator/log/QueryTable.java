@@ -36,6 +36,7 @@ public final class QueryTable {
 
     private final Map<UserKey, Long> queryIdsByKey = new HashMap<>();
     private final Map<String, Integer> activeSlotsByUser = new HashMap<>();
+    private final Map<String, Integer> retainedCountsByUser = new HashMap<>();
     private final OutcomeMemory outcomeMemory = new OutcomeMemory();
     private int activeSlotCount;
     private long nextQueryId = 1;
@@ -76,7 +77,8 @@ public final class QueryTable {
                 finish.leaderTerm() == term && finish.membershipVersion() == getMembershipVersion()
                         ? finishQuery(finish.queryId(), finish.outcome())
                         : Optional.empty();
-            case Command.Cancel cancel -> finishQuery(cancel.queryId(), new Outcome.Cancelled(cancel.cancelledAtMs()));
+            case Command.Cancel cancel ->
+                finishQuery(cancel.queryId(), new Outcome.Cancelled(cancel.cancelledAtMs(), cancel.cost()));
             case Command.ChangeUsers change -> {
                 changeUsers(change);
                 yield Optional.empty();
@@ -246,6 +248,10 @@ public final class QueryTable {
         return finishedQueries.size();
     }
 
+    public synchronized int getRetainedCount(String userName) {
+        return retainedCountsByUser.getOrDefault(userName, 0);
+    }
+
     /** Returns the number of queries that have finished since the log began. */
     public synchronized long getFinishedCount() {
         return expiredCount + finishedQueries.size();
@@ -273,6 +279,7 @@ public final class QueryTable {
         finishedQueries.clear();
         queryIdsByKey.clear();
         activeSlotsByUser.clear();
+        retainedCountsByUser.clear();
         activeSlotCount = 0;
         outcomeMemory.clear();
         nextQueryId = snapshot.nextQueryId();
@@ -291,6 +298,7 @@ public final class QueryTable {
         for (Finished query : snapshot.finished()) {
             finishedQueries.put(query.queryId(), query);
             outcomeMemory.addOutcome(query.outcome());
+            retainedCountsByUser.merge(query.userName(), 1, Integer::sum);
             queryIdsByKey.merge(new UserKey(query.userName(), query.idempotencyKey()), query.queryId(), Math::max);
         }
     }
@@ -476,6 +484,7 @@ public final class QueryTable {
                 query.getScope());
         finishedQueries.put(queryId, finished);
         outcomeMemory.addOutcome(outcome);
+        retainedCountsByUser.merge(submission.userName(), 1, Integer::sum);
         return Optional.of(finished);
     }
 
@@ -493,6 +502,7 @@ public final class QueryTable {
             queryIdsByKey.remove(new UserKey(query.userName(), query.idempotencyKey()), query.queryId());
             iterator.remove();
             outcomeMemory.removeOutcome(query.outcome());
+            retainedCountsByUser.computeIfPresent(query.userName(), (_, count) -> count == 1 ? null : count - 1);
         }
     }
 }

@@ -4,6 +4,8 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.carpool.coordinator.roles.Authorization;
 import dev.carpool.coordinator.schedule.QueryScheduler.ExplainMode;
 import dev.carpool.core.Json;
+import dev.carpool.core.fairness.Share;
+import dev.carpool.core.fairness.UserLimits;
 import dev.carpool.core.query.Namespace;
 import dev.carpool.core.query.QueryContext;
 import dev.carpool.core.query.SiteExclusion;
@@ -31,17 +33,20 @@ public record Submission(
         SiteExclusion exclusion,
         long timeoutMs,
         long submittedAtMs,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Authorization authorization) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Authorization authorization,
+        UserLimits limits) {
     private static final int CHARACTERS_PER_SLOT = 8192;
 
     public Submission {
+        // Submissions before version 4 of the query log have no limits.
+        limits = Objects.requireNonNullElse(limits, UserLimits.DEFAULT);
         // Submissions before version 3 of the query log have no exclusion.
         exclusion = Objects.requireNonNullElse(exclusion, SiteExclusion.NONE);
         // Submissions in version 1 of the query log have no submitted_at_ms.
         submittedAtMs = submittedAtMs == 0 ? context.nowMicros() / 1000 : submittedAtMs;
     }
 
-    /** Creates a submission that no role affects. */
+    /** Creates a submission that no role or limit affects. */
     public Submission(
             String userName,
             String idempotencyKey,
@@ -64,7 +69,8 @@ public record Submission(
                 exclusion,
                 timeoutMs,
                 submittedAtMs,
-                null);
+                null,
+                UserLimits.DEFAULT);
     }
 
     /** Returns a digest of what a retry must repeat: the fields that decide which answers are right. */
@@ -89,7 +95,29 @@ public record Submission(
                 exclusion,
                 timeoutMs,
                 submittedAtMs,
-                authorization);
+                authorization,
+                limits);
+    }
+
+    /** Returns this submission with its user's limits, which may shorten its timeout. */
+    public Submission withLimits(UserLimits newLimits) {
+        return new Submission(
+                userName,
+                idempotencyKey,
+                sql,
+                explainMode,
+                context,
+                minVersion,
+                pinnedVersion,
+                exclusion,
+                newLimits.limitTimeoutMs(timeoutMs),
+                submittedAtMs,
+                authorization,
+                newLimits);
+    }
+
+    public Share getShare() {
+        return Share.forUser(userName, limits.priority());
     }
 
     /** Returns the query's weight at admission: 1 for an ordinary query, more for one whose text needs more memory. */

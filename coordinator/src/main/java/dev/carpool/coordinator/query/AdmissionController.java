@@ -2,18 +2,18 @@ package dev.carpool.coordinator.query;
 
 import dev.carpool.core.config.QuerySettings;
 import dev.carpool.core.config.Settings;
+import dev.carpool.core.fairness.UserLimits;
 import java.time.Duration;
-import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
 
 /**
  * Decides which queries enter the log. It admits a burst whole, so that its queries share their transfers. Once a
- * backlog proves to be an overload, it keeps the backlog short and divides it among the users by max-min fairness.
+ * backlog proves to be an overload, it keeps the backlog short and divides its expected cost among the users by max-min fairness.
  */
 final class AdmissionController {
     private static final long MAX_RETRY_AFTER_SECONDS = 30;
@@ -44,8 +44,14 @@ final class AdmissionController {
      * @param finishedCount the queries that have finished since the log began
      * @param blockedCount the active queries that wait for an unreachable site or for their own user's, and so use no capacity
      * @param activeQueryIds in ascending order
+     * @param relativeCosts by user, the mean cost of its recent queries for its priority, as a multiple of the mean of all
      */
-    record Load(long timeNanos, long finishedCount, int blockedCount, List<Long> activeQueryIds) {}
+    record Load(
+            long timeNanos,
+            long finishedCount,
+            int blockedCount,
+            List<Long> activeQueryIds,
+            Map<String, Double> relativeCosts) {}
 
     AdmissionController(
             Settings settings,
@@ -107,27 +113,25 @@ final class AdmissionController {
     }
 
     /** Counts a submission against its user until {@link #release}, or throws {@link OverloadException}. */
-    synchronized void reserve(String userName, int slotCount) {
+    synchronized void reserve(String userName, int slotCount, UserLimits limits) {
+        if (limits.maxActiveQueries() > 0 && getSlotsByUser().getOrDefault(userName, 0) >= limits.maxActiveQueries()) {
+            throw new OverloadException(
+                    "User %s has reached %s=%d"
+                            .formatted(userName, UserLimits.MAX_ACTIVE_QUERIES, limits.maxActiveQueries()),
+                    1);
+        }
         int totalSlots = activeSlotCount.getAsInt() + reservedCount;
         if (totalSlots + slotCount > maxSlotCount) {
             throw createRefusal(
                     "The cluster has %d active queries; the limit is %d".formatted(totalSlots, maxSlotCount));
         }
         // The last fifth of the slots is left for users below their share.
-        double capacity = maxSlotCount * 0.8;
-        if (isOverloaded) {
-            capacity = Math.min(capacity, (double) load.blockedCount + getRunningLimit());
+        if (totalSlots >= maxSlotCount * 0.8) {
+            checkShare(userName, maxSlotCount * 0.8, _ -> 1);
         }
-        Map<String, Integer> slotsByUser = totalSlots >= capacity ? getSlotsByUser() : Map.of();
-        int userSlots = slotsByUser.getOrDefault(userName, 0);
-        if (userSlots > 0) {
-            // While a backlog above the capacity drains, the users that did not cause it are still admitted.
-            double share = Math.max(
-                    computeFairShare(slotsByUser.values(), capacity), Collections.max(slotsByUser.values()) / 2.0);
-            if (userSlots >= share) {
-                throw createRefusal("The cluster is overloaded, and user %s has %d active queries; its share is %d"
-                        .formatted(userName, userSlots, (long) Math.ceil(share)));
-            }
+        double capacity = (double) load.blockedCount + getRunningLimit();
+        if (totalSlots >= capacity) {
+            checkShare(userName, capacity, name -> load.relativeCosts.getOrDefault(name, 1.0));
         }
         reservedCount += slotCount;
         reservedSlotsByUser.merge(userName, slotCount, Integer::sum);
@@ -140,15 +144,34 @@ final class AdmissionController {
         }
     }
 
+    /** Throws unless the user is below its share of capacity, where each slot counts with its user's cost. */
+    private void checkShare(String userName, double capacity, ToDoubleFunction<String> getSlotCost) {
+        Map<String, Integer> slotsByUser = getSlotsByUser();
+        int userSlots = slotsByUser.getOrDefault(userName, 0);
+        if (userSlots == 0) {
+            return;
+        }
+        double[] demands = slotsByUser.entrySet().stream()
+                .mapToDouble(user -> user.getValue() * getSlotCost.applyAsDouble(user.getKey()))
+                .sorted()
+                .toArray();
+        // While a backlog above the capacity drains, the users that did not cause it are still admitted.
+        double share = Math.max(computeFairShare(demands, capacity), demands[demands.length - 1] / 2)
+                / getSlotCost.applyAsDouble(userName);
+        if (userSlots >= share) {
+            throw createRefusal("The cluster is overloaded, and user %s has %d active queries; its share is %d"
+                    .formatted(userName, userSlots, (long) Math.ceil(share)));
+        }
+    }
+
     private Map<String, Integer> getSlotsByUser() {
         Map<String, Integer> slotsByUser = new HashMap<>(activeSlotsByUser.get());
         reservedSlotsByUser.forEach((name, count) -> slotsByUser.merge(name, count, Integer::sum));
         return slotsByUser;
     }
 
-    /** Returns the limit per user at which the demands, each cut to that limit, add up to capacity. */
-    private static double computeFairShare(Collection<Integer> demands, double capacity) {
-        int[] sorted = demands.stream().mapToInt(Integer::intValue).sorted().toArray();
+    /** Returns the limit per user at which the sorted demands, each cut to that limit, add up to capacity. */
+    private static double computeFairShare(double[] sorted, double capacity) {
         double remaining = capacity;
         int index = 0;
         while (index < sorted.length - 1 && sorted[index] < remaining / (sorted.length - index)) {

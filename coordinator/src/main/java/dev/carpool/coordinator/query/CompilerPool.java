@@ -3,31 +3,26 @@ package dev.carpool.coordinator.query;
 import dev.carpool.coordinator.log.Submission;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.CatalogSnapshot;
+import dev.carpool.core.fairness.FairExecutor;
+import dev.carpool.core.fairness.Share;
+import dev.carpool.core.fairness.WorkOwner;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.QueryContext;
 import dev.carpool.sql.QueryDescription;
 import dev.carpool.sql.SqlCompiler;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 
-/** Runs the compiler on one platform thread per core, for the users in turn. Admission and the connection limit bound its queue. */
+/** Runs the compiler on one platform thread per core, fairly by user. Admission and the connection limit bound its queue. */
 final class CompilerPool implements AutoCloseable {
     private static final long STACK_BYTES = 16 << 20;
 
     /** Descriptions take their turns as one user, whose name no other has. */
-    private static final String DESCRIPTION_QUEUE_NAME = "";
+    private static final Share DESCRIPTION_SHARE = Share.forUser("", Share.DEFAULT_WEIGHT);
 
-    private final FairTaskQueue tasks = new FairTaskQueue();
-    private final ExecutorService executor = Executors.newFixedThreadPool(
+    private final FairExecutor executor = new FairExecutor(
             Runtime.getRuntime().availableProcessors(),
-            Thread.ofPlatform()
-                    .daemon()
-                    .stackSize(STACK_BYTES)
-                    .name("compiler-", 0)
-                    .factory());
-
+            Thread.ofPlatform().daemon().stackSize(STACK_BYTES).name("compiler-", 0));
     private volatile Current current;
 
     /** Each catalog has its own compiler, and so its own cache. */
@@ -53,13 +48,13 @@ final class CompilerPool implements AutoCloseable {
                 .map(CompletableFuture::completedFuture)
                 .orElseGet(() -> CompletableFuture.supplyAsync(
                         () -> current.compiler.compile(submission.sql(), submission.context()),
-                        getExecutor(submission.userName())));
+                        getExecutor(submission.getShare())));
     }
 
     CompletableFuture<CompiledQuery> compileWithoutDateKeys(Submission submission) {
         return CompletableFuture.supplyAsync(
                 () -> current.compilerWithoutDateKeys.compile(submission.sql(), submission.context()),
-                getExecutor(submission.userName()));
+                getExecutor(submission.getShare()));
     }
 
     CompletableFuture<QueryDescription> describe(String sql, QueryContext context) {
@@ -67,18 +62,20 @@ final class CompilerPool implements AutoCloseable {
                 .findDescription(sql, context)
                 .map(CompletableFuture::completedFuture)
                 .orElseGet(() -> CompletableFuture.supplyAsync(
-                        () -> current.compiler.describe(sql, context), getExecutor(DESCRIPTION_QUEUE_NAME)));
+                        () -> current.compiler.describe(sql, context), getExecutor(DESCRIPTION_SHARE)));
     }
 
     @Override
     public void close() {
-        executor.shutdown();
+        executor.close();
     }
 
-    private Executor getExecutor(String userName) {
+    private Executor getExecutor(Share share) {
         return task -> {
-            tasks.addTask(userName, task);
-            executor.execute(() -> tasks.removeTask().run());
+            var _ = executor.submit(new WorkOwner(share), () -> {
+                task.run();
+                return true;
+            });
         };
     }
 }

@@ -10,6 +10,7 @@ import dev.carpool.coordinator.schedule.QueryScheduler.ScheduledQuery;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.config.Membership;
+import dev.carpool.core.fairness.Cost;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.ResultColumn;
 import dev.carpool.protocol.ResultPage;
@@ -21,8 +22,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -102,11 +105,12 @@ final class LeaderTerm implements AutoCloseable {
     }
 
     private void startQuery(QueryRecord.Active query, QueryLog.Watch watch) {
+        AtomicReference<Cost> cost = new AtomicReference<>(Cost.ZERO);
         var _ = compiler.compile(query.submission())
-                .thenCompose(compiled -> executeQuery(query, compiled, watch))
+                .thenCompose(compiled -> executeQuery(query, compiled, watch, cost))
                 .exceptionallyCompose(error -> CarpoolException.from(error).getCode() == ErrorCode.DATE_KEY_OUT_OF_RANGE
                         ? compiler.compileWithoutDateKeys(query.submission())
-                                .thenCompose(compiled -> executeQuery(query, compiled, watch))
+                                .thenCompose(compiled -> executeQuery(query, compiled, watch, cost))
                         : CompletableFuture.failedFuture(error))
                 .orTimeout(
                         getRemainingTime(query, watch)
@@ -120,7 +124,7 @@ final class LeaderTerm implements AutoCloseable {
                     if (failure.getCode() == ErrorCode.INTERNAL_ERROR && isRunning(watch)) {
                         LOG.warn("Query {} failed", query.queryId(), failure);
                     }
-                    return createFailure(query, failure);
+                    return createFailure(query, failure, cost.get());
                 })
                 .thenAccept(finish -> commitOutcome(query, finish, watch));
     }
@@ -132,9 +136,11 @@ final class LeaderTerm implements AutoCloseable {
                         + query.submission().timeoutMs());
     }
 
-    private Command.Finish createFailure(QueryRecord.Active query, CarpoolException error) {
+    private Command.Finish createFailure(QueryRecord.Active query, CarpoolException error, @Nullable Cost cost) {
         return createFinish(
-                query, membershipVersion, new Outcome.Failed(clock.millis(), error.getCode(), error.getMessage()));
+                query,
+                membershipVersion,
+                new Outcome.Failed(clock.millis(), error.getCode(), error.getMessage(), cost));
     }
 
     private Command.Finish createFinish(QueryRecord.Active query, long validMembershipVersion, Outcome outcome) {
@@ -142,10 +148,10 @@ final class LeaderTerm implements AutoCloseable {
     }
 
     private CompletableFuture<Command.Finish> executeQuery(
-            QueryRecord.Active query, CompiledQuery compiled, QueryLog.Watch watch) {
+            QueryRecord.Active query, CompiledQuery compiled, QueryLog.Watch watch, AtomicReference<Cost> cost) {
         if (!isRunning(watch)) {
             return CompletableFuture.completedFuture(
-                    createFinish(query, membershipVersion, new Outcome.Cancelled(clock.millis())));
+                    createFinish(query, membershipVersion, new Outcome.Cancelled(clock.millis(), cost.get())));
         }
         Submission submission = query.submission();
         CompletableFuture<QueryScheduler.Completion> execution = scheduler.execute(new ScheduledQuery(
@@ -163,7 +169,9 @@ final class LeaderTerm implements AutoCloseable {
                         .exclusion()
                         .restrictTo(submission.context().namespace().privileges()),
                 getRemainingTime(query, watch),
-                Duration.ofMillis(submission.timeoutMs())));
+                Duration.ofMillis(submission.timeoutMs()),
+                submission.limits(),
+                cost));
         var _ = watch.completion().thenRun(() -> execution.cancel(false));
         List<ResultColumn> columns = ExplainPrefix.getResultColumns(submission.explainMode(), compiled.columns());
         return execution.thenApply(completion -> {
@@ -172,7 +180,7 @@ final class LeaderTerm implements AutoCloseable {
             return createFinish(
                     query,
                     completion.membershipVersion(),
-                    new Outcome.Succeeded(completion.completedAtMs(), columns, completion.answer()));
+                    new Outcome.Succeeded(completion.completedAtMs(), columns, completion.answer(), cost.get()));
         });
     }
 
@@ -182,8 +190,10 @@ final class LeaderTerm implements AutoCloseable {
             return;
         }
         if (command.outcome() instanceof Outcome.Succeeded && !isReconciled.getAsBoolean()) {
-            Command.Finish next =
-                    getRemainingTime(query, watch).isZero() ? createFailure(query, createTimeoutError(query)) : command;
+            Command.Finish next = getRemainingTime(query, watch).isZero()
+                    ? createFailure(
+                            query, createTimeoutError(query), command.outcome().cost())
+                    : command;
             RETRY_EXECUTOR.execute(() -> commitOutcome(query, next, watch));
             return;
         }
@@ -192,8 +202,9 @@ final class LeaderTerm implements AutoCloseable {
             if (error != null) {
                 // Any other error means that the log can never hold this outcome.
                 CarpoolException cause = CarpoolException.from(error);
-                Command.Finish next =
-                        cause.getCode() == ErrorCode.CANNOT_CONNECT_NOW ? command : createFailure(query, cause);
+                Command.Finish next = cause.getCode() == ErrorCode.CANNOT_CONNECT_NOW
+                        ? command
+                        : createFailure(query, cause, command.outcome().cost());
                 RETRY_EXECUTOR.execute(() -> commitOutcome(query, next, watch));
             } else if (log.getTable().findQuery(query.queryId()).orElse(null) instanceof QueryRecord.Active current) {
                 RETRY_EXECUTOR.execute(() -> startQuery(current, watch));

@@ -2,6 +2,8 @@ package dev.carpool.coordinator.query;
 
 import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.coordinator.log.QueryRecord;
+import dev.carpool.coordinator.schedule.QueryScheduler;
+import dev.carpool.core.Json;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -14,7 +16,7 @@ final class LoadPoller {
     private final SchedulerReports reports;
     private final AdmissionController admission;
     private final QueryRunner runner;
-    private int blockedCount;
+    private QueryScheduler.LoadReport report = QueryScheduler.LoadReport.EMPTY;
 
     LoadPoller(QueryLog log, SchedulerReports reports, AdmissionController admission, QueryRunner runner) {
         this.log = log;
@@ -26,20 +28,24 @@ final class LoadPoller {
     /** Takes one sample of the load. Calls must not overlap. */
     void pollLoad() {
         try {
-            blockedCount = reports.getReport(SchedulerReports.Topic.BLOCKED_QUERY_COUNT, 0)
-                    .asInt();
+            report = Json.MAPPER.convertValue(
+                    reports.getReport(SchedulerReports.Topic.LOAD, 0), QueryScheduler.LoadReport.class);
         } catch (RuntimeException e) {
-            LOG.trace("The leader did not report; keeping blocked_count={}", blockedCount, e);
+            LOG.trace("The leader did not report; keeping report={}", report, e);
         }
-        admission.observeLoad(createLoad(log, blockedCount));
+        admission.observeLoad(createLoad(log, report));
         runner.findScheduler().ifPresent(scheduler -> scheduler.setRunningLimit(admission.getRunningLimit()));
     }
 
-    static AdmissionController.Load createLoad(QueryLog log, int blockedCount) {
+    static AdmissionController.Load createLoad(QueryLog log, QueryScheduler.LoadReport report) {
         List<Long> activeQueryIds = log.getTable().getActiveQueriesAfter(0).stream()
                 .map(QueryRecord.Active::queryId)
                 .toList();
         return new AdmissionController.Load(
-                System.nanoTime(), log.getTable().getFinishedCount(), blockedCount, activeQueryIds);
+                System.nanoTime(),
+                log.getTable().getFinishedCount(),
+                report.blockedCount(),
+                activeQueryIds,
+                report.relativeCosts());
     }
 }

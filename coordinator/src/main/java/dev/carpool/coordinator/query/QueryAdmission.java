@@ -19,8 +19,8 @@ final class QueryAdmission {
     /** Reserves slots until {@link #releaseSlots} is called, or throws {@link OverloadException}. */
     void reserveSlots(Submission submission) {
         try {
-            retentionLimit.checkCount();
-            controller.reserve(submission.userName(), submission.getSlotCount());
+            retentionLimit.checkCount(submission.userName());
+            controller.reserve(submission.userName(), submission.getSlotCount(), submission.limits());
         } catch (OverloadException e) {
             Metrics.counter("carpool.queries.refused").increment();
             throw e;

@@ -22,10 +22,17 @@ final class QueryCanceller {
     private final QueryLog log;
     private final CatalogService catalog;
     private final QueryStateReader states;
+    private final SchedulerReports reports;
     private final InstantSource clock;
     private final Queue<Supplier<Optional<Long>>> abandonedQueries = new LinkedBlockingQueue<>(MAX_ABANDONED_COUNT);
 
-    QueryCanceller(QueryLog log, CatalogService catalog, QueryStateReader states, InstantSource clock) {
+    QueryCanceller(
+            QueryLog log,
+            CatalogService catalog,
+            QueryStateReader states,
+            SchedulerReports reports,
+            InstantSource clock) {
+        this.reports = reports;
         this.log = log;
         this.catalog = catalog;
         this.states = states;
@@ -34,7 +41,7 @@ final class QueryCanceller {
 
     QueryRecord cancelQuery(User user, long queryId) {
         if (states.getQuery(user, queryId) instanceof QueryRecord.Active) {
-            CarpoolException.joinOrThrow(log.append(new Command.Cancel(queryId, clock.millis())));
+            CarpoolException.joinOrThrow(log.append(createCancellation(queryId)));
         }
         return states.getQuery(user, queryId);
     }
@@ -53,14 +60,15 @@ final class QueryCanceller {
                 catalog.synchronizeWithLeader();
             }
             for (; queryCount > 0; queryCount--) {
-                abandonedQueries
-                        .element()
-                        .get()
-                        .ifPresent(queryId -> log.commit(new Command.Cancel(queryId, clock.millis())));
+                abandonedQueries.element().get().ifPresent(queryId -> log.commit(createCancellation(queryId)));
                 abandonedQueries.remove();
             }
         } catch (CarpoolException e) {
             LOG.debug("Cannot cancel the abandoned queries; retrying", e);
         }
+    }
+
+    private Command.Cancel createCancellation(long queryId) {
+        return new Command.Cancel(queryId, clock.millis(), reports.getQueryCost(queryId));
     }
 }

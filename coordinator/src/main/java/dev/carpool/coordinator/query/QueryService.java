@@ -82,7 +82,7 @@ public final class QueryService implements AutoCloseable {
                 settings,
                 log.getTable()::getActiveSlotCount,
                 log.getTable()::getActiveSlotsByUser,
-                LoadPoller.createLoad(log, 0));
+                LoadPoller.createLoad(log, QueryScheduler.LoadReport.EMPTY));
         compiler = new CompilerPool(config.catalog());
         namespaces = new Namespaces(
                 config.catalog(), log, (sql, context) -> CarpoolException.joinOrThrow(compiler.describe(sql, context)));
@@ -101,7 +101,7 @@ public final class QueryService implements AutoCloseable {
         reports = new SchedulerReports(config.name(), log, runner, peers, admission::getBacklog);
         namespaceCompiler = new NamespaceCompiler(catalog, namespaces, compiler);
         states = new QueryStateReader(log, catalog);
-        canceller = new QueryCanceller(log, catalog, states, clock);
+        canceller = new QueryCanceller(log, catalog, states, reports, clock);
         submitter = new QuerySubmitter(
                 log,
                 catalog,

@@ -8,6 +8,7 @@ import dev.carpool.coordinator.membership.CatalogService;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.config.User;
+import dev.carpool.core.fairness.UserLimits;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.Namespace;
 import io.micrometer.core.instrument.Metrics;
@@ -141,16 +142,17 @@ final class QuerySubmitter {
         }
         ExplainPrefix prefix = ExplainPrefix.parse(request.sql());
         Submission submission = new Submission(
-                user.name(),
-                key,
-                prefix.query(),
-                prefix.mode(),
-                request.context().withNamespace(namespace),
-                request.minVersion(),
-                request.pinnedVersion(),
-                request.exclusion(),
-                request.timeoutMs(),
-                clock.millis());
+                        user.name(),
+                        key,
+                        prefix.query(),
+                        prefix.mode(),
+                        request.context().withNamespace(namespace),
+                        request.minVersion(),
+                        request.pinnedVersion(),
+                        request.exclusion(),
+                        request.timeoutMs(),
+                        clock.millis())
+                .withLimits(UserLimits.parse(user.settings()));
         admission.reserveSlots(submission);
         try {
             CompiledQuery compiled = CarpoolException.joinOrThrow(compiler.compile(submission));

@@ -86,15 +86,16 @@ final class ResultRecomputer {
     private Submission createSubmission(Submission original, String key, QueryScheduler.QueryOutcome lost) {
         Namespace namespace = original.context().namespace();
         return new Submission(
-                original.userName(),
-                key,
-                original.sql(),
-                original.explainMode(),
-                original.context().withNamespace(namespace.withViews(0, namespace.views())),
-                0,
-                lost.snapshotVersion(),
-                SiteExclusion.ofSites(lost.excludedSites()),
-                original.timeoutMs(),
-                clock.millis());
+                        original.userName(),
+                        key,
+                        original.sql(),
+                        original.explainMode(),
+                        original.context().withNamespace(namespace.withViews(0, namespace.views())),
+                        0,
+                        lost.snapshotVersion(),
+                        SiteExclusion.ofSites(lost.excludedSites()),
+                        original.timeoutMs(),
+                        clock.millis())
+                .withLimits(original.limits());
     }
 }

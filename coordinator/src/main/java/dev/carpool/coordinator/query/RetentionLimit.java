@@ -16,6 +16,9 @@ final class RetentionLimit {
     private static final long MIN_MAX_BYTES = 16 << 20;
     private static final int ORDINARY_COLUMN_BYTES = 8192;
 
+    /** One user can fill 90% of the log, and so leaves room for the others. */
+    private static final int MAX_USER_COUNT_PER_FREE_ENTRY = 9;
+
     private final QueryTable table;
     private final long maxCount;
     private final long maxBytes;
@@ -29,11 +32,13 @@ final class RetentionLimit {
                 Math.max(MIN_MAX_BYTES, Runtime.getRuntime().maxMemory() / 4));
     }
 
-    /** Throws OverloadException if the log has no room for another outcome. */
-    void checkCount() {
-        if (table.getRetainedCount() >= maxCount) {
+    /** Throws OverloadException if the log has no room for another outcome of the user. */
+    void checkCount(String userName) {
+        long userCount = table.getRetainedCount(userName);
+        if (userCount >= MAX_USER_COUNT_PER_FREE_ENTRY * (maxCount - table.getRetainedCount())) {
             throw new OverloadException(
-                    "The query log holds query.max_retained=%d finished queries".formatted(maxCount),
+                    "User %s has %d finished queries, which is its share of query.max_retained=%d"
+                            .formatted(userName, userCount, maxCount),
                     RETRY_AFTER_SECONDS);
         }
         checkBytes(0, maxBytes);

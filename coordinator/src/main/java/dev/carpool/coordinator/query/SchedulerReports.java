@@ -10,6 +10,7 @@ import dev.carpool.coordinator.schedule.QueryScheduler;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
+import dev.carpool.core.fairness.Cost;
 import dev.carpool.transport.rpc.MethodId;
 import dev.carpool.transport.rpc.Priority;
 import dev.carpool.transport.rpc.RpcMethod;
@@ -39,7 +40,9 @@ public final class SchedulerReports {
 
     /** The available reports. */
     public enum Topic {
-        BLOCKED_QUERY_COUNT,
+        LOAD,
+        /** Takes a query id. Its cost so far. */
+        QUERY_COST,
         /** Takes a query id. The ids of the sites for which the query waits. */
         AWAITED_SITES,
         STATUS,
@@ -105,11 +108,23 @@ public final class SchedulerReports {
         });
     }
 
+    /** Returns what an unfinished query has cost, or zero if no leader answers. */
+    Cost getQueryCost(long queryId) {
+        try {
+            return Json.MAPPER.convertValue(getReport(Topic.QUERY_COST, queryId), Cost.class);
+        } catch (CarpoolException e) {
+            return Cost.ZERO;
+        }
+    }
+
     private Report createReport(Request request) {
         QueryScheduler scheduler = runner.findScheduler()
                 .orElseThrow(() -> new CarpoolException(ErrorCode.CANNOT_CONNECT_NOW, nodeName + " is not leading"));
         Optional<?> value = switch (request.topic()) {
-            case BLOCKED_QUERY_COUNT -> Optional.of(scheduler.getBlockedQueryCount());
+            case LOAD ->
+                Optional.of(
+                        new QueryScheduler.LoadReport(scheduler.getBlockedQueryCount(), scheduler.getRelativeCosts()));
+            case QUERY_COST -> Optional.of(scheduler.getCost(request.id()));
             case AWAITED_SITES ->
                 Optional.of(
                         scheduler.getAwaitedSites(request.id()).stream().boxed().toList());

@@ -55,7 +55,7 @@ final class PendingQuery {
             loads.addRunnableQueries(request.userName(), next.isRunnable() ? 1 : -1);
         }
         if (next instanceof QueryState.Finished) {
-            loads.costs.addFinishedQuery(request.userName());
+            loads.costs.addFinishedQuery(request);
         }
         state = next;
     }
@@ -64,7 +64,7 @@ final class PendingQuery {
     void addCost(Cost added) {
         Cost cost = request.cost().accumulateAndGet(added, Cost::add);
 
-        loads.costs.addCost(request.userName(), added.estimateMicros());
+        loads.costs.addCost(request, added.estimateMicros());
         try {
             request.limits().checkCost(cost);
         } catch (CarpoolException e) {

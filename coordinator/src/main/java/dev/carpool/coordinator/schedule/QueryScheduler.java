@@ -37,7 +37,7 @@ public interface QueryScheduler extends AutoCloseable {
     /** Returns the number of queries that wait for an unreachable site, or behind their user's large results. */
     int getBlockedQueryCount();
 
-    /** Returns the mean cost of each recent user's queries, as a multiple of the mean of all queries. */
+    /** Returns the mean cost of each recent user's queries for its priority, as a multiple of the mean of all queries. */
     default Map<String, Double> getRelativeCosts() {
         return Map.of();
     }
@@ -78,6 +78,11 @@ public interface QueryScheduler extends AutoCloseable {
     @FunctionalInterface
     interface Factory {
         QueryScheduler startScheduler(long term, Membership membership, CopyOrderLog copyLog);
+    }
+
+    /** What admission needs: {@link #getBlockedQueryCount} and {@link #getRelativeCosts}. */
+    record LoadReport(int blockedCount, Map<String, Double> relativeCosts) {
+        public static final LoadReport EMPTY = new LoadReport(0, Map.of());
     }
 
     /** Whether the answer is the query's rows, or its plan in one text column. */

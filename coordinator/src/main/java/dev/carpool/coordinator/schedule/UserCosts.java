@@ -1,5 +1,7 @@
 package dev.carpool.coordinator.schedule;
 
+import dev.carpool.coordinator.schedule.QueryScheduler.ScheduledQuery;
+import dev.carpool.core.fairness.Share;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -24,6 +26,7 @@ final class UserCosts {
     private static final class Totals {
         double costMicros;
         double finishedCount;
+        int priority = Share.DEFAULT_WEIGHT;
 
         void add(double micros, int queryCount) {
             costMicros += micros;
@@ -45,12 +48,12 @@ final class UserCosts {
         decayedAtNanos = nanoClock.getAsLong();
     }
 
-    void addCost(String userName, long costMicros) {
-        addTotals(userName, (double) costMicros, 0);
+    void addCost(ScheduledQuery query, long costMicros) {
+        addTotals(query, (double) costMicros, 0);
     }
 
-    void addFinishedQuery(String userName) {
-        addTotals(userName, BASE_QUERY_MICROS, 1);
+    void addFinishedQuery(ScheduledQuery query) {
+        addTotals(query, BASE_QUERY_MICROS, 1);
     }
 
     synchronized double getRecentMicros(String userName) {
@@ -69,14 +72,15 @@ final class UserCosts {
         return getRecentMicros(userName) > Math.max(MIN_DOMINANT_MICROS, all.costMicros / 2);
     }
 
-    /** Returns the mean cost of each recent user's queries, as a multiple of the mean of all queries. */
+    /** Returns the mean cost of each recent user's queries for its priority, as a multiple of the mean of all queries. */
     synchronized Map<String, Double> getRelativeCosts() {
         Map<String, Double> costs = new HashMap<>();
-        totalsByUser.forEach((name, totals) -> costs.put(name, totals.getMeanMicros() / all.getMeanMicros()));
+        totalsByUser.forEach((name, totals) ->
+                costs.put(name, totals.getMeanMicros() / all.getMeanMicros() * Share.DEFAULT_WEIGHT / totals.priority));
         return costs;
     }
 
-    private synchronized void addTotals(String userName, double costMicros, int finishedCount) {
+    private synchronized void addTotals(ScheduledQuery query, double costMicros, int finishedCount) {
         long elapsedNanos = nanoClock.getAsLong() - decayedAtNanos;
         if (elapsedNanos >= DECAY_INTERVAL_NANOS) {
             decayedAtNanos += elapsedNanos;
@@ -86,6 +90,8 @@ final class UserCosts {
             totalsByUser.values().removeIf(totals -> totals.costMicros < BASE_QUERY_MICROS / 10);
         }
         all.add(costMicros, finishedCount);
-        totalsByUser.computeIfAbsent(userName, _ -> new Totals()).add(costMicros, finishedCount);
+        Totals totals = totalsByUser.computeIfAbsent(query.userName(), _ -> new Totals());
+        totals.add(costMicros, finishedCount);
+        totals.priority = query.limits().priority();
     }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.carpool.coordinator.query.AdmissionController.Load;
 import dev.carpool.core.config.Settings;
+import dev.carpool.core.fairness.UserLimits;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -26,10 +27,12 @@ class AdmissionControllerTest {
             Settings.EMPTY,
             () -> activeSlots.values().stream().mapToInt(Integer::intValue).sum(),
             () -> activeSlots,
-            new Load(0, 0, 0, List.of()));
+            new Load(0, 0, 0, List.of(), Map.of()));
     private long elapsedSeconds;
     private long finishedCount;
     private int blockedCount;
+    private Map<String, Double> relativeCosts = Map.of();
+    private UserLimits limits = UserLimits.DEFAULT;
     private long nextQueryId = 1;
 
     /** Returns, for a query's id, the second at which the transfers that it needs have arrived. */
@@ -121,7 +124,7 @@ class AdmissionControllerTest {
     @CsvSource({"0, false", "1000, true"})
     void constantBacklogIsAnOverloadIfSubmissionsQueueBehindIt(int reservedCount, boolean isOverloaded) {
         submitQueries("heavy", 2500);
-        admission.reserve("heavy", reservedCount);
+        admission.reserve("heavy", reservedCount, UserLimits.DEFAULT);
         for (int second = 0; second < 30; second++) {
             submitQueries("heavy", 100);
             runSecond(100);
@@ -150,7 +153,7 @@ class AdmissionControllerTest {
 
     @Test
     void burstIsNotAnOverloadWhileItsReservationsAreBeingReleased() {
-        admission.reserve("dashboards", 1800);
+        admission.reserve("dashboards", 1800, UserLimits.DEFAULT);
         activeSlots.put("dashboards", 1800);
         for (int second = 0; second < 25; second++) {
             runSecond(0);
@@ -163,6 +166,27 @@ class AdmissionControllerTest {
     void oneUserCannotFillEverySlot() {
         assertThat(submitQueries("heavy", 30_000)).isEqualTo(20_000);
         assertThat(submitQueries("other", 30_000)).isEqualTo(5_000);
+    }
+
+    @Test
+    void burstOfCheapQueriesIsAdmittedDuringAFloodOfFewerExpensiveOnes() {
+        relativeCosts = Map.of("heavy", 10.0, "dashboards", 0.01);
+        for (int second = 0; second < 120; second++) {
+            submitQueries("heavy", 10);
+            runSecond(1);
+        }
+        assertThat(admission.isOverloaded()).isTrue();
+
+        assertThat(submitQueries("dashboards", 10_000)).isEqualTo(10_000);
+        assertThat(submitQueries("heavy", 1)).isZero();
+    }
+
+    @Test
+    void userAtItsOwnLimitIsRefusedByAnIdleCluster() {
+        limits = UserLimits.parse(Map.of(UserLimits.MAX_ACTIVE_QUERIES, "3"));
+        assertThat(submitQueries("limited", 10)).isEqualTo(3);
+        runSecond(1);
+        assertThat(submitQueries("limited", 10)).isEqualTo(1);
     }
 
     private void runSecond(int capacity) {
@@ -180,14 +204,15 @@ class AdmissionControllerTest {
                 Duration.ofSeconds(++elapsedSeconds).toNanos(),
                 finishedCount,
                 blockedCount,
-                queue.stream().map(Query::id).toList()));
+                queue.stream().map(Query::id).toList(),
+                relativeCosts));
     }
 
     /** Returns the number of queries that were admitted. */
     private int submitQueries(String userName, int attemptCount) {
         for (int count = 0; count < attemptCount; count++) {
             try {
-                admission.reserve(userName, 1);
+                admission.reserve(userName, 1, limits);
             } catch (OverloadException e) {
                 assertThat(e.getRetryAfterSeconds()).isBetween(1L, 30L);
                 return count;

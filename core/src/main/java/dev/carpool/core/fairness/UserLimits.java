@@ -1,5 +1,6 @@
 package dev.carpool.core.fairness;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.Map;
  * The priority and the limits that an operator has given a user. They are stored with the user's settings, but a session cannot
  * change them. A limit of 0 is none.
  */
+@JsonInclude(JsonInclude.Include.NON_DEFAULT)
 public record UserLimits(
         int priority, long maxActiveQueries, long maxQueryCpuMs, long maxQueryBytes, long maxTimeoutMs) {
     public static final UserLimits DEFAULT = new UserLimits(Share.DEFAULT_WEIGHT, 0, 0, 0, 0);

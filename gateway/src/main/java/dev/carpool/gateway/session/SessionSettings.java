@@ -3,6 +3,7 @@ package dev.carpool.gateway.session;
 import dev.carpool.coordinator.query.QueryRequest;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.fairness.UserLimits;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -28,10 +29,9 @@ final class SessionSettings {
     record Value(String text, boolean isUserDefault) {}
 
     SessionSettings(String userName, Map<String, String> userDefaults, Map<String, String> startupValues) {
-        Map<String, String> initialValues = new HashMap<>(userDefaults);
-        initialValues.putAll(startupValues);
-        initialValues.forEach((name, value) ->
-                baseValues.put(name, new Value(normalizeValue(name, value), !startupValues.containsKey(name))));
+        userDefaults.forEach((name, value) -> baseValues.put(name, new Value(normalizeValue(name, value), true)));
+        startupValues.forEach(
+                (name, value) -> baseValues.put(name, new Value(normalizeSessionValue(name, value), false)));
         setReadOnlyValue("session_authorization", userName);
     }
 
@@ -72,7 +72,7 @@ final class SessionSettings {
     void assignValue(String name, Optional<String> value, boolean isLocal) {
         Map<String, Value> sessionValues = new HashMap<>(current.sessionValues());
         Map<String, Value> localValues = new HashMap<>(current.localValues());
-        Value assigned = value.map(given -> new Value(normalizeValue(name, given), false))
+        Value assigned = value.map(given -> new Value(normalizeSessionValue(name, given), false))
                 .orElseGet(() -> baseValues.getOrDefault(
                         name, new Value(getDefinition(name).defaultValue(), false)));
         localValues.remove(name);
@@ -119,7 +119,16 @@ final class SessionSettings {
         return timeoutMs == 0 ? QueryRequest.MAX_TIMEOUT_MS : Math.min(timeoutMs, QueryRequest.MAX_TIMEOUT_MS);
     }
 
+    /** Returns the canonical form of a user's default, which may also be one of the user's limits. */
     static String normalizeValue(String name, String value) {
+        if (UserLimits.SETTING_NAMES.contains(name)) {
+            UserLimits.parse(Map.of(name, value));
+            return value;
+        }
+        return normalizeSessionValue(name, value);
+    }
+
+    private static String normalizeSessionValue(String name, String value) {
         SettingDefinition definition = getDefinition(name);
         Function<String, Optional<String>> normalizer = definition.normalizer();
         if (normalizer == null) {

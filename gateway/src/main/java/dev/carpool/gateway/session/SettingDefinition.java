@@ -1,6 +1,7 @@
 package dev.carpool.gateway.session;
 
 import dev.carpool.coordinator.access.Requester;
+import dev.carpool.core.fairness.UserLimits;
 import dev.carpool.sql.value.TimeZones;
 import dev.carpool.sql.value.ZoneDatabase;
 import java.util.Arrays;
@@ -39,6 +40,11 @@ record SettingDefinition(
             new SettingDefinition("max_index_keys", "32", false, null),
             new SettingDefinition("carpool.snapshot_version", "", false, null),
             new SettingDefinition("carpool.query_id", "", false, null),
+            new SettingDefinition(UserLimits.PRIORITY, "10", false, null),
+            new SettingDefinition(UserLimits.MAX_ACTIVE_QUERIES, "0", false, null),
+            new SettingDefinition(UserLimits.MAX_QUERY_CPU_MS, "0", false, null),
+            new SettingDefinition(UserLimits.MAX_QUERY_BYTES, "0", false, null),
+            new SettingDefinition(UserLimits.MAX_TIMEOUT_MS, "0", false, null),
             new SettingDefinition("application_name", "", true, Optional::of),
             new SettingDefinition("client_encoding", "UTF8", true, SettingDefinition::normalizeEncoding),
             defineFixed("DateStyle", "ISO, MDY", "iso|mdy|iso, ?(mdy|us)|mdy, ?iso"),
