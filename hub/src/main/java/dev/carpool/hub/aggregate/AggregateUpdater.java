@@ -177,8 +177,8 @@ final class AggregateUpdater {
                 update.version,
                 context.getQueryIds(site.siteId),
                 miss::shouldDownload));
-        long byteCount = ChunkCodec.getByteCount(transfer.chunks());
-        context.recordAggregateRows(site.siteId, byteCount, diff == null);
+        long byteCount = transfer.getByteCount();
+        context.recordAggregateRows(site.siteId, byteCount, diff == null ? transfer.estimatePlainBytes() : -1);
         miss.recordTransfer(byteCount, diff != null);
         site.observeIncarnation(transfer.incarnation());
         if (transfer.incarnation() != state.incarnation()) {
@@ -187,10 +187,13 @@ final class AggregateUpdater {
         // Many reads can wait for one transfer, so its decoding goes ahead of scans of the same size.
         return Optional.of(workers.call(ChunkCodec.getRowCount(transfer.chunks()) / 16, () -> {
             if (diff != null) {
-                return applyPatch(update, diff.source(), ChunkCodec.decodeAll(transfer.chunks()));
+                return applyPatch(
+                        update,
+                        diff.source(),
+                        transfer.chunks().stream().map(transfer::decodeChunk).toList());
             }
             SegmentWriter writer = createWriter();
-            transfer.chunks().forEach(chunk -> writer.add(ChunkCodec.decode(chunk)));
+            transfer.chunks().forEach(chunk -> writer.add(transfer.decodeChunk(chunk)));
             return new AggregateRevision(describeUpdate(update), writer.finish(), null);
         }));
     }

@@ -26,6 +26,7 @@ final class LinkMeter {
     static void addReply(SiteRequest request, long byteCount) {
         String kind = switch (request) {
             case SiteRequest.Fetch fetch -> fetch.key().isDiff() ? "diffs" : "cells";
+            case SiteRequest.ReadDictionary _ -> "cells";
             case SiteRequest.FetchColumns _ -> "columns";
             case SiteRequest.Advance _ -> "change_log";
             case SiteRequest.CopyReferenceTables _ -> "reference_tables";

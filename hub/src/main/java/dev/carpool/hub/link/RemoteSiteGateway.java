@@ -12,6 +12,7 @@ import dev.carpool.core.statistics.TableStatistics;
 import dev.carpool.protocol.CopyOrder;
 import dev.carpool.protocol.CopyReport;
 import dev.carpool.transport.protocol.ChangeReport.TableReport;
+import dev.carpool.transport.protocol.CodedKey;
 import dev.carpool.transport.protocol.ColumnCosts;
 import dev.carpool.transport.protocol.ColumnRequest;
 import dev.carpool.transport.protocol.ReferenceProjection;
@@ -39,6 +40,7 @@ final class RemoteSiteGateway implements SiteGateway {
     private final Duration maxClockSkew;
     private final ReplicatedReferenceStore references;
     private final Map<Integer, Long> countedIncarnations = new HashMap<>();
+    private final KeyDictionaryCopies dictionaries = new KeyDictionaryCopies();
     private long recoveryCount;
 
     RemoteSiteGateway(
@@ -196,14 +198,12 @@ final class RemoteSiteGateway implements SiteGateway {
         CompletableFuture<Transfer> result = new CompletableFuture<>();
         WorkOwner owner = WorkOwner.getCurrent();
         var _ = stamped.thenCompose(stamp -> {
-                    TransferKey key = new TransferKey(definition, dates, fromVersion, toVersion, stamp);
-                    CompletableFuture<Transfer> submitted = owner.call(() -> sites.submitRequest(
-                            siteId,
-                            new SiteRequest.Fetch(key, chargedQueryIds),
-                            shouldDownload,
-                            RemoteSiteGateway::decodeTransfer));
+                    SiteRequest.Fetch fetch = new SiteRequest.Fetch(
+                            new TransferKey(definition, dates, fromVersion, toVersion, stamp), chargedQueryIds);
+                    CompletableFuture<Transfer> submitted = owner.call(() ->
+                            sites.submitRequest(siteId, fetch, shouldDownload, RemoteSiteGateway::decodeTransfer));
                     var _ = result.whenComplete((_, _) -> submitted.cancel(false));
-                    return submitted;
+                    return submitted.thenCompose(transfer -> addKeyValues(siteId, fetch, transfer));
                 })
                 .handle((transfer, error) ->
                         error == null ? result.complete(transfer) : result.completeExceptionally(error));
@@ -220,6 +220,19 @@ final class RemoteSiteGateway implements SiteGateway {
                 .forEach(siteId -> versions.put(siteId, marks.getMark(siteId).latestCommitVersion()));
         versions.values().removeIf(version -> !filter.test(version));
         return versions;
+    }
+
+    private CompletableFuture<Transfer> addKeyValues(int siteId, SiteRequest.Fetch fetch, Transfer transfer) {
+        return CodedKey.findHeader(transfer.chunks())
+                .map(header -> CompletableFuture.supplyAsync(
+                        () -> dictionaries.addValues(
+                                siteId,
+                                transfer,
+                                header,
+                                fetch,
+                                request -> sites.submitRequest(siteId, request, RemoteSiteGateway::decodeTransfer)),
+                        Thread::startVirtualThread))
+                .orElse(CompletableFuture.completedFuture(transfer));
     }
 
     private static Transfer decodeTransfer(PendingRequest.Response response) {

@@ -7,12 +7,19 @@ import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.statistics.TableStatistics;
 import dev.carpool.protocol.CopyOrder;
 import dev.carpool.protocol.CopyReport;
+import dev.carpool.transport.codec.ChunkCodec;
+import dev.carpool.transport.codec.ColumnBatch;
+import dev.carpool.transport.codec.ColumnVector;
+import dev.carpool.transport.protocol.CodedKey;
 import dev.carpool.transport.protocol.ColumnCosts;
 import dev.carpool.transport.protocol.ColumnRequest;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A hub's access to the sites that are connected to it. Requests issued together travel together. A future fails with
@@ -96,8 +103,48 @@ public interface SiteGateway {
      *
      * @param incarnation changes when the site's history is replaced, which invalidates its earlier transfers
      * @param chunks for an aggregate, encoded by the chunk codec, with the columns of {@link AggregateRows}
+     * @param keyValues null unless the chunks have indexes in place of one key
      */
-    record Transfer(long incarnation, List<byte[]> chunks) {}
+    record Transfer(
+            long incarnation, List<byte[]> chunks, @Nullable KeyValues keyValues) {
+        public Transfer(long incarnation, List<byte[]> chunks) {
+            this(incarnation, chunks, null);
+        }
+
+        /** Returns the bytes that have crossed the link. */
+        public long getByteCount() {
+            return ChunkCodec.getByteCount(chunks) + (keyValues == null ? 0 : keyValues.byteCount());
+        }
+
+        /** Estimates the bytes that would have crossed it without a dictionary. */
+        public long estimatePlainBytes() {
+            return ChunkCodec.getByteCount(chunks)
+                    + (keyValues == null ? 0 : keyValues.header().savedBytes());
+        }
+
+        /** Decodes one of an aggregate's chunks. */
+        public ColumnBatch decodeChunk(byte[] chunk) {
+            ColumnBatch rows = ChunkCodec.decode(chunk);
+            return keyValues == null ? rows : keyValues.replaceCodes(rows);
+        }
+    }
+
+    /**
+     * The dictionary of an aggregate's coded key.
+     *
+     * @param byteCount the size of the header, and of the values that were read for this aggregate
+     */
+    record KeyValues(CodedKey header, ColumnVector values, long byteCount) {
+        ColumnBatch replaceCodes(ColumnBatch rows) {
+            List<ColumnVector> columns = new ArrayList<>(rows.columns());
+            long[] codes = ((ColumnVector.Longs) columns.get(header.keyIndex())).getValues();
+            columns.set(
+                    header.keyIndex(),
+                    values.selectRows(
+                            Arrays.stream(codes).mapToInt(Math::toIntExact).toArray()));
+            return new ColumnBatch(rows.rowCount(), columns);
+        }
+    }
 
     /**
      * A site's confirmation of a version.

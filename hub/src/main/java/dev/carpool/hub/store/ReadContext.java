@@ -89,13 +89,13 @@ public final class ReadContext {
                 .sum();
     }
 
-    /** Records a transfer of all of a read's aggregate rows, or else of a diff. */
-    public synchronized void recordAggregateRows(int siteId, long byteCount, boolean isWhole) {
+    /** Records a transfer of a read's aggregate rows. plainBytes is their size without a dictionary, or -1 for a diff. */
+    public synchronized void recordAggregateRows(int siteId, long byteCount, long plainBytes) {
         recordTransfer(siteId, byteCount);
         undeductedBytes += byteCount + Materializer.REQUEST_BYTES;
-        if (isWhole) {
+        if (plainBytes >= 0) {
             fetchedSites.add(siteId);
-            fetchedBytes += byteCount + Materializer.REQUEST_BYTES;
+            fetchedBytes += plainBytes + Materializer.REQUEST_BYTES;
         }
     }
 

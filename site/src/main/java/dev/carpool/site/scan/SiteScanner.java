@@ -12,7 +12,6 @@ import dev.carpool.engine.memory.MemoryPool;
 import dev.carpool.site.scan.ScanRoute.Batch;
 import dev.carpool.site.scan.SegmentEvaluator.Target;
 import dev.carpool.site.segment.SiteSegments;
-import dev.carpool.storage.ChunkIo;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.EvaluationErrors;
 import dev.carpool.storage.NativeMemoryGuard;
@@ -47,6 +46,7 @@ public final class SiteScanner implements TaskScanner, AutoCloseable {
     private final KeyDependencies dependencies;
     private final DependencyVerifier verifier;
     private final SegmentInputs segmentInputs;
+    private final KeyDictionaries dictionaries;
     private final AggregateRowCache cache = new AggregateRowCache();
     private final ChangedDates changedDates = new ChangedDates();
 
@@ -55,7 +55,13 @@ public final class SiteScanner implements TaskScanner, AutoCloseable {
             int siteId, Compression compression, int workerCount, long poolBytes, NativeMemoryGuard memoryGuard) {}
 
     public SiteScanner(
-            Database database, Catalog catalog, VersionedStore store, SiteSegments segments, Options options) {
+            Database database,
+            Catalog catalog,
+            VersionedStore store,
+            SiteSegments segments,
+            KeyDictionaries dictionaries,
+            Options options) {
+        this.dictionaries = dictionaries;
         this.catalog = catalog;
         this.store = store;
         this.segments = segments;
@@ -255,7 +261,8 @@ public final class SiteScanner implements TaskScanner, AutoCloseable {
         if (!key.isDiff()) {
             cache.putNewAggregateRows(inputs, key, rows);
         }
-        task.complete(output -> ChunkIo.encodeAggregateRows(rows, key.definition(), options.compression(), output));
+        task.complete(
+                output -> dictionaries.encodeAggregateRows(rows, key.definition(), options.compression(), output));
         countScan(source);
     }
 

@@ -149,6 +149,7 @@ final class HubSession {
             case Fetch fetch -> producer.produceAggregateRows(fetch, requester);
             case CopyReferenceTables copy -> producer.produceReferenceCopy(copy, requester);
             case SiteRequest.FetchColumns fetch -> producer.produceColumns(fetch, requester);
+            case SiteRequest.ReadDictionary read -> producer.produceDictionary(read);
             case SiteRequest.GetColumnCosts(String table) -> producer.produceColumnCosts(table, requester);
             case GetStatistics _ -> producer.produceStatistics();
             case Cancel _, SiteRequest.SetShare _ ->
@@ -190,6 +191,7 @@ final class HubSession {
             case CopyReferenceTables copy -> ledger.openTransfer(copy.toVersion(), hub, List.of());
             case SiteRequest.FetchColumns fetch ->
                 ledger.openTransfer(fetch.request().version(), hub, fetch.queryIds());
+            case SiteRequest.ReadDictionary read -> ledger.openTransfer(read.version(), hub, read.queryIds());
             default -> ledger::addControlBytes;
         };
     }

@@ -3,16 +3,19 @@ package dev.carpool.site.transfer;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.SharingMode;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.ColumnStates;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.config.ClusterStateSettings;
 import dev.carpool.core.config.NodeConfig;
+import dev.carpool.core.config.PlannerSettings;
 import dev.carpool.core.config.SiteLink;
 import dev.carpool.core.config.SiteSettings;
 import dev.carpool.site.reference.ReferenceReplica;
 import dev.carpool.site.reference.ReferenceView;
+import dev.carpool.site.scan.KeyDictionaries;
 import dev.carpool.site.scan.ScanWarmUp;
 import dev.carpool.site.scan.SiteScanner;
 import dev.carpool.site.segment.SiteSegments;
@@ -74,6 +77,7 @@ final class PayloadProducer {
     private final ScanQueue diffQueue;
     private final ScanQueue scanQueue;
     private final ColumnProducer columns;
+    private final KeyDictionaries dictionaries;
 
     /** Each encoder repeats its own refusal, so copies with and without history have one each. */
     private final ReferenceCopyEncoder historyEncoder;
@@ -114,11 +118,16 @@ final class PayloadProducer {
         this.minProofRowCount = config.settings().get(SiteSettings.SITE_PREAGGREGATE_MIN_ROWS);
         NativeMemoryGuard memoryGuard =
                 NativeMemoryGuard.create(config.getSiteSetting(SiteSettings.SITE_MEMORY_LIMIT_MIB));
+        // A hub that retains nothing keeps no dictionary either.
+        boolean isRetained = config.settings().get(PlannerSettings.SHARING) == SharingMode.FULL;
+        this.dictionaries = new KeyDictionaries(
+                segments::findStatistics, isRetained ? Runtime.getRuntime().maxMemory() / 16 : 0);
         this.scanner = new SiteScanner(
                 database,
                 catalog,
                 store,
                 segments,
+                dictionaries,
                 new SiteScanner.Options(
                         config.siteId(),
                         Compression.forTransfers(config.settings()),
@@ -235,6 +244,18 @@ final class PayloadProducer {
         return columns.produceColumns(fetch, requester);
     }
 
+    Result produceDictionary(SiteRequest.ReadDictionary read) {
+        Object uniqueKey = new Object();
+        return new Result(
+                uniqueKey,
+                callOn(
+                        pools.getTableExecutor(),
+                        () -> spool.writeChunks(
+                                uniqueKey,
+                                output -> dictionaries.encodeValues(
+                                        read.dictionaryId(), read.start(), read.end(), output))));
+    }
+
     Result produceColumnCosts(String table, Requester requester) {
         return spoolBytes(callOn(pools.getTableExecutor(), () -> columns.getCosts(table, requester.getIncarnation()))
                 .encode());
@@ -261,6 +282,7 @@ final class PayloadProducer {
                                         .toList()),
                         columns.version());
             case SiteRequest.GetColumnCosts _,
+                    SiteRequest.ReadDictionary _,
                     SiteRequest.GetStatistics _,
                     SiteRequest.Cancel _,
                     SiteRequest.SetShare _ -> {}

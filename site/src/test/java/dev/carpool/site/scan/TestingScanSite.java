@@ -451,6 +451,7 @@ final class TestingScanSite implements AutoCloseable {
                 CATALOG,
                 store,
                 segments,
+                new KeyDictionaries(segments::findStatistics, 0),
                 new SiteScanner.Options(1, Compression.FAST, 2, poolBytes, NativeMemoryGuard.create(512)));
     }
 

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 /** Divides rows into runs, such as the lines of one receipt, with one bit for each row that starts a run. */
 public final class RunBitmap {
     private static final int MIN_AVERAGE_RUN_LENGTH = 4;
+    private static final int SAMPLE_WORDS = 32;
 
     private final long[] words;
 
@@ -26,8 +27,15 @@ public final class RunBitmap {
         runCount = count;
     }
 
-    /** Returns the runs of equal values, or null if they are too short to save space. */
+    /** Returns the runs of equal values, or null if they, or those of a sample, are too short to save space. */
     public static @Nullable RunBitmap findRuns(long[] values) {
+        int sampledRunCount = 0;
+        for (int word = 0; word < SAMPLE_WORDS && values.length > 4 * SAMPLE_WORDS * Long.SIZE; word++) {
+            sampledRunCount += Long.bitCount(findChanges(values, values.length / SAMPLE_WORDS * word));
+        }
+        if (sampledRunCount > 3 * SAMPLE_WORDS * Long.SIZE / (2 * MIN_AVERAGE_RUN_LENGTH)) {
+            return null;
+        }
         long[] words = new long[Math.ceilDiv(values.length, Long.SIZE)];
         int maxRunCount = values.length / MIN_AVERAGE_RUN_LENGTH;
         int runCount = 0;
@@ -41,11 +49,14 @@ public final class RunBitmap {
     /** Returns a bit for each of up to 64 rows that differs from the row before it. It has no branch on the values. */
     private static long findChanges(long[] values, int start) {
         long bits = 0;
-        for (int row = Math.min(values.length, start + Long.SIZE) - 1; row >= start; row--) {
-            long difference = values[row] ^ values[Math.max(0, row - 1)];
-            bits = bits << 1 | (difference | -difference) >>> 63;
+        long previous = values[Math.max(0, start - 1)];
+        int end = Math.min(values.length, start + Long.SIZE);
+        for (int row = start; row < end; row++) {
+            long difference = values[row] ^ previous;
+            previous = values[row];
+            bits = (bits >>> 1) | ((difference | -difference) & Long.MIN_VALUE);
         }
-        return bits;
+        return bits >>> (start - end);
     }
 
     public long[] getWords() {

@@ -2,6 +2,7 @@ package dev.carpool.storage.transfer;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.storage.ChunkIo;
 import dev.carpool.storage.ChunkScan;
@@ -30,6 +31,9 @@ public final class ColumnTransferDecoder {
     private final TransferModels models;
     private final MultisetCodec codec;
     private final Iterator<byte[]> chunks;
+
+    /** The cluster column of the last range, which saves the next one the search. */
+    private @Nullable String clusterName;
 
     public ColumnTransferDecoder(Database database, TableSchema table, ColumnRequest request, List<byte[]> chunks) {
         this(database, table, request, new TransferModels(), chunks);
@@ -71,7 +75,9 @@ public final class ColumnTransferDecoder {
         if (!range.isComplete) {
             throw createMismatch("fewer");
         }
-        return range.writer.finish();
+        Segment rows = range.writer.finish();
+        clusterName = rows.getClusterName();
+        return rows;
     }
 
     private void readSortedRows(Segment given, Consumer<ColumnBatch> consumer) {
@@ -107,7 +113,12 @@ public final class ColumnTransferDecoder {
 
     /** Cuts the given rows of one range at the row counts of its chunks, and decodes each chunk with its share. */
     private final class RangeDecoder {
-        final SegmentWriter writer = new SegmentWriter(columns.columns(), table);
+        final SegmentWriter writer = clusterName == null
+                ? new SegmentWriter(columns.columns(), table)
+                : new SegmentWriter(
+                        columns.columns(),
+                        table.findDateColumn().map(ColumnSchema::name).orElse(null),
+                        List.of(clusterName));
         final List<ColumnBatch> givenBatches = new ArrayList<>();
         TransferChunk chunk = readChunk();
         boolean isComplete = chunk.rowCount() == 0;

@@ -24,7 +24,8 @@ public final class RequestCodec {
     private static final int GET_COLUMN_COSTS = 5;
     private static final int CONTINUED_ADVANCE = 6;
     private static final int SET_SHARE = 7;
-    private static final int CANCEL = 8;
+    private static final int READ_DICTIONARY = 8;
+    private static final int CANCEL = 9;
     private static final int CAPACITY = 1024;
 
     private DefinitionCodec definitions = new DefinitionCodec();
@@ -93,6 +94,14 @@ public final class RequestCodec {
                 output.writeSigned(columns.modelId());
                 writeQueryIds(output, queryIds);
             }
+            case SiteRequest.ReadDictionary read -> {
+                output.writeUnsigned(READ_DICTIONARY);
+                output.writeSigned(read.dictionaryId());
+                output.writeUnsigned(read.start());
+                output.writeUnsigned(read.end());
+                versions.write(output, read.version());
+                writeQueryIds(output, read.queryIds());
+            }
             case SiteRequest.GetColumnCosts(String table) -> {
                 output.writeUnsigned(GET_COLUMN_COSTS);
                 definitions.getStrings().write(output, table);
@@ -138,6 +147,13 @@ public final class RequestCodec {
                                 definitions.getStringLists().read(input),
                                 input.readList(dateRanges::read),
                                 input.readSigned()),
+                        readQueryIds(input));
+            case READ_DICTIONARY ->
+                new SiteRequest.ReadDictionary(
+                        input.readSigned(),
+                        input.readIndex(Integer.MAX_VALUE),
+                        input.readIndex(Integer.MAX_VALUE),
+                        versions.read(input),
                         readQueryIds(input));
             case GET_COLUMN_COSTS ->
                 new SiteRequest.GetColumnCosts(definitions.getStrings().read(input));

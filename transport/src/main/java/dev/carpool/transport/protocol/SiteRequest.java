@@ -55,6 +55,14 @@ public sealed interface SiteRequest {
     /** The payload is the length-prefixed chunks of a column transfer. Without query ids it runs in the background. */
     record FetchColumns(ColumnRequest request, List<Long> queryIds) implements SiteRequest {}
 
+    /**
+     * The payload is the length-prefixed chunks of the values from start to end of a {@link CodedKey}'s dictionary.
+     *
+     * @param version that of the aggregate that needs them, for the byte ledger
+     */
+    record ReadDictionary(long dictionaryId, int start, int end, long version, List<Long> queryIds)
+            implements SiteRequest {}
+
     /** The payload is an encoded {@link ColumnCosts}. */
     record GetColumnCosts(String table) implements SiteRequest {}
 

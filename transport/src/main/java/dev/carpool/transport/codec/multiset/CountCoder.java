@@ -20,7 +20,11 @@ final class CountCoder {
     /** Codes the successes among independent trials. {@code probability} is strictly between 0 and 1. */
     int codeBinomial(int count, int trialCount, float probability) {
         if (trialCount == 1) {
-            return coder.codeBit(count == 1, 1 + (int) (probability * (ONE - 2))) ? 1 : 0;
+            return codeBit(count == 1, probability) ? 1 : 0;
+        }
+        if (trialCount == 2) {
+            float rest = 1 - probability;
+            return codePair(count, probability * probability, 2 * probability * rest, rest * rest);
         }
         return codeCount(count, trialCount, 0, trialCount, probability, probability, 1.0 - probability, 0);
     }
@@ -29,6 +33,9 @@ final class CountCoder {
     int codeHypergeometric(int count, int drawCount, int leftSize, int rightSize) {
         int minimum = Math.max(0, drawCount - rightSize);
         int maximum = Math.min(drawCount, leftSize);
+        if (drawCount == 2 && minimum < maximum) {
+            return codePair(count, leftSize * (leftSize - 1f), 2f * leftSize * rightSize, rightSize * (rightSize - 1f));
+        }
         return minimum == maximum
                 ? minimum
                 : codeCount(
@@ -40,6 +47,19 @@ final class CountCoder {
                         leftSize,
                         rightSize - drawCount + 1,
                         1);
+    }
+
+    /** Codes a count of two trials, which is the most common case, from the weights of 2, 1 and 0. */
+    private int codePair(int count, float bothWeight, float oneWeight, float noneWeight) {
+        float sameWeight = bothWeight + noneWeight;
+        if (codeBit(count == 1, oneWeight / (oneWeight + sameWeight))) {
+            return 1;
+        }
+        return codeBit(count == 2, bothWeight / sameWeight) ? 2 : 0;
+    }
+
+    private boolean codeBit(boolean bit, float probability) {
+        return coder.codeBit(bit, 1 + (int) (probability * (ONE - 2)));
     }
 
     /**

@@ -3,10 +3,13 @@ package dev.carpool.transport.codec.multiset;
 import dev.carpool.transport.codec.ColumnVector;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** A 64-bit hash of rows that does not depend on their order: the sum of a hash of each row. */
 public final class MultisetDigest {
     private static final long NULL_HASH = 0x6A09E667F3BCC909L;
+    private static final int TEXT_CACHE_SIZE = 64;
 
     private final long[] rowHashes;
 
@@ -56,13 +59,16 @@ public final class MultisetDigest {
     }
 
     private void addTexts(ColumnVector.Texts texts) {
-        String previous = null;
-        long hash = NULL_HASH;
+        @Nullable String[] cachedTexts = new String[TEXT_CACHE_SIZE];
+        long[] cachedHashes = new long[TEXT_CACHE_SIZE];
         for (int row = 0; row < rowHashes.length; row++) {
             String text = texts.get(row);
-            hash = text == null ? NULL_HASH : text.equals(previous) ? hash : hashText(text);
-            previous = text;
-            rowHashes[row] = mix(rowHashes[row], hash);
+            int slot = Objects.hashCode(text) & (TEXT_CACHE_SIZE - 1);
+            if (text != null && !text.equals(cachedTexts[slot])) {
+                cachedTexts[slot] = text;
+                cachedHashes[slot] = hashText(text);
+            }
+            rowHashes[row] = mix(rowHashes[row], text == null ? NULL_HASH : cachedHashes[slot]);
         }
     }
 
