@@ -7,7 +7,6 @@ import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.engine.scan.GatheredBlock;
 import dev.carpool.engine.scan.ScanSource;
-import dev.carpool.storage.columnar.Block;
 import dev.carpool.storage.segment.ColumnBatches;
 import dev.carpool.transport.codec.ColumnVector;
 import java.util.HashMap;
@@ -15,31 +14,35 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
-/** Estimates the number of groups that some dimensions form, from a sample of one block. It is not thread-safe. */
+/** Estimates the number of groups that some dimensions form, from samples of the rows of a period. It is not thread-safe. */
 public final class GroupEstimator {
-    private static final int SAMPLE_ROWS = 16_384;
-    private static final int MAX_DIMENSION_COUNT = 128;
+    static final int SAMPLE_ROWS = 32_768;
+    private static final int MAX_DIMENSION_COUNT = 256;
     private static final int MAX_ESTIMATE_COUNT = 10_000;
     private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
     final List<Column> columns;
 
-    private final GatheredBlock sample;
-    private final Map<Expression, int[]> hashesByDimension = new HashMap<>();
-    private final Map<Set<Expression>, Frequencies> frequenciesByDimensions = new HashMap<>();
+    private final Function<Grain, GatheredBlock> sampler;
+    private final Map<Grain, GatheredBlock> samples = new HashMap<>();
+    private final Map<Sampled<Expression>, int[]> hashesByDimension = new HashMap<>();
+    private final Map<Sampled<Set<Expression>>, Frequencies> frequenciesByDimensions = new HashMap<>();
+
+    /** The rows that one site, or all sites together, have in a period. */
+    public record Grain(boolean hasSiteKey, int periodLength) {}
+
+    private record Sampled<T>(Grain grain, T value) {}
 
     /** The numbers of all groups of the sample, of those with one row, and of those with two. */
     private record Frequencies(int groupCount, int singletonCount, int pairCount) {}
 
-    GroupEstimator(Block block, List<Column> columns) {
+    /** {@code sampler} returns at most {@link #SAMPLE_ROWS} rows with the columns. */
+    GroupEstimator(List<Column> columns, Function<Grain, GatheredBlock> sampler) {
         this.columns = columns;
-        int rowCount = Math.min(SAMPLE_ROWS, block.getRowCount());
-        int[] rows = IntStream.range(0, rowCount)
-                .map(index -> (int) ((long) index * block.getRowCount() / rowCount))
-                .toArray();
-        sample = new GatheredBlock(List.of(new GatheredBlock.Part(block, rows, 1, columns)));
+        this.sampler = sampler;
     }
 
     public List<Column> getColumns() {
@@ -52,16 +55,17 @@ public final class GroupEstimator {
      *
      * @throws UnsupportedAggregationException if the engine cannot evaluate a dimension
      */
-    public double estimateGroupsPerRow(ScanSource.StoredRows table, Set<Expression> dimensions, double rowCount) {
+    public double estimateGroupsPerRow(
+            ScanSource.StoredRows table, Set<Expression> dimensions, Grain grain, double rowCount) {
         if (hashesByDimension.size() > MAX_DIMENSION_COUNT || frequenciesByDimensions.size() > MAX_ESTIMATE_COUNT) {
             hashesByDimension.clear();
             frequenciesByDimensions.clear();
         }
-        Frequencies frequencies =
-                frequenciesByDimensions.computeIfAbsent(dimensions, _ -> countFrequencies(table, dimensions));
+        Frequencies frequencies = frequenciesByDimensions.computeIfAbsent(
+                new Sampled<>(grain, dimensions), _ -> countFrequencies(table, dimensions, grain));
         double groupCount = frequencies.groupCount();
         double singletonCount = frequencies.singletonCount();
-        double scale = rowCount / sample.getRowCount();
+        double scale = rowCount / getSample(grain).getRowCount();
         double estimate = groupCount * Math.pow(scale, singletonCount / groupCount);
         if (scale > 1 && singletonCount > 0) {
             double unseenCount = singletonCount * singletonCount / (2.0 * (frequencies.pairCount() + 1));
@@ -71,10 +75,16 @@ public final class GroupEstimator {
         return Math.min(1, estimate / rowCount);
     }
 
-    private Frequencies countFrequencies(ScanSource.StoredRows table, Set<Expression> dimensions) {
+    private GatheredBlock getSample(Grain grain) {
+        return samples.computeIfAbsent(grain, sampler);
+    }
+
+    private Frequencies countFrequencies(ScanSource.StoredRows table, Set<Expression> dimensions, Grain grain) {
+        GatheredBlock sample = getSample(grain);
         long[] hashes = new long[sample.getRowCount()];
         for (Expression dimension : dimensions) {
-            int[] values = hashesByDimension.computeIfAbsent(dimension, _ -> hashValues(table, dimension));
+            int[] values = hashesByDimension.computeIfAbsent(
+                    new Sampled<>(grain, dimension), _ -> hashValues(table, dimension, sample));
             for (int row = 0; row < hashes.length; row++) {
                 hashes[row] = (Long.rotateLeft(hashes[row], 29) + values[row]) * HASH_MULTIPLIER;
             }
@@ -98,7 +108,7 @@ public final class GroupEstimator {
         return new Frequencies(slots.length - groupCounts[0], groupCounts[1], groupCounts[2]);
     }
 
-    private int[] hashValues(ScanSource.StoredRows table, Expression dimension) {
+    private static int[] hashValues(ScanSource.StoredRows table, Expression dimension, GatheredBlock sample) {
         ColumnVector values = table.plan(
                         new AggregateDefinition(
                                 new Source.Table(table.table()), List.of(), List.of(dimension), List.of()),

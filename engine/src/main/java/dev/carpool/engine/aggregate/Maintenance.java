@@ -27,6 +27,7 @@ import dev.carpool.storage.segment.Segment;
 import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.ColumnVector;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -47,8 +48,13 @@ final class Maintenance {
     /** A partition absorbs its signed rows when it has fewer other rows than this for each. */
     private static final int ROWS_PER_SIGNED_ROW = 4;
 
-    /** No other aggregate shares the clusters that a result needs, and each key has many. */
-    private static final int MAX_CLUSTERED_KEY_COUNT = 4;
+    /** The cost of finding, gathering and correcting a row of a changed key, in scanned rows. */
+    private static final int KEY_ROW_COST = 400;
+
+    /** Correcting this many rows of changed keys costs no more than planning a scan. */
+    private static final int MAX_FREE_KEY_ROWS = 2000;
+
+    private static final int ROWS_PER_CLUSTER = 10;
 
     private final Inputs inputs;
     private final ScanSource.StoredRows table;
@@ -72,11 +78,13 @@ final class Maintenance {
     }
 
     /**
-     * Returns the revision at the target, without the dates on which it has become unknown.
+     * Returns the revision at the target, without the dates on which it has become unknown. Returns null if the changed reference keys
+     * would cost more than scanning maxCost rows.
      *
      * @throws UnsupportedAggregationException if the changes are unknown or too many
      */
-    Revision moveRevision(Revision revision) {
+    @Nullable
+    Revision findMovedRevision(Revision revision, long maxCost) {
         if (!target.hasChangesFrom(revision.sites(), format.columnNames)) {
             throw new UnsupportedAggregationException("A change log does not reach version=" + revision.version());
         }
@@ -94,6 +102,9 @@ final class Maintenance {
                 ? List.of()
                 : ChangedKeys.find(inputs, format.definition, Objects.requireNonNull(earlier));
         dates = revision.dates();
+        if (!keys.isEmpty() && maxCost < Long.MAX_VALUE && exceedsCost(keys, maxCost)) {
+            return null;
+        }
         pieces = new ArrayList<>(revision.pieces());
         if (!keys.isEmpty() || format.countedColumn != null) {
             removeDates(dates.subtract(target.getReadableDates(format.columnNames)));
@@ -111,6 +122,15 @@ final class Maintenance {
             compactPieces();
         }
         return new Revision(inputs.version(), target.versions, references, dates, List.copyOf(pieces));
+    }
+
+    private boolean exceedsCost(List<ChangedKeys> keys, long maxCost) {
+        double share = keys.stream().mapToDouble(target::estimateShare).sum();
+        long rowCount = dates.intersect(target.getDates()).stream()
+                .mapToLong(target::countRows)
+                .sum();
+        double keyRowCount = share * (double) rowCount * (format.countedColumn == null ? 1 : ROWS_PER_CLUSTER);
+        return keyRowCount > MAX_FREE_KEY_ROWS && keyRowCount * KEY_ROW_COST > (double) maxCost;
     }
 
     private void applyChanges(GatheredBlock changes, AggregationPlan plan) {
@@ -137,14 +157,13 @@ final class Maintenance {
 
     private void applyChangedKeys(List<ChangedKeys> keys, AggregationPlan earlierPlan, AggregationPlan laterPlan) {
         Column counted = format.countedColumn;
-        if (counted != null
-                && format.periodLength == AggregateFormat.WHOLE
-                && keys.stream().mapToInt(changed -> changed.values().size()).sum() > MAX_CLUSTERED_KEY_COUNT) {
-            throw new UnsupportedAggregationException("Counting a result again is cheaper than correcting it");
-        }
         ShardRows shard = inputs.fixSites(target.sites).openShardsOf(target.siteIds);
         List<GatheredBlock> affected = new ArrayList<>();
-        for (IntRanges period : listPeriods(target.getDates())) {
+        List<IntRanges> periods = new ArrayList<>(listPeriods(target.getDates()));
+        // The aggregates that move at the same time start with different periods, so that they do not wait for each
+        // other.
+        Collections.rotate(periods, format.definition.hashCode());
+        for (IntRanges period : periods) {
             // A result of a few sites does not search the others for the sake of later readers.
             GatheredBlock rows = (2 * target.sites.size() >= shard.sites.size() || shard.hasSelectedKeys(keys, period))
                     ? target.selectOwnSites(shard.selectKeys(keys, period))

@@ -15,7 +15,12 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,6 +33,7 @@ import org.slf4j.LoggerFactory;
 public final class MaterializedAggregate implements Sized {
     private static final Logger LOG = LoggerFactory.getLogger(MaterializedAggregate.class);
     private static final int MAX_REVISION_COUNT = 3;
+    private static final int NANOS_PER_SCANNED_ROW = 3;
 
     final AggregateFormat format;
     final Shape shape;
@@ -40,7 +46,9 @@ public final class MaterializedAggregate implements Sized {
     /** The scan costs that reads have avoided. */
     final DecayingSum savedRows = new DecayingSum();
 
-    /** The latest revision, then the others from the most recently created. It is replaced under this object's lock. */
+    private final Lock lock = new ReentrantLock();
+
+    /** The latest revision, then the others from the most recently created. It is replaced under the lock. */
     private volatile List<Revision> revisions = List.of();
 
     private volatile long byteCount;
@@ -95,6 +103,16 @@ public final class MaterializedAggregate implements Sized {
         return rowsPerSourceRow;
     }
 
+    /** Estimates the rows of the table that the latest revision stands for on some dates. */
+    long estimateSourceRows(IntRanges dates) {
+        List<Revision> current = revisions;
+        return current.isEmpty()
+                ? 0
+                : (long) ((double) Revision.countRows(
+                                Revision.selectDates(current.getFirst().pieces(), dates))
+                        / rowsPerSourceRow);
+    }
+
     public Duration getIdleTime() {
         return Duration.ofNanos(System.nanoTime() - readNanos);
     }
@@ -123,12 +141,41 @@ public final class MaterializedAggregate implements Sized {
                 getIdleTime().toMillis());
     }
 
-    /** Returns a revision that is exact for the sites that the inputs fix, or null if the changes do not lead to one. */
-    @Nullable
-    public Revision findRevision(Inputs inputs) {
+    /**
+     * Returns a revision that is exact for the sites that the inputs fix. It returns null if the changes do not lead to
+     * one, or if applying them or waiting for another thread would cost more than scanning some rows.
+     */
+    public @Nullable Revision findRevision(Inputs inputs, LongSupplier getMaxCost) {
         if (!format.canLookUp(inputs.getReferences())) {
             return null;
         }
+        Revision held = findHeldRevision(inputs);
+        if (held != null) {
+            return held;
+        }
+        long maxCost = getMaxCost.getAsLong();
+        if (!tryLock(Math.min(maxCost, Integer.MAX_VALUE) * NANOS_PER_SCANNED_ROW)) {
+            return null;
+        }
+        try {
+            held = findHeldRevision(inputs);
+            return held != null ? held : moveNearestRevision(inputs, maxCost);
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /** Returns the revision at the state of all sites, or null. An aggregate that cannot move forward loses its rows. */
+    public @Nullable Revision moveTo(Inputs inputs) {
+        lock.lock();
+        try {
+            return moveNearestRevision(inputs, Long.MAX_VALUE);
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private @Nullable Revision findHeldRevision(Inputs inputs) {
         ReferenceVersions references = format.getReferenceVersions(inputs.getReferences());
         for (Revision revision : revisions) {
             if (revision.version() == inputs.version()
@@ -137,11 +184,10 @@ public final class MaterializedAggregate implements Sized {
                 return revision;
             }
         }
-        return moveTo(inputs);
+        return null;
     }
 
-    /** Returns the revision at the state of all sites, or null. An aggregate that cannot move forward loses its rows. */
-    public synchronized @Nullable Revision moveTo(Inputs inputs) {
+    private @Nullable Revision moveNearestRevision(Inputs inputs, long maxCost) {
         List<Revision> current = revisions;
         if (current.isEmpty() || !format.canLookUp(inputs.getReferences())) {
             return null;
@@ -151,7 +197,14 @@ public final class MaterializedAggregate implements Sized {
                 current, Comparator.comparingLong(revision -> Math.abs(revision.version() - inputs.version())));
         boolean isLatest = inputs.version() >= latest.version();
         try {
-            Revision moved = moveRevision(nearest, inputs, inputs.refreshLogs().openSites(siteIds));
+            Revision moved = new Maintenance(
+                            inputs, format, inputs.refreshLogs().openSites(siteIds), partitionLength)
+                    .findMovedRevision(nearest, maxCost);
+            if (moved == null) {
+                // The next version's maintenance moves the aggregate.
+                readNanos = System.nanoTime();
+                return null;
+            }
             setRevisions(Stream.concat(
                             isLatest ? Stream.of(moved) : Stream.of(latest, moved),
                             current.stream()
@@ -179,7 +232,16 @@ public final class MaterializedAggregate implements Sized {
      * @param getInputs returns the inputs at a version
      * @throws UnsupportedAggregationException if the rows cannot be moved to that state
      */
-    public synchronized void addRevision(Revision built, double sizeRatio, LongFunction<Inputs> getInputs) {
+    public void addRevision(Revision built, double sizeRatio, LongFunction<Inputs> getInputs) {
+        lock.lock();
+        try {
+            mergeRevision(built, sizeRatio, getInputs);
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private void mergeRevision(Revision built, double sizeRatio, LongFunction<Inputs> getInputs) {
         rowsPerSourceRow = revisions.isEmpty() ? sizeRatio : (rowsPerSourceRow + sizeRatio) / 2;
         if (revisions.isEmpty()) {
             setRevisions(List.of(built));
@@ -194,12 +256,17 @@ public final class MaterializedAggregate implements Sized {
         ShardRows target = inputs.openSites(siteIds);
         Revision added = moveRevision(built, inputs, target);
         Revision held = moveRevision(revisions.getFirst(), inputs, target);
-        setRevisions(List.of(added.withPieces(
+        Revision merged = added.withPieces(
                 held.dates().union(added.dates()),
                 Stream.concat(
                                 added.pieces().stream(),
                                 Revision.selectDates(held.pieces(), held.dates().subtract(added.dates())).stream())
-                        .toList())));
+                        .toList());
+        // Queries may still be reading the earlier versions.
+        setRevisions(Stream.concat(
+                        Stream.of(merged), revisions.stream().filter(other -> other.version() < merged.version()))
+                .limit(MAX_REVISION_COUNT)
+                .toList());
     }
 
     @Override
@@ -218,6 +285,16 @@ public final class MaterializedAggregate implements Sized {
     }
 
     private Revision moveRevision(Revision revision, Inputs inputs, ShardRows target) {
-        return new Maintenance(inputs, format, target, partitionLength).moveRevision(revision);
+        return Objects.requireNonNull(
+                new Maintenance(inputs, format, target, partitionLength).findMovedRevision(revision, Long.MAX_VALUE));
+    }
+
+    private boolean tryLock(long timeoutNanos) {
+        try {
+            return lock.tryLock(timeoutNanos, TimeUnit.NANOSECONDS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            return false;
+        }
     }
 }

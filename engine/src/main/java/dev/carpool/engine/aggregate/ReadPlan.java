@@ -193,7 +193,7 @@ public record ReadPlan(List<AggregateRead> reads, List<Region> remainder) {
                                         inputs.table().context().catalog())
                                 .isEmpty())
                 ? null
-                : aggregate.findRevision(inputs);
+                : aggregate.findRevision(inputs, () -> aggregate.estimateSourceRows(expectedDates));
         IntRanges dates = revision == null ? IntRanges.EMPTY : expectedDates.intersect(revision.dates());
         if (revision == null || dates.isEmpty()) {
             return;

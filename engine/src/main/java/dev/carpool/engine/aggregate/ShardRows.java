@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -40,6 +41,8 @@ public final class ShardRows {
     /** With more keys that are not cached, one pass over the blocks for all keys is cheaper than one for each. */
     private static final int MAX_SEPARATE_KEY_COUNT = 4;
 
+    private static final int SHARE_SAMPLE_BLOCK_COUNT = 4;
+
     final TableSchema table;
     final List<SiteSnapshot> sites;
     final List<SiteVersion> versions;
@@ -47,6 +50,7 @@ public final class ShardRows {
 
     private final long id = NEXT_ID.incrementAndGet();
     private final ComputeCaches caches;
+    private final Map<Object, Object> selectionLocks = new ConcurrentHashMap<>();
 
     @GuardedBy("this")
     private @Nullable List<StoredBlock> blocks;
@@ -124,7 +128,7 @@ public final class ShardRows {
         return getRowCounts().countsByDate().getOrDefault(date, 0L);
     }
 
-    /** Returns an estimator that samples one of the latest large blocks with some columns. */
+    /** Returns an estimator that samples the latest dates with some columns. */
     public GroupEstimator createEstimator(Set<String> columnNames) {
         List<StoredBlock> candidates = getBlocks().stream()
                 .filter(stored ->
@@ -140,7 +144,22 @@ public final class ShardRows {
                                 stored.isChanges() ? 0 : stored.columns().size())
                         .thenComparingInt(stored -> stored.block().getDateRuns().getDate(0)))
                 .orElseThrow();
-        return new GroupEstimator(chosen.block(), chosen.columns());
+        DateRuns runs = chosen.block().getDateRuns();
+        int endDate = runs.getDate(runs.getRunCount() - 1) + 1;
+        return new GroupEstimator(
+                chosen.columns(),
+                grain -> sampleRows(
+                        candidates.stream()
+                                .filter(stored -> stored.equals(chosen)
+                                        || (!stored.isChanges()
+                                                && stored.columns().containsAll(chosen.columns())
+                                                && (!grain.hasSiteKey()
+                                                        || stored.block().getSiteId()
+                                                                == chosen.block()
+                                                                        .getSiteId())))
+                                .toList(),
+                        IntRanges.range(
+                                (int) Math.max(Integer.MIN_VALUE, (long) endDate - grain.periodLength()), endDate)));
     }
 
     /** Returns whether the logs have every change of some columns between other versions of the same sites and these. */
@@ -203,6 +222,28 @@ public final class ShardRows {
         });
     }
 
+    /** Estimates the share of the rows that have one of some keys, from a few blocks. */
+    double estimateShare(ChangedKeys keys) {
+        return keys.values().stream()
+                .mapToDouble(value -> caches.getKeyShares()
+                        .get(List.of(table.name(), keys.column(), value), _ -> sampleShare(keys.column(), value)))
+                .sum();
+    }
+
+    private double sampleShare(Column column, String value) {
+        List<StoredBlock> candidates = getBlocks().stream()
+                .filter(stored -> !stored.isChanges() && stored.columns().contains(column))
+                .toList();
+        ValueSet values = new ChangedKeys(column, Set.of(value)).toValueSet();
+        long foundCount = 0;
+        long rowCount = 0;
+        for (int index = candidates.size() - 1; index >= 0; index -= 1 + candidates.size() / SHARE_SAMPLE_BLOCK_COUNT) {
+            foundCount += candidates.get(index).block().findRows(column.name(), values).length;
+            rowCount += candidates.get(index).block().getRowCount();
+        }
+        return (double) foundCount / (double) Math.max(1, rowCount);
+    }
+
     /** Returns whether {@link #selectKeys} would search no segment. */
     boolean hasSelectedKeys(List<ChangedKeys> keys, IntRanges selectedDates) {
         return keys.size() == 1 && countUncached(listKeyRowsIds(keys.getFirst(), selectedDates)) == 0;
@@ -229,6 +270,31 @@ public final class ShardRows {
                         : stored.block().findRows(cluster.name(), siteValues);
             });
         });
+    }
+
+    /** Returns evenly spaced rows on some dates. */
+    private static GatheredBlock sampleRows(List<StoredBlock> blocks, IntRanges dates) {
+        long rowCount = blocks.stream()
+                .mapToLong(stored -> stored.block().getDateRuns().countRows(dates))
+                .sum();
+        long step = Math.max(1, Math.ceilDiv(rowCount, GroupEstimator.SAMPLE_ROWS));
+        List<GatheredBlock.Part> parts = new ArrayList<>();
+        long position = 0;
+        for (StoredBlock stored : blocks) {
+            DateRuns runs = stored.block().getDateRuns();
+            IntStream.Builder rows = IntStream.builder();
+            for (int run = 0; run < runs.getRunCount(); run++) {
+                if (runs.isSelected(run, dates)) {
+                    int runRowCount = runs.getStart(run + 1) - runs.getStart(run);
+                    for (; position < runRowCount; position += step) {
+                        rows.add(runs.getStart(run) + (int) position);
+                    }
+                    position -= runRowCount;
+                }
+            }
+            parts.add(new GatheredBlock.Part(stored.block(), rows.build().toArray(), 1, stored.columns()));
+        }
+        return new GatheredBlock(parts);
     }
 
     private GatheredBlock findKeys(List<ChangedKeys> keys, IntRanges selectedDates, Predicate<StoredBlock> filter) {
@@ -297,9 +363,17 @@ public final class ShardRows {
         return Arrays.copyOf(rows, count);
     }
 
-    private synchronized GatheredBlock getSelection(Object selection, Supplier<GatheredBlock> computation) {
-        return ComputeCaches.getOrCompute(
-                caches.getTemporary(), new SelectionKey(id, selection), GatheredBlock.class, computation);
+    /** A thread waits only for another that computes the same selection. */
+    private GatheredBlock getSelection(Object selection, Supplier<GatheredBlock> computation) {
+        Object lock = selectionLocks.computeIfAbsent(selection, _ -> new Object());
+        try {
+            synchronized (lock) {
+                return ComputeCaches.getOrCompute(
+                        caches.getTemporary(), new SelectionKey(id, selection), GatheredBlock.class, computation);
+            }
+        } finally {
+            selectionLocks.remove(selection, lock);
+        }
     }
 
     private RowCounts getRowCounts() {

@@ -82,7 +82,7 @@ final class TablePlanner implements ScanPlan.Planner, AutoCloseable {
         if (hasOneRegion && cost > limits.minResultRows()) {
             MaterializedAggregates.ResultKey key = new MaterializedAggregates.ResultKey(fragment, regions.getFirst());
             MaterializedAggregate result = aggregates.findResult(key);
-            Revision revision = result == null ? null : result.findRevision(inputs);
+            Revision revision = result == null ? null : result.findRevision(inputs, () -> cost);
             if (result != null && revision != null && !revision.dates().isEmpty()) {
                 ComputeMetrics.RESULT_READS.increment();
                 ReadPlan.AggregateRead read = new ReadPlan.AggregateRead(

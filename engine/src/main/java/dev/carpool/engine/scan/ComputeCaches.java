@@ -27,6 +27,7 @@ public final class ComputeCaches implements ColumnAggregator.CacheFactory {
     private static final Duration KEY_ROWS_TIMEOUT = Duration.ofMinutes(20);
     private static final int ENTRY_BYTES = 256;
     private static final int MAX_SHARD_ROWS_COUNT = 128;
+    private static final int MAX_KEY_SHARE_COUNT = 10_000;
 
     /** The decoded columns of segments. */
     final Cache<Object, Sized> columns;
@@ -53,6 +54,12 @@ public final class ComputeCaches implements ColumnAggregator.CacheFactory {
             .executor(Runnable::run)
             .build();
 
+    private final Cache<Object, Double> keyShares = Caffeine.newBuilder()
+            .maximumSize(MAX_KEY_SHARE_COUNT)
+            .expireAfterWrite(IDLE_TIMEOUT)
+            .executor(Runnable::run)
+            .build();
+
     private final MemoryPool memory;
 
     public ComputeCaches(MemoryPool memory, boolean isRetaining) {
@@ -72,6 +79,11 @@ public final class ComputeCaches implements ColumnAggregator.CacheFactory {
 
     public Cache<Object, Sized> getTemporary() {
         return temporary;
+    }
+
+    /** Returns the estimated shares of a table's rows that have some changed reference keys. */
+    public Cache<Object, Double> getKeyShares() {
+        return keyShares;
     }
 
     public Cache<Object, Sized> getKeyRows() {

@@ -2,6 +2,7 @@ package dev.carpool.engine.selection;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Scheduler;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.expression.Expression;
@@ -53,6 +54,9 @@ public final class AggregateSelector {
     /** Columns arrive site by site, so an aggregate of only some sites waits this long for the others. */
     private static final Duration PARTIAL_COPY_DELAY = Duration.ofSeconds(90);
 
+    /** An estimator keeps its segments mapped, and may have sampled few of the sites. */
+    private static final Duration ESTIMATOR_LIFETIME = Duration.ofMinutes(2);
+
     private static final int MAX_UNPROCESSED_READS = 20_000;
     private static final int MAX_REQUEST_COUNT = 256;
     private static final int MAX_QUEUED_SEED_COUNT = 6;
@@ -79,7 +83,10 @@ public final class AggregateSelector {
 
     // Only the running thread uses these.
     private final Map<ShardTable, Demand> histories = new HashMap<>();
-    private final Map<ShardTable, GroupEstimator> estimators = new HashMap<>();
+    private final Cache<ShardTable, GroupEstimator> estimators = Caffeine.newBuilder()
+            .expireAfterWrite(ESTIMATOR_LIFETIME)
+            .scheduler(Scheduler.systemScheduler())
+            .build();
     private final Map<ShardTable, Inputs> unexaminedInputs = new HashMap<>();
 
     private record ShardTable(IntRanges shard, String table) {}
@@ -389,7 +396,7 @@ public final class AggregateSelector {
                         .allMatch(name -> table.context().catalog().isCurrent(key.table(), name))) {
             return Optional.empty();
         }
-        GroupEstimator estimator = estimators.get(key);
+        GroupEstimator estimator = estimators.getIfPresent(key);
         if (estimator == null
                 || !estimator.getColumns().stream().map(Column::name).toList().containsAll(columnNames)) {
             estimator = shard.createEstimator(columnNames);

@@ -250,7 +250,8 @@ final class CandidateSearch {
         double rowCount =
                 rowsPerDate * periodLength / (hasSiteKey ? shard.getSites().size() : 1);
         try {
-            double ratio = estimator.estimateGroupsPerRow(table, shape.dimensions(), rowCount);
+            double ratio = estimator.estimateGroupsPerRow(
+                    table, shape.dimensions(), new GroupEstimator.Grain(hasSiteKey, periodLength), rowCount);
             // An aggregate that exists shows that one with the same keys, or more, is no smaller.
             for (MaterializedAggregate other : aggregates) {
                 if (hasSameGrain(other, hasSiteKey, periodLength)

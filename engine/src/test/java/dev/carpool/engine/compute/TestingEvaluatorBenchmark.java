@@ -74,7 +74,14 @@ public final class TestingEvaluatorBenchmark {
     private long maintenanceNanos;
     private long commitNanos;
 
-    private record Answer(Read read, double waitSeconds, double workerSeconds, long aggregateRowCount) {}
+    /** The scanned rows are its own only if no other read runs at the same time. */
+    private record Answer(
+            Read read,
+            double waitSeconds,
+            double workerSeconds,
+            long aggregateRowCount,
+            double segmentRowCount,
+            double summaryRowCount) {}
 
     private TestingEvaluatorBenchmark(Path dataDirectory, Path workDirectory, Settings settings) throws IOException {
         Metrics.addRegistry(meters);
@@ -163,7 +170,9 @@ public final class TestingEvaluatorBenchmark {
 
     /** A burst has the duration 0. */
     private void runStep(String name, List<Read> reads, int durationSeconds) {
-        int clientCount = durationSeconds > 0 ? 2 : getOption("burst_client_count", reads.size());
+        int clientCount = durationSeconds > 0
+                ? 2
+                : startSecond == 0 ? reads.size() : getOption("burst_client_count", reads.size());
         advance(startSecond, true);
 
         long startMillis = System.currentTimeMillis();
@@ -258,6 +267,8 @@ public final class TestingEvaluatorBenchmark {
 
     /** It also unites distinct values, as the step of their query does. */
     private Answer runRead(Read read, Request request, long submitNanos) {
+        double segmentRowCount = countScannedRows("segment");
+        double summaryRowCount = countScannedRows("summary");
         RequestTasks tasks = new RequestTasks(workers, () -> false, Integer.MAX_VALUE);
         List<byte[]> chunks = evaluator.evaluate(
                 request,
@@ -282,29 +293,27 @@ public final class TestingEvaluatorBenchmark {
                 read,
                 (System.nanoTime() - submitNanos) / 1e9,
                 tasks.getWorkerNanos() / 1e9,
-                ChunkCodec.getRowCount(chunks));
+                ChunkCodec.getRowCount(chunks),
+                countScannedRows("segment") - segmentRowCount,
+                countScannedRows("summary") - summaryRowCount);
+    }
+
+    private double countScannedRows(String source) {
+        return meters.counter("carpool.compute.scanned.rows", "source", source).count();
     }
 
     private static void printSlowest(List<Answer> answers, long count) {
         answers.stream()
-                .collect(Collectors.groupingBy(
-                        answer ->
-                                answer.read().template() + (answer.read().use().countedKey() < 0 ? "" : " (values)"),
-                        Collectors.summarizingDouble(Answer::workerSeconds)))
-                .entrySet()
-                .stream()
-                .sorted(Comparator.comparingDouble(entry -> -entry.getValue().getSum()))
-                .limit(count)
-                .forEach(entry -> System.out.printf(
-                        "  %.2fs %d %s%n",
-                        entry.getValue().getSum(), entry.getValue().getCount(), entry.getKey()));
-        answers.stream()
                 .sorted(Comparator.comparingDouble(answer -> -answer.workerSeconds()))
                 .limit(count)
                 .forEach(answer -> System.out.printf(
-                        "  %.2fs cells=%d %s%n",
+                        "  %.4fs cells=%d segment=%.0f summary=%.0f template=%s counted_key=%d %s%n",
                         answer.workerSeconds(),
                         answer.aggregateRowCount(),
+                        answer.segmentRowCount(),
+                        answer.summaryRowCount(),
+                        answer.read().template(),
+                        answer.read().use().countedKey(),
                         answer.read().sql()));
     }
 
