@@ -7,6 +7,7 @@ import dev.carpool.bench.planning.SimulatedChain;
 import dev.carpool.bench.replay.ApiClient;
 import dev.carpool.bench.replay.ClusterEndpoints;
 import dev.carpool.bench.replay.CoordinatorClient;
+import dev.carpool.bench.shard.PlanningTime;
 import dev.carpool.bench.workload.QueryTemplate;
 import dev.carpool.bench.workload.TraceQuery;
 import dev.carpool.bench.workload.WorkloadGenerator;
@@ -78,8 +79,9 @@ final class BenchLeaderCommand implements Callable<Integer> {
         Arguments.checkRange("--hubs", hubCount, 1, 256);
         Arguments.checkRange("--sites", siteCount, 1, 100_000);
         Arguments.checkRange("--duration", durationSeconds, 1, TRACE_SECONDS);
-        List<String> mixed = generateSql(WorkloadSpec.Kind.MIXED);
-        List<String> burst = generateSql(WorkloadSpec.Kind.COLD_BURST);
+        List<String> mixed = generateSql(WorkloadSpec.Kind.MIXED, 1);
+        List<String> burst = generateSql(WorkloadSpec.Kind.COLD_BURST, 1);
+        List<String> otherBurst = generateSql(WorkloadSpec.Kind.COLD_BURST, 2);
         int steadyCount = Math.toIntExact((long) queriesPerHour * durationSeconds / 3600);
         Duration duration = Duration.ofSeconds(durationSeconds);
         SimulatedCluster cluster = new SimulatedCluster(directory);
@@ -95,6 +97,7 @@ final class BenchLeaderCommand implements Callable<Integer> {
                 phases.runPhase(
                         "steady", mixed.reversed().stream().limit(steadyCount).toList(), duration);
                 phases.runPhase("burst 2", burst, Duration.ZERO);
+                phases.runPhase("new burst", otherBurst, Duration.ZERO);
                 phases.replaceLeader(burst.getFirst());
                 return phases.failureCount == 0 ? 0 : 1;
             }
@@ -103,9 +106,9 @@ final class BenchLeaderCommand implements Callable<Integer> {
         }
     }
 
-    private List<String> generateSql(WorkloadSpec.Kind kind) throws IOException {
+    private List<String> generateSql(WorkloadSpec.Kind kind, long seed) throws IOException {
         WorkloadSpec spec =
-                new WorkloadSpec(kind, QueryTemplate.Group.STANDARD, TRACE_SECONDS, queriesPerHour, burstSize, 1);
+                new WorkloadSpec(kind, QueryTemplate.Group.STANDARD, TRACE_SECONDS, queriesPerHour, burstSize, seed);
         List<String> statements = new ArrayList<>(WorkloadGenerator.generate(dataDirectory, spec).stream()
                 .map(TraceQuery::sql)
                 .toList());
@@ -149,7 +152,7 @@ final class BenchLeaderCommand implements Callable<Integer> {
             double cpuSeconds = getCpuSeconds(leader) - startCpuSeconds;
             System.out.printf(
                     Locale.ROOT,
-                    "%-8s %.1f s, leader %.1f CPU-s (%.2f cores)",
+                    "%-9s %.1f s, leader %.1f CPU-s (%.2f cores)",
                     name,
                     seconds,
                     cpuSeconds,
@@ -183,22 +186,15 @@ final class BenchLeaderCommand implements Callable<Integer> {
             List<Outcome> failures =
                     outcomes.stream().filter(outcome -> !outcome.hasSucceeded).toList();
             failureCount += failures.size();
-            List<JsonNode> windows = readResource("/v1/windows")
-                    .valueStream()
-                    .filter(window -> window.path("closed_at_ms").asLong() >= startMs)
-                    .toList();
+            PlanningTime planning = PlanningTime.measureWindows(readResource("/v1/windows"), startMs);
             System.out.printf(
                     Locale.ROOT,
-                    "; %d queries, median %.3f s, p99 %.3f s; slowest window planned in %.2f s; %d failed%s",
+                    "; %d queries, median %.3f s, p99 %.3f s; planning %.2f s, longest window %.2f s; %d failed%s",
                     waits.length,
                     waits[waits.length / 2],
                     waits[waits.length * 99 / 100],
-                    windows.stream()
-                                    .mapToDouble(
-                                            window -> window.path("planning_ms").asDouble())
-                                    .max()
-                                    .orElse(0)
-                            / 1000,
+                    planning.wallSeconds(),
+                    planning.longestWindowSeconds(),
                     failures.size(),
                     failures.isEmpty() ? "" : ", such as " + failures.getFirst().description);
         }

@@ -3,7 +3,10 @@ package dev.carpool.core;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.google.errorprone.annotations.Immutable;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.Deque;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -15,14 +18,15 @@ public final class IntRanges {
     public static final IntRanges ALL = range(Integer.MIN_VALUE, Integer.MAX_VALUE);
 
     @SuppressWarnings("Immutable") // The array is never written or exposed.
+    @JsonValue
     private final int[] bounds;
 
     /** {@code bounds} has the inclusive start and the exclusive end of each range. */
-    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
     public IntRanges(List<Integer> bounds) {
         this(bounds.stream().mapToInt(Integer::intValue).toArray());
     }
 
+    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
     private IntRanges(int[] bounds) {
         this.bounds = bounds;
     }
@@ -50,8 +54,16 @@ public final class IntRanges {
         return new IntRanges(Arrays.copyOf(bounds, length));
     }
 
+    /** Unites the sets in pairs, so that many interleaved ones do not take quadratic time. */
+    public static IntRanges unionAll(Collection<IntRanges> sets) {
+        Deque<IntRanges> remaining = new ArrayDeque<>(sets);
+        while (remaining.size() > 1) {
+            remaining.addLast(remaining.removeFirst().union(remaining.removeFirst()));
+        }
+        return remaining.isEmpty() ? EMPTY : remaining.getFirst();
+    }
+
     /** Returns the inclusive start and the exclusive end of each range. */
-    @JsonValue
     public List<Integer> bounds() {
         return Arrays.stream(bounds).boxed().toList();
     }
@@ -104,14 +116,15 @@ public final class IntRanges {
     }
 
     public boolean intersects(IntRanges other) {
-        int index = 0;
-        int otherIndex = 0;
-        while (index < getRangeCount() && otherIndex < other.getRangeCount()) {
-            if (getEnd(index) <= other.getStart(otherIndex)) {
-                index++;
-            } else if (other.getEnd(otherIndex) <= getStart(index)) {
-                otherIndex++;
-            } else {
+        if (other.bounds.length > bounds.length) {
+            return other.intersects(this);
+        }
+        int nextIndex = 0;
+        for (int index = 0; index < other.bounds.length && nextIndex < bounds.length; index += 2) {
+            int position = Arrays.binarySearch(bounds, nextIndex, bounds.length, other.bounds[index]);
+            // The first bound above the range's start. If that is an end, the start is in this set.
+            nextIndex = position >= 0 ? position + 1 : -position - 1;
+            if (nextIndex % 2 == 1 || (nextIndex < bounds.length && bounds[nextIndex] < other.bounds[index + 1])) {
                 return true;
             }
         }
@@ -119,15 +132,21 @@ public final class IntRanges {
     }
 
     public IntRanges union(IntRanges other) {
+        if (isEmpty() || other.isEmpty()) {
+            return isEmpty() ? other : this;
+        }
         return combine(other, (left, right) -> left || right);
     }
 
     public IntRanges intersect(IntRanges other) {
+        if (other.isRangeAround(this) || isRangeAround(other)) {
+            return other.isRangeAround(this) ? this : other;
+        }
         return combine(other, (left, right) -> left && right);
     }
 
     public IntRanges subtract(IntRanges other) {
-        return combine(other, (left, right) -> left && !right);
+        return other.isEmpty() ? this : combine(other, (left, right) -> left && !right);
     }
 
     @Override
@@ -143,6 +162,13 @@ public final class IntRanges {
     @Override
     public String toString() {
         return "IntRanges[bounds=" + Arrays.toString(bounds) + "]";
+    }
+
+    private boolean isRangeAround(IntRanges other) {
+        return bounds.length == 2
+                && !other.isEmpty()
+                && bounds[0] <= other.bounds[0]
+                && bounds[1] >= other.bounds[other.bounds.length - 1];
     }
 
     private IntRanges combine(IntRanges other, SetOperation membership) {

@@ -23,16 +23,13 @@ final class Placement {
 
     private final Map<String, IntRanges> siteAssignment;
     private final Map<String, Double> loadSeconds = new HashMap<>();
-    private final Map<IntRanges, Map<String, Double>> siteShares = new HashMap<>();
+    private final SiteShares siteShares;
     private final double backboneBytesPerSecond;
 
-    Placement(ClusterView view) {
+    Placement(ClusterView view, SiteShares siteShares) {
+        this.siteShares = siteShares;
         backboneBytesPerSecond = view.topology().backboneMbit() * 1e6 / 8;
         siteAssignment = view.siteAssignment();
-    }
-
-    Map<String, IntRanges> getSiteAssignment() {
-        return siteAssignment;
     }
 
     /** Returns the hub at which the query finishes first, given the backbone transfers and the work placed so far. A query on one hub's sites stays there. */
@@ -42,7 +39,9 @@ final class Placement {
         for (Slice fragment : fragments) {
             double bytes = getFragmentBytes.applyAsDouble(fragment);
             totalBytes += bytes;
-            getSiteShares(fragment.sites()).forEach((hub, share) -> localBytes.merge(hub, bytes * share, Double::sum));
+            siteShares
+                    .getShares(fragment.sites())
+                    .forEach((hub, share) -> localBytes.merge(hub, bytes * share, Double::sum));
         }
         List<String> hubs = new ArrayList<>(localBytes.size() == 1 ? localBytes.keySet() : siteAssignment.keySet());
         // Ties rotate with the fragments, which spreads small windows, and brings a repeated query to the hub that has
@@ -60,18 +59,5 @@ final class Placement {
                         + (allBytes - localBytes.getOrDefault(hub, 0.0)) / backboneBytesPerSecond));
         loadSeconds.merge(best, RESIDUAL_SECONDS + totalBytes / MERGE_BYTES_PER_SECOND, Double::sum);
         return best;
-    }
-
-    /** Returns the share of each hub that has some of the sites, rounded so that nearly equal shares tie. */
-    private Map<String, Double> getSiteShares(IntRanges sites) {
-        return siteShares.computeIfAbsent(sites, _ -> {
-            Map<String, Double> shares = new HashMap<>();
-            siteAssignment.forEach((hub, hubSites) -> {
-                if (hubSites.intersects(sites)) {
-                    shares.put(hub, Math.rint(4.0 * hubSites.intersect(sites).getSize() / sites.getSize()) / 4);
-                }
-            });
-            return shares;
-        });
     }
 }

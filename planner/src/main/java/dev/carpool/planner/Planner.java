@@ -45,6 +45,7 @@ public final class Planner {
     private SharingSearch search;
     private HeldColumnIndex heldColumns;
     private List<Slice> retained = List.of();
+    private SiteShares siteShares = new SiteShares(Map.of());
 
     /** The definitions from which the models have derived something. */
     private final Set<AggregateDefinition> seenDefinitions = Collections.newSetFromMap(new IdentityHashMap<>());
@@ -137,7 +138,10 @@ public final class Planner {
             sharedAggregates.add(createSharedAggregate(group));
         }
 
-        Placement placement = new Placement(view);
+        if (!siteShares.getSiteAssignment().equals(view.siteAssignment())) {
+            siteShares = new SiteShares(view.siteAssignment());
+        }
+        Placement placement = new Placement(view, siteShares);
         List<QueryPlan> queryPlans = new ArrayList<>();
         for (QueryDemand query : queries) {
             List<Request> inputs = queryRequests.get(queryPlans.size());
@@ -152,7 +156,7 @@ public final class Planner {
                             inputs.stream().map(Request::getFragment).toList(), costModel::getBytes),
                     Math.round(inputs.stream().mapToDouble(Request::getOwnBytes).sum())));
         }
-        return new WindowPlan(sharedAggregates, fragments, queryPlans, placement.getSiteAssignment());
+        return new WindowPlan(sharedAggregates, fragments, queryPlans, view.siteAssignment());
     }
 
     /** Returns a plan that will not run, so later plans do not count on its shared aggregates. */

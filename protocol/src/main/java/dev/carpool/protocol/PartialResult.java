@@ -3,6 +3,7 @@ package dev.carpool.protocol;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -72,10 +73,9 @@ public record PartialResult(
 
     /** Throws CANNOT_CONNECT_NOW unless {@code partialResults} have each of {@code sites} exactly once, and no other site. */
     public static void checkCoverage(IntRanges sites, List<PartialResult> partialResults) {
-        IntRanges coveredSites = IntRanges.EMPTY;
+        IntRanges coveredSites = IntRanges.unionAll(Lists.map(partialResults, PartialResult::sites));
         long siteCount = 0;
         for (PartialResult partialResult : partialResults) {
-            coveredSites = coveredSites.union(partialResult.sites);
             siteCount += partialResult.sites.getSize();
         }
         if (siteCount != sites.getSize() || !coveredSites.equals(sites)) {

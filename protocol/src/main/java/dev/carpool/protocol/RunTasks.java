@@ -1,5 +1,7 @@
 package dev.carpool.protocol;
 
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
+import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import dev.carpool.core.IntRanges;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param isBurst whether the work of other windows overtakes this one's
  * @param elapsedNanos the time from the dispatch until this request was sent
  * @param dispatchedAt an instant on the receiver's clock that is not after the dispatch; null if the leader knows none
- * @param siteAssignment the sites that each of the window's hubs read at the dispatch
+ * @param siteAssignment the sites that each of the window's hubs read at the dispatch. It must not change once it is sent.
  * @param replacements for each hub that has failed since, the new assignment of the sites that it had then. A replaced hub never
  *     gets sites again, so following the replacements ends.
  * @param fragmentGroups lists of {@link FragmentGroup}, from {@link FragmentGroupCodec}. Each is encoded once for all its hubs.
@@ -29,7 +31,11 @@ public record RunTasks(
         boolean isBurst,
         long elapsedNanos,
         @Nullable ClockReading dispatchedAt,
+
+        @JsonSerialize(converter = SiteAssignmentCodec.Encoder.class)
+        @JsonDeserialize(converter = SiteAssignmentCodec.Decoder.class)
         Map<String, IntRanges> siteAssignment,
+
         Map<String, Map<String, IntRanges>> replacements,
         List<byte[]> fragmentGroups,
         List<RunQuery> queries,

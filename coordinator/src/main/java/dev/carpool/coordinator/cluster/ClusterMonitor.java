@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 
@@ -155,7 +156,8 @@ public final class ClusterMonitor implements ClusterState {
         List<NodeAddress> candidates =
                 new ArrayList<>(snapshot.inputs.topology().hubs());
         candidates.removeIf(hub -> !hub.name().equals(mergeHub) && !isLive(hub.name()));
-        Collections.shuffle(candidates, random);
+        // random may be a SecureRandom, which is slow.
+        Collections.shuffle(candidates, new SplittableRandom(random.nextLong()));
         return NodeAddress.sortOtherZonesFirst(candidates, mergeHub);
     }
 

@@ -178,6 +178,10 @@ final class DispatchedWindow implements Attempt.Execution {
                         .ifPresent(run -> run.attempt.chargeReportedCost(cost)));
     }
 
+    int getHubCount() {
+        return initialAssignment.size();
+    }
+
     boolean hasReplaced(String hub) {
         return replacements.containsKey(hub);
     }
@@ -280,7 +284,7 @@ final class DispatchedWindow implements Attempt.Execution {
 
     /** Fails each attempt unless exactly one hub reads each of its sites. */
     private void checkAssignment() {
-        IntRanges assigned = siteAssignment.values().stream().reduce(IntRanges.EMPTY, IntRanges::union);
+        IntRanges assigned = IntRanges.unionAll(siteAssignment.values());
         boolean isDisjoint =
                 siteAssignment.values().stream().mapToLong(IntRanges::getSize).sum() == assigned.getSize();
         failRuns(

@@ -45,6 +45,9 @@ final class QueryBatcher {
 
     private static final Duration MAX_WARM_INTERVAL = Duration.ofMillis(20);
 
+    /** A window costs a call to each of its hubs, so warm windows are this much further apart for each further hub of the last. */
+    private static final Duration WARM_INTERVAL_PER_HUB = Duration.ofNanos(300_000);
+
     /** Bounds the time for which one warm window occupies its planner. */
     private static final int MAX_WARM_WINDOW_SIZE = 256;
 
@@ -58,6 +61,7 @@ final class QueryBatcher {
     private final SequencedSet<PendingQuery> queriesWithoutFragments = new LinkedHashSet<>();
     private final SequencedSet<PendingQuery> dayQueries = new LinkedHashSet<>();
     private double transferShare = 1;
+    private int lastHubCount = 1;
     private boolean isShortened;
 
     private record Queues(WindowQueue ordinary, WindowQueue bursts) {
@@ -120,6 +124,11 @@ final class QueryBatcher {
     /** Makes the next cold window due after the longest gap, even if queries keep arriving. */
     void shortenNextWindow() {
         isShortened = true;
+    }
+
+    /** Records that a window was sent to {@code hubCount} hubs. */
+    void observeDispatch(int hubCount) {
+        lastHubCount = hubCount;
     }
 
     /** Records that {@code transferCount} of a warm window's {@code queryCount} queries needed a transfer. */
@@ -288,7 +297,10 @@ final class QueryBatcher {
                     MAX_WARM_INTERVAL.toNanos(),
                     WARM_INTERVAL_PER_QUERY.toNanos()
                             * (isBurst ? loads.getRunnableCount() : loads.getOrdinaryCount()));
-            return takenAtNanos.getAsLong() + intervalNanos - loop.getNanos();
+            return takenAtNanos.getAsLong()
+                    + intervalNanos
+                    + WARM_INTERVAL_PER_HUB.toNanos() * (lastHubCount - 1)
+                    - loop.getNanos();
         }
 
         private long getRemainingColdNanos() {

@@ -241,6 +241,7 @@ final class WindowDispatcher implements DispatchedWindow.Listener {
         reporter.recordWindow(placed);
         window.attempts().forEach(tracker::markPlanned);
         openWindows.put(placed.windowId, dispatched);
+        batcher.observeDispatch(dispatched.getHubCount());
         dispatched.start();
     }
 

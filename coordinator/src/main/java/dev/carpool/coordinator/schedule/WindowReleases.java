@@ -26,6 +26,11 @@ final class WindowReleases {
     /** Releases within this interval travel in one message. */
     private static final Duration RELEASE_DELAY = Duration.ofMillis(250);
 
+    /** A release that stops no transfer only frees a hub's memory, and costs a call to each hub. */
+    private static final int HUBS_PER_RELEASE_DELAY = 4;
+
+    private static final int MAX_RELEASE_DELAY_COUNT = 8;
+
     /** The last release waits only until the answer has been committed and read, with which it would compete. */
     private static final Duration LAST_RELEASE_DELAY = Duration.ofMillis(20);
 
@@ -102,8 +107,16 @@ final class WindowReleases {
         }
         if (--queryCount == 0 || timer == null) {
             Optional.ofNullable(timer).ifPresent(EventLoop.Timer::cancel);
-            timer = context.loop().schedule(queryCount == 0 ? LAST_RELEASE_DELAY : RELEASE_DELAY, this::sendReleases);
+            timer = context.loop()
+                    .schedule(queryCount == 0 ? LAST_RELEASE_DELAY : getReleaseDelay(), this::sendReleases);
         }
+    }
+
+    private Duration getReleaseDelay() {
+        return mayHaveTransfers
+                ? RELEASE_DELAY
+                : RELEASE_DELAY.multipliedBy(
+                        Math.clamp(hubs.get().size() / HUBS_PER_RELEASE_DELAY, 1, MAX_RELEASE_DELAY_COUNT));
     }
 
     private void sendCancellations() {

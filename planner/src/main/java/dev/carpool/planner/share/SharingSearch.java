@@ -6,6 +6,7 @@ import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.config.SiteLink;
+import dev.carpool.core.config.Topology;
 import dev.carpool.planner.ClusterView;
 import dev.carpool.planner.cost.CostModel;
 import dev.carpool.planner.share.AccessPattern.CandidateGroup;
@@ -127,7 +128,7 @@ public final class SharingSearch {
 
     /** The search of one window. */
     private final class WindowSearch {
-        private final WaitLimit waitLimit;
+        private final Topology topology;
         private final IntRanges connectedSites;
         private final BooleanSupplier isExpired;
         private final List<RequestGroup> groups = new ArrayList<>();
@@ -135,8 +136,8 @@ public final class SharingSearch {
 
         WindowSearch(ClusterView view, BooleanSupplier isExpired) {
             this.isExpired = isExpired;
-            waitLimit = WaitLimit.forTopology(view.topology());
-            connectedSites = view.connectedSites().values().stream().reduce(IntRanges.EMPTY, IntRanges::union);
+            topology = view.topology();
+            connectedSites = IntRanges.unionAll(view.connectedSites().values());
         }
 
         List<RequestGroup> shareWithRetained(List<Request> requests) {
@@ -153,9 +154,10 @@ public final class SharingSearch {
         }
 
         List<RequestGroup> share(List<Request> requests) {
-            if (!mechanisms.contains(Mechanism.WINDOW_SHARING)) {
+            if (requests.isEmpty() || !mechanisms.contains(Mechanism.WINDOW_SHARING)) {
                 return requests.stream().map(RequestGroup::ofOwnSharedAggregate).toList();
             }
+            WaitLimit waitLimit = WaitLimit.forTopology(topology);
             double scanWeight = Math.clamp(
                     (double) (requests.size() - FREE_SCAN_COUNT) / (FULL_COST_SCAN_COUNT - FREE_SCAN_COUNT), 0, 1);
             List<RequestGroup> shared = new ArrayList<>();
