@@ -17,6 +17,30 @@ The leader makes up the failure that the hub would have sent, so the rules for b
 aggregate that needs diffs can be older than the head version, and then still costs a failed attempt. A query of which the hubs lack
 the site's data now makes its other transfers at the head version, and then waits as before.
 
+## Long and overlapping outages
+
+Reading the code for an outage of a week showed five limits:
+
+| Limit | Change |
+| --- | --- |
+| Sites kept 12 hours of history. | They keep 8 days. Replaced rows are in tables of their own, so current scans do not pay. Telling sites the oldest needed version was rejected: an offline site needs its history most, and hears nothing. |
+| A hub trimmed its logs after an hour, and its reference tables after a day, unless a query had read the old version in the last 30 s. A second offline site then lacked it. | Heartbeats name the offline sites' versions, and both periods count back from the oldest. |
+| After 512 versions, each new one evicted the old version's confirmation, so the next query asked every site again. | The old versions that were confirmed again stay. |
+| Each append to a log discarded the rows that lead back to the old version. | They are inherited if they were used. |
+| Queries ran only at the old version, so a site that went offline meanwhile had its aggregates only at that version. With one outage always open, they could fall behind without limit. | Checkpoints |
+
+A *checkpoint* is the first announced version of each minute. A hub repeats a read of an old version there, at its connected sites, which costs
+at most the diff that the query would have cost without an outage. It keeps the last two checkpoints before each outage.
+
+| Rejected | Why |
+| --- | --- |
+| Running the query again at the leader, without the offline sites | It also costs the evaluation and the merge, and its sites differ with each outage. |
+| Keeping every diff of every aggregate | A week has 60,000 versions, and only the queries' groups tell which of them may be merged. |
+| Checkpoints for all aggregates, also without an outage | An aggregate that is read once would cost bytes for ever. |
+
+The first test of overlapping outages passed without checkpoints. An attempt that fails at the offline site still updates the connected ones, so
+three sites fell behind by only two outages.
+
 ## Leaving sites out
 
 The excluded sites are a property of the snapshot, like its version, and not only those that the query selects. A transaction needs the whole

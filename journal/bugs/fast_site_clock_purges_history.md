@@ -6,10 +6,10 @@
 
 **Cause:** `StoreWriter.purgeHistory` takes the expiry from the site's wall clock alone.
 
-**Fix:** None; it stays open. The hubs' time, carried forward on the site's monotonic clock, could bound the expiry.
+**Fix:** History and idempotency keys expire by the [cluster's time](../clock-jumps.md) while the wall clock is far ahead of that.
 
-**What failed on the way:** Nothing was tried. With that bound, a hub whose clock is behind would stop its sites' purges and fill their disks. The closed version is no bound either, since an idle or offline site would never purge.
+**What failed on the way:** The hubs' time alone was rejected as a bound, since a hub whose clock is behind would stop its sites' purges. Each closed version now raises the estimate, and it runs on at an idle site.
 
 **Cost:** None.
 
-**Test:** `VersionedStoreTest.keepsRecentHistoryWhileTheClockIsAhead` is expected to fail.
+**Test:** `VersionedStoreTest.keepsRecentHistoryWhileTheClockIsAhead`. Its jump grew from 1 to 9 days with the default history, and it now leaves the monotonic clock alone.

@@ -6,10 +6,10 @@
 
 **Cause:** [Pins](offline_site_fails_query_with_two_fragments.md) give the aggregates of one site a common version. They do not span sites.
 
-**Fix:** None, so the bug is open.
+**Fix:** An aggregate that is read at several sites is a group by itself, and is pinned at each of them. [Long outages](../offline-sites.md#long-and-overlapping-outages) need more.
 
-**What failed on the way:** Pinning each read of several sites was considered, and not built. Each aggregate would write and copy a description for each site and version, even if nothing changed.
+**What failed on the way:** Pinning each such read was first rejected, since each aggregate would write and copy a description for each site and version. These pins now stay on the heap until the aggregate has other rows.
 
-**Cost:** None.
+**Cost:** A standby, or a restarted hub, lacks those pins until the query has run there once.
 
-**Test:** `OfflineReadTest.twoOfflineSitesKeepACommonVersion` is expected to fail.
+**Test:** `OfflineReadTest.twoOfflineSitesKeepACommonVersion` and `LongOutageTest`.

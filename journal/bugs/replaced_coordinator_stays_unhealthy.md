@@ -8,8 +8,8 @@
 
 **Fix:** A follower refuses a snapshot until it has loaded the previous one, and the leader retries.
 
-**What failed on the way:** After the first failure, 40 runs under load passed, and showed nothing. A thread dump of the second did.
+**What failed on the way:** After the first failure, 40 runs under load passed, and showed nothing. A thread dump of the second did. The first fix waited only for the state machine's own load. It survived 4,154 consecutive snapshots on an overloaded machine, but a delay of 30 ms after the load brought the hang back.
 
-**Cost:** Up to 200 ms for such a snapshot. Ratis resets its field a few statements after the load, which no callback reports. A thread that is descheduled there for a whole installation would still lose the reload.
+**Cost:** Up to 200 ms for such a snapshot. Ratis resets its field a few statements after the load, which no callback reports, so the follower looks for `reload` in the stack of that thread. The test fails if Ratis renames it.
 
 **Test:** `RaftTransportTest.snapshotThatArrivesDuringTheLoadOfAnotherIsLoadedToo` fails without the fix.

@@ -6,10 +6,10 @@
 
 **Cause:** The hub received the reference tables [without their history](reference_history_fails_joins.md). It is the site's primary, and `Placement.assignSites` gives an offline site to its first live hub. That hub cannot read the reference tables at the site's last version, and no retry goes to the standby. The same join on a connected site succeeds, and so does the whole query once the primary is stopped.
 
-**Fix:** None; it stays open. The leader would need to know each hub's oldest reference version, which changes the protocol, or to assign sites for each retry. Before copies could omit the history, the query failed with 54000.
+**Fix:** A hub whose copy starts after a version takes the tables at that version, without history, from another hub. It keeps up to 8 such copies.
 
-**What failed on the way:** Nothing was tried.
+**What failed on the way:** The first idea was to give the offline site to the hub with the history. A chain-wide join also reads the returning hub's connected sites at that version, so those would have to move too.
 
-**Cost:** None.
+**Cost:** A copy of the reference tables over the backbone, and its memory, for each such version. A connected site that must send a diff with lookups at that version still needs its own history of those columns.
 
-**Test:** `ReturningHubTest.siteIsServedAfterItsPrimaryReturnsWithoutTheReferenceHistory` is expected to fail. It runs the scheduler and the planner against simulated hubs. Its controls pass, with the primary down or with its history.
+**Test:** `ReferenceStoreTest.aHubWithoutTheHistoryTakesAnOldVersionFromAnother`, with real hubs and a real site. It replaces a test against simulated hubs, which assumed a fix at the leader.

@@ -28,8 +28,12 @@ public final class ClusterClock {
     private final long maxSiteSkewMicros;
     private final Map<String, Report> reportsByHub = new HashMap<>();
     private long siteCount;
+    /** The leader's clock less its monotonic clock, when a hub last agreed with it. */
+    private long agreedOffsetMicros;
 
+    /** A hub is contradicted if its clock is far ahead of at least half of its connected sites. */
     private record Report(
+            boolean isContradicted,
             long epochMicros,
             long siteEpochMicros,
             IntRanges confirmingSites,
@@ -40,31 +44,49 @@ public final class ClusterClock {
         this.loop = loop;
         maxSkewMicros = TimeUnit.MICROSECONDS.convert(maxSkew);
         maxSiteSkewMicros = TimeUnit.MICROSECONDS.convert(maxSiteSkew);
+        agreedOffsetMicros = loop.getEpochMicros() - getMonotonicMicros();
     }
 
     void addReport(String hub, Heartbeat.Reply reply, long newSiteCount) {
         siteCount = newSiteCount;
+        long dissentingCount =
+                reply.connectedSites().subtract(reply.sitesConfirmingClock()).getSize();
+        boolean isContradicted = dissentingCount > 0
+                && 2 * dissentingCount >= reply.connectedSites().getSize();
         reportsByHub.put(
                 hub,
                 new Report(
+                        isContradicted,
                         reply.epochMicros(),
                         reply.siteEpochMicros(),
                         reply.sitesConfirmingClock(),
                         loop.getNanos(),
                         reply.futureCommitVersions()));
+        long ownMicros = loop.getEpochMicros();
+        if (!isContradicted && ownMicros - reply.epochMicros() <= maxSkewMicros) {
+            agreedOffsetMicros = ownMicros - getMonotonicMicros();
+        }
     }
 
     void removeHub(String hub) {
         reportsByHub.remove(hub);
     }
 
-    /** Returns the leader's clock, or the hubs' if the leader's is far ahead of all of theirs. */
+    /**
+     * Returns the leader's clock, unless it is far ahead of all hubs that their sites do not contradict. It is then the time of those
+     * hubs or, if there are too few, the leader's clock without any jump since a hub last agreed with it.
+     */
     public long getEpochMicros() {
         long ownMicros = loop.getEpochMicros();
-        long hubMicros = getLatestHubMicros();
-        return reportsByHub.size() >= MIN_WITNESS_COUNT && ownMicros - hubMicros > maxSkewMicros
-                ? hubMicros
-                : ownMicros;
+        long hubMicros = getLatestCredibleHubMicros();
+        if (ownMicros - hubMicros <= maxSkewMicros) {
+            return ownMicros;
+        }
+        if (reportsByHub.size() >= MIN_WITNESS_COUNT && hubMicros != 0) {
+            return hubMicros;
+        }
+        long steadyMicros = agreedOffsetMicros + getMonotonicMicros();
+        return ownMicros - steadyMicros > maxSkewMicros ? steadyMicros : ownMicros;
     }
 
     /**
@@ -86,9 +108,9 @@ public final class ClusterClock {
         return reportsByHub.values().stream().mapToLong(this::getHubMicros).reduce(loop.getEpochMicros(), Math::min);
     }
 
-    /** Returns whether versions may follow a commit. It may be a little ahead of the leader, of a hub, or of most sites. */
+    /** Returns whether versions may follow a commit. It may be a little ahead of the leader, of a hub that its sites do not contradict, or of most sites. */
     public boolean isPlausible(long commitVersion) {
-        return commitVersion - maxSkewMicros <= Math.max(getEpochMicros(), getLatestHubMicros())
+        return commitVersion - maxSkewMicros <= Math.max(getEpochMicros(), getLatestCredibleHubMicros())
                 || getFutureCommitVersions().values().stream()
                         .sorted(Comparator.reverseOrder())
                         .skip(siteCount / 2)
@@ -163,6 +185,18 @@ public final class ClusterClock {
                 .mapToLong(this::getHubMicros)
                 .max()
                 .orElse(0);
+    }
+
+    private long getLatestCredibleHubMicros() {
+        return reportsByHub.values().stream()
+                .filter(report -> !report.isContradicted())
+                .mapToLong(this::getHubMicros)
+                .max()
+                .orElse(0);
+    }
+
+    private long getMonotonicMicros() {
+        return TimeUnit.NANOSECONDS.toMicros(loop.getNanos());
     }
 
     private long getAgeMicros(Report report) {

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.DigestOutputStream;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -67,6 +68,7 @@ final class RatisStateMachine extends BaseStateMachine {
     private volatile long minTerm;
     private volatile long corruptSnapshotIndex = RaftLog.INVALID_LOG_INDEX;
     private volatile @Nullable RaftStorageDirectory directory;
+    private volatile @Nullable Thread reloadingThread;
 
     /** Receives changes on the thread that applies entries. */
     interface Listener {
@@ -97,9 +99,16 @@ final class RatisStateMachine extends BaseStateMachine {
         return lastChange;
     }
 
-    /** Returns whether the table includes an index, and no snapshot is being loaded. */
+    /**
+     * Returns whether the table includes an index, and no snapshot is being loaded. Ratis ends a reload after its last callback, so
+     * only the stack of its thread shows that.
+     */
     boolean hasLoadedIndex(long index) {
-        return getLastAppliedTermIndex().getIndex() >= index && getLifeCycleState() != LifeCycle.State.STARTING;
+        return getLastAppliedTermIndex().getIndex() >= index
+                && Stream.ofNullable(reloadingThread)
+                        .flatMap(thread -> Arrays.stream(thread.getStackTrace()))
+                        .noneMatch(frame -> frame.getClassName().endsWith(".StateMachineUpdater")
+                                && frame.getMethodName().equals("reload"));
     }
 
     /** Makes the server start in this term or a later one. */
@@ -186,6 +195,7 @@ final class RatisStateMachine extends BaseStateMachine {
 
     @Override
     public void reinitialize() throws IOException {
+        reloadingThread = Thread.currentThread();
         listener.beforeSnapshotInstallation();
         getLifeCycle().startAndTransition(this::loadSnapshot, IOException.class);
     }

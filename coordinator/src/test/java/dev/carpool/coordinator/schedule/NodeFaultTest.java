@@ -16,7 +16,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One node's wrong clock or stalled disk affects no other, on virtual time. */
 class NodeFaultTest {
@@ -107,7 +106,6 @@ class NodeFaultTest {
     }
 
     @Test
-    @ExpectedToFail(value = "hub_and_site_clock_jump_stops_cluster", withExceptions = AssertionError.class)
     void versionsReturnAfterACommitFarAheadThatOneHubAgreedWith() {
         simulation.hubs.hubs.get("hub-1").clockOffset = DAY;
         simulation.runFor(SECOND);
@@ -116,6 +114,33 @@ class NodeFaultTest {
         simulation.runFor(SECOND);
 
         assertThat(getVersionOffsetMicros(runQuery())).isLessThan(MINUTE_MICROS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void versionsIgnoreAJumpThatTheLeaderSharesWithAHubAndASite(int hubCount) {
+        simulation = new TestingSimulation(1, hubCount, Map.of());
+        simulation.hubs.sitesWithReportedClock = IntRanges.range(0, TestingHubs.SITE_COUNT + 1);
+        runQuery();
+        simulation.loop.setClockOffset(DAY);
+        simulation.hubs.hubs.get("hub-1").clockOffset = DAY;
+        simulation.hubs.siteClockOffsets.put(2, DAY);
+        simulation.runFor(SECOND);
+
+        assertThat(Math.abs(getVersionOffsetMicros(runQuery()))).isLessThan(MINUTE_MICROS);
+    }
+
+    @Test
+    void versionsFollowAJumpOfAllClocks() {
+        simulation.hubs.sitesWithReportedClock = IntRanges.range(0, TestingHubs.SITE_COUNT + 1);
+        runQuery();
+        simulation.loop.setClockOffset(DAY);
+        simulation.hubs.hubs.values().forEach(hub -> hub.clockOffset = DAY);
+        simulation.hubs.sitesWithReportedClock.stream()
+                .forEach(siteId -> simulation.hubs.siteClockOffsets.put(siteId, DAY));
+        simulation.runFor(SECOND);
+
+        assertThat(getVersionOffsetMicros(runQuery())).isGreaterThan(TimeUnit.HOURS.toMicros(23));
     }
 
     @Test

@@ -411,7 +411,7 @@ final class TestingHubs implements HubCaller {
                         sitesWithReportedClock.stream()
                                 .mapToLong(this::getSiteClockMicros)
                                 .reduce(0, Math::max),
-                        IntRanges.from(sitesWithReportedClock.subtract(getOfflineSites()).stream()
+                        IntRanges.from(IntRanges.range(0, SITE_COUNT + 1).subtract(getOfflineSites()).stream()
                                 .filter(siteId -> hub.clockOffset
                                                 .minus(siteClockOffsets.getOrDefault(siteId, Duration.ZERO))
                                                 .toMinutes()

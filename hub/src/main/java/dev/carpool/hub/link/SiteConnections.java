@@ -28,6 +28,8 @@ import dev.carpool.transport.rpc.RpcCall;
 import dev.carpool.transport.rpc.RpcConnection;
 import dev.carpool.transport.security.SignedState;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -365,7 +367,8 @@ final class SiteConnections implements ConnectionListener {
                 LinkProtocol.VERSION,
                 evidence.marks(),
                 evidence.hasAllReplies() || !evidence.marks().isEmpty() || addedSiteIds.contains(siteId),
-                closedVersion.get());
+                closedVersion.get(),
+                ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
     }
 
     private static void runLater(Duration delay, Runnable task) {

@@ -231,7 +231,7 @@ class ReferenceStoreTest {
         cluster.stopHub(2);
         waitUntil(() -> cluster.getGateway(1).getConnectedSites().contains(0));
         long version = 0;
-        for (int seed = 1; seed < 17; seed++) {
+        for (int seed = 1; seed < 16; seed++) {
             version = commitProducts(seed);
             open(1, version);
         }

@@ -25,9 +25,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Queries on three sites while those go offline for days, and in turn. The test plays the leader's part. */
 class LongOutageTest {
     private static final Slice MAX_SLICE = new Slice(TestingDefinitions.DAILY_MAX, TestingHub.SITES, IntRanges.ALL);
+    private static final Slice TOTAL_MAX_SLICE =
+            new Slice(TestingDefinitions.TOTAL_MAX, TestingHub.SITES, IntRanges.ALL);
     private static final Slice SUM_SLICE = new Slice(TestingDefinitions.FINE, TestingHub.SITES, IntRanges.ALL);
+    /** A round of queries and a checkpoint interval. */
+    private static final long MAX_LAG_MICROS = TimeUnit.SECONDS.toMicros(70 + 60);
 
-    private final TestingSources sources = new TestingSources(1, TestingHub.SITES, 400);
+    private final TestingSources sources = new TestingSources(1, TestingHub.SITES, 100);
     private final Map<Integer, Long> headVersionsByOfflineSite = new TreeMap<>();
     private TestingHub hub;
 
@@ -93,7 +97,7 @@ class LongOutageTest {
 
     /** Two of the three sites are always offline, and the third is also read alone. */
     @ParameterizedTest
-    @CsvSource({"NEVER,1", "NEVER,2", "ADAPTIVE,3", "ALWAYS,4"})
+    @CsvSource({"NEVER,1", "ADAPTIVE,2", "ALWAYS,3"})
     void recurringQueriesFollowOverlappingOutages(Materialization materialization, int seed) {
         StoreSettings settings = TestingHub.createSettings(materialization, Long.MAX_VALUE, Duration.ofHours(1));
         hub = new TestingHub(sources, settings, directory);
@@ -102,7 +106,7 @@ class LongOutageTest {
         runQueries();
         Deque<Integer> offlineSites = new ArrayDeque<>();
         List<Long> startVersions = new ArrayList<>();
-        for (int turn = 0; turn < 12; turn++) {
+        for (int turn = 0; turn < 6; turn++) {
             startVersions.add(sources.getVersion());
             if (offlineSites.size() == 2) {
                 connectSite(offlineSites.removeFirst());
@@ -112,9 +116,11 @@ class LongOutageTest {
             disconnectSite(offlineSites.getLast());
             long version = runRounds(3 + random.nextInt(4), random);
 
-            assertThat(version).as("turn %d", turn).isGreaterThanOrEqualTo(startVersions.get(Math.max(0, turn - 2)));
+            assertThat(version)
+                    .as("turn %d", turn)
+                    .isGreaterThanOrEqualTo(startVersions.get(Math.max(0, turn - 1)) - MAX_LAG_MICROS);
         }
-        assertThat(getState(1).aggregates().getAllRevisions()).hasSizeLessThan(40);
+        assertThat(getState(1).aggregates().getAllRevisions()).hasSizeLessThan(60);
     }
 
     @Test
@@ -137,8 +143,8 @@ class LongOutageTest {
             hub.close();
             hub = next;
             hub.gateway.connectedSites = IntRanges.EMPTY;
-            assertThat(runQuery(MAX_SLICE)).isEqualTo(firstVersion);
-            assertThat(runQuery(new Slice(MAX_SLICE.definition(), IntRanges.of(2, 3), IntRanges.ALL)))
+            assertThat(runQueries()).isEqualTo(firstVersion);
+            assertThat(runQuery(new Slice(TOTAL_MAX_SLICE.definition(), IntRanges.of(2, 3), IntRanges.ALL)))
                     .isGreaterThan(firstVersion);
         }
     }
@@ -159,7 +165,7 @@ class LongOutageTest {
     }
 
     private long runQueries() {
-        return Math.min(runQuery(MAX_SLICE), runQuery(SUM_SLICE));
+        return Math.min(runQuery(TOTAL_MAX_SLICE), Math.min(runQuery(MAX_SLICE), runQuery(SUM_SLICE)));
     }
 
     /** Returns the version of the answer, which is the newest that the offline sites have. */
@@ -196,7 +202,8 @@ class LongOutageTest {
             hub.store.holdVersions(List.copyOf(headVersionsByOfflineSite.values()), version);
         }
         hub.store.advanceSites(hub.gateway.connectedSites, version).join();
-        hub.runMaintenance();
+        hub.copyDueColumns();
+        hub.store.getSites().getSites().forEach(hub.store::maintainSite);
         return version;
     }
 

@@ -84,7 +84,7 @@ final class HistoryExchange implements ConnectionListener {
                 .marks()
                 .forEach(seen -> verifier.verifyClosedVersion(
                         seen.incarnation(), seen.latestCommitVersion(), seen.closedVersion()));
-        store.advanceClock(handshake.closedVersion());
+        store.synchronizeClock(handshake.closedVersion(), handshake.epochMicros());
         if (!verifier.isProvisional()) {
             firstVerification.complete(true);
         }

@@ -33,7 +33,7 @@ final class CommitQueue {
 
     /** {@code completeAtNanos} gives an instant before which every commit of the source has entered the queue. */
     CommitQueue(StoreOptions options, IdempotencyKeys keys, Supplier<OptionalLong> completeAtNanos) {
-        this.clock = new HybridClock(options.clock(), options.maxClockSkew());
+        this.clock = new HybridClock(options);
         this.completeAtNanos = completeAtNanos;
         this.timeline = new CommitTimeline(
                 options.logDirectory().resolveSibling("commit-times.bin"), MonotonicClock.readBootId());
@@ -71,7 +71,7 @@ final class CommitQueue {
         }
         checkMinVersion(transaction.minVersion());
         markTime();
-        long version = clock.issueVersion(Math.max(clock.getWallVersion(), transaction.minVersion() + 1));
+        long version = clock.issueVersion(Math.max(clock.getTime(), transaction.minVersion() + 1));
         IdempotencyKey key = new IdempotencyKey(version, transaction.changesDigest(), transaction.requestDigest());
         Commit commit = new Commit(
                 version, lastCommitVersion, keyDigest, key.changesDigest(), key.requestDigest(), transaction.changes());
@@ -104,7 +104,7 @@ final class CommitQueue {
 
     /** The source has already committed, so an implausible time or minVersion cannot be refused. It is ignored. */
     synchronized long issueReplicatedVersion(ReplicatedCommit commit) {
-        long lowestVersion = clock.isPlausible(commit.commitMicros()) ? commit.commitMicros() : clock.getWallVersion();
+        long lowestVersion = clock.correctSourceTime(commit.commitMicros());
         if (clock.isPlausible(commit.minVersion())) {
             lowestVersion = Math.max(lowestVersion, commit.minVersion() + 1);
         } else {
@@ -119,8 +119,7 @@ final class CommitQueue {
 
     /** Returns the first version of a new incarnation. */
     synchronized long issueStartVersion(long sourceMicros) {
-        long version = clock.issueVersion(
-                sourceMicros > 0 && clock.isPlausible(sourceMicros) ? sourceMicros : clock.getWallVersion());
+        long version = clock.issueVersion(sourceMicros > 0 ? clock.correctSourceTime(sourceMicros) : clock.getTime());
         gaps.recordGap(version);
         return version;
     }
@@ -128,7 +127,12 @@ final class CommitQueue {
     /** Makes every later commit's version greater than {@code version}. */
     synchronized void closeVersion(long version) {
         clock.checkPlausible("version", version);
-        clock.advanceTo(version);
+        clock.closeVersion(version);
+    }
+
+    /** Takes a hub's clock as the cluster's time, unless it is behind a version that the hub has seen closed. */
+    synchronized void observeHubClock(long epochMicros, long closedVersion) {
+        clock.setClusterTime(Math.max(epochMicros, closedVersion));
     }
 
     /** Like {@link #closeVersion}, but ignores an implausible version. */
@@ -165,6 +169,11 @@ final class CommitQueue {
 
     long getWallVersion() {
         return clock.getWallVersion();
+    }
+
+    /** Returns the time by which commits are numbered and history expires. */
+    synchronized long getTime() {
+        return clock.getTime();
     }
 
     long getPendingBytes() {

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /**
  * The configuration of a site's store.
@@ -20,6 +21,7 @@ import java.util.List;
  * @param markerFile a file on another disk that records how far the store has advanced
  * @param historyRetention how long a replaced or deleted row stays readable
  * @param maxClockSkew how far ahead of the clock a version from outside may be
+ * @param maxClockLead how far ahead of the cluster's time a commit may be without stalling the site
  * @param idempotencyKeyCount how many of the latest idempotency keys are retained beyond their first 24 hours
  * @param hasHubs whether hubs must confirm a new import before the store serves it
  * @param writes tracks the writes that show whether the disk has stalled
@@ -31,8 +33,10 @@ public record StoreOptions(
         Catalog catalog,
         Duration historyRetention,
         Duration maxClockSkew,
+        Duration maxClockLead,
         int idempotencyKeyCount,
         InstantSource clock,
+        LongSupplier nanoClock,
         boolean hasHubs,
         WriteTracker writes) {
     public static StoreOptions of(NodeConfig config) {
@@ -58,13 +62,19 @@ public record StoreOptions(
                 catalog,
                 settings.get(SiteSettings.SITE_HISTORY_RETENTION),
                 settings.get(ClusterStateSettings.SITE_MAX_CLOCK_SKEW),
+                settings.get(ClusterStateSettings.QUERY_MAX_CLOCK_SKEW),
                 settings.get(SiteSettings.SITE_IDEMPOTENCY_KEY_COUNT),
                 InstantSource.system(),
+                System::nanoTime,
                 false,
                 new WriteTracker());
     }
 
     public StoreOptions withClock(InstantSource newClock) {
+        return withClocks(newClock, nanoClock);
+    }
+
+    StoreOptions withClocks(InstantSource newClock, LongSupplier newNanoClock) {
         return new StoreOptions(
                 logDirectory,
                 markerFile,
@@ -72,8 +82,10 @@ public record StoreOptions(
                 catalog,
                 historyRetention,
                 maxClockSkew,
+                maxClockLead,
                 idempotencyKeyCount,
                 newClock,
+                newNanoClock,
                 hasHubs,
                 writes);
     }
@@ -86,8 +98,10 @@ public record StoreOptions(
                 catalog,
                 historyRetention,
                 maxClockSkew,
+                maxClockLead,
                 idempotencyKeyCount,
                 clock,
+                nanoClock,
                 newHasHubs,
                 writes);
     }
@@ -100,8 +114,10 @@ public record StoreOptions(
                 catalog,
                 historyRetention,
                 maxClockSkew,
+                maxClockLead,
                 idempotencyKeyCount,
                 clock,
+                nanoClock,
                 hasHubs,
                 newWrites);
     }
@@ -114,8 +130,10 @@ public record StoreOptions(
                 newCatalog,
                 historyRetention,
                 maxClockSkew,
+                maxClockLead,
                 idempotencyKeyCount,
                 clock,
+                nanoClock,
                 hasHubs,
                 writes);
     }

@@ -164,11 +164,11 @@ final class StoreWriter implements AutoCloseable {
 
     void purgeHistory() {
         runLocked(() -> {
-            long expiredVersion = queue.getWallVersion() - TimeUnit.MICROSECONDS.convert(options.historyRetention());
+            long expiredVersion = queue.getTime() - TimeUnit.MICROSECONDS.convert(options.historyRetention());
             long removalVersion = tables.findLastRemovalVersion(expiredVersion);
             long commitVersion = tables.getState().progress().commitVersion();
             if (removalVersion > 0 || commitVersion > purgedCommitVersion) {
-                tables.purge(readers.raiseOldestVersion(removalVersion), queue.getWallVersion());
+                tables.purge(readers.raiseOldestVersion(removalVersion), queue.getTime());
                 purgedCommitVersion = commitVersion;
             }
             if (keys.isFilterFull()) {

@@ -246,8 +246,12 @@ public final class VersionedStore implements AutoCloseable {
         return verifier;
     }
 
-    /** Keeps later commits above a version that the cluster has read, which a rolled-back store may have forgotten. */
-    public void advanceClock(long version) {
+    /**
+     * Keeps later commits above a version that the cluster has read, which a rolled-back store may have forgotten, and not far
+     * ahead of a hub's clock.
+     */
+    public void synchronizeClock(long version, long hubEpochMicros) {
+        queue.observeHubClock(hubEpochMicros, version);
         // A replica's versions follow the commit times of its source, whose stream may be behind.
         if (source == null) {
             queue.advanceClock(version);

@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 
 /** A store in a directory, by default of site 7, with a manual clock. */
@@ -25,6 +26,7 @@ final class TestingStore implements AutoCloseable {
             """, Set.of(), Settings.EMPTY);
 
     final AtomicReference<Instant> now = new AtomicReference<>(Instant.parse("2030-01-01T00:00:00Z"));
+    final AtomicLong nanos = new AtomicLong();
     final Path dataDirectory;
     final Path markerFile;
     Database database;
@@ -59,7 +61,7 @@ final class TestingStore implements AutoCloseable {
             store = VersionedStore.open(
                     database,
                     StoreOptions.of(dataDirectory, markerFile, siteId, catalog, settings)
-                            .withClock(now::get)
+                            .withClocks(now::get, nanos::get)
                             .withHubs(hasHubs)
                             .withWriteTracker(writes),
                     loader);
@@ -74,7 +76,13 @@ final class TestingStore implements AutoCloseable {
         open();
     }
 
+    /** Lets time pass, or sets the wall clock back if {@code duration} is negative. */
     void advanceClock(Duration duration) {
+        nanos.addAndGet(Math.max(0, duration.toNanos()));
+        stepWallClock(duration);
+    }
+
+    void stepWallClock(Duration duration) {
         now.updateAndGet(instant -> instant.plus(duration));
     }
 

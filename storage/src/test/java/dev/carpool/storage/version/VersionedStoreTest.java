@@ -5,7 +5,6 @@ import static dev.carpool.storage.version.TestingStore.deleteSale;
 import static dev.carpool.storage.version.TestingStore.upsertSale;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.statistics.TableStatistics;
@@ -23,13 +22,13 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class VersionedStoreTest {
     private static final String DAY = "2029-12-31";
@@ -182,15 +181,36 @@ class VersionedStoreTest {
     }
 
     @Test
-    @ExpectedToFail(value = "fast_site_clock_purges_history", withExceptions = CarpoolException.class)
     void keepsRecentHistoryWhileTheClockIsAhead() {
         long version = site.commit(upsertSale(1, 1, DAY, "1.00"));
         site.store.closeVersion(site.commit(upsertSale(1, 1, DAY, "2.00")));
-        site.advanceClock(Duration.ofDays(9));
+        site.stepWallClock(Duration.ofDays(9));
         site.store.purgeHistory();
-        site.advanceClock(Duration.ofDays(-9));
+        site.stepWallClock(Duration.ofDays(-9));
 
         assertThat(site.readRows("sales", version)).containsExactly("7|1|1|2029-12-31|1.00");
+    }
+
+    @Test
+    void commitIgnoresAJumpOfTheClockUntilTheClusterClosesSuchAVersion() {
+        long first = site.commit(upsertSale(1, 1, DAY, "1.00"));
+        site.advanceClock(Duration.ofSeconds(5));
+        site.stepWallClock(Duration.ofDays(1));
+        assertThat(site.commit(upsertSale(1, 2, DAY, "1.00"))).isEqualTo(first + 5_000_000);
+
+        long nextDay = first + TimeUnit.DAYS.toMicros(1);
+        site.store.closeVersion(nextDay);
+        assertThat(site.commit(upsertSale(1, 3, DAY, "1.00"))).isEqualTo(nextDay + 5_000_000);
+    }
+
+    @Test
+    void commitFollowsTheHubIfTheClockWasFarAheadAtTheStart() {
+        long first = site.commit(upsertSale(1, 1, DAY, "1.00"));
+        site.stepWallClock(Duration.ofDays(1));
+        site.restart();
+        site.store.synchronizeClock(0, first + 5_000_000);
+
+        assertThat(site.commit(upsertSale(1, 2, DAY, "1.00"))).isEqualTo(first + 5_000_000);
     }
 
     @Test

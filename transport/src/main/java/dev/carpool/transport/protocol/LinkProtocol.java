@@ -11,7 +11,7 @@ import java.util.List;
 
 /** The calls on the connection that a site dials to a hub. docs/internals/transfers.md describes the protocol. */
 public final class LinkProtocol {
-    public static final int VERSION = 10;
+    public static final int VERSION = 11;
 
     /** A hub refuses further requests to a site that has this many unanswered ones. */
     public static final int MAX_PENDING_REQUESTS = 20_000;
@@ -70,8 +70,10 @@ public final class LinkProtocol {
      * @param marks the latest state of the site that each of its hubs has seen
      * @param isComplete whether the absence of a commit from marks shows that the site has made none
      * @param closedVersion the highest version that any site has confirmed to this hub, or 0
+     * @param epochMicros the hub's clock
      */
-    public record Handshake(int protocolVersion, List<HighWaterMark> marks, boolean isComplete, long closedVersion) {}
+    public record Handshake(
+            int protocolVersion, List<HighWaterMark> marks, boolean isComplete, long closedVersion, long epochMicros) {}
 
     /** The site's history, and the catalog version to which it has durably altered its tables. {@code copyId} identifies its latest copy of its source, or is 0. */
     public record HandshakeReply(CommitReport latestCommit, long catalogVersion, long copyId) {}
