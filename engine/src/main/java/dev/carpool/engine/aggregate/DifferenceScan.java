@@ -6,9 +6,11 @@ import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expressions;
+import dev.carpool.engine.scan.ComputeContext;
 import dev.carpool.engine.scan.ComputeMetrics;
 import dev.carpool.engine.scan.GatheredBlock;
 import dev.carpool.engine.scan.ReferenceVersions;
+import dev.carpool.engine.scan.ScanSource;
 import dev.carpool.engine.table.SiteSnapshot;
 import dev.carpool.storage.columnar.Aggregation;
 import dev.carpool.storage.columnar.AggregationPlan;
@@ -40,6 +42,21 @@ import org.jspecify.annotations.Nullable;
  * @param definition is additive
  */
 public record DifferenceScan(Inputs inputs, SiteSnapshot site, AggregateDefinition definition, IntRanges dates) {
+    /** Gathering a row costs about as much as scanning this many at both versions. */
+    private static final int ROWS_PER_SELECTED_ROW = 64;
+
+    private static final int MIN_SELECTED_ROW_LIMIT = 256;
+
+    private interface Planner {
+        AggregationPlan createPlan(@Nullable LookupTables references);
+    }
+
+    private record DatedRows(GatheredBlock rows, IntRanges dates) {
+        int countRows() {
+            return rows.getDateRuns().countRows(dates);
+        }
+    }
+
     /** Gathered rows of one site. */
     private record SiteBlock(int siteId, GatheredBlock rows) implements Block {
         @Override
@@ -61,41 +78,64 @@ public record DifferenceScan(Inputs inputs, SiteSnapshot site, AggregateDefiniti
     /**
      * Returns signed rows whose keys may repeat.
      *
-     * @throws UnsupportedAggregationException if only a scan of both versions can find them
+     * @param covering null to read the changed keys from the table's rows
+     * @throws UnsupportedAggregationException if only a scan of both versions can find them, or is cheaper
      */
-    public List<ColumnBatch> computeRows(long fromVersion, LookupTables fromReferences) {
+    public List<ColumnBatch> computeRows(
+            long fromVersion, LookupTables fromReferences, @Nullable CoveringRows covering) {
         List<ChangedKeys> keys = findChangedKeys(fromReferences);
         ShardRows rows = inputs.openSites(IntRanges.of(site.siteId()));
         IntRanges rowDates = inputs.table().date() == null ? IntRanges.ALL : dates;
-        List<GatheredBlock> affected = keys.isEmpty()
-                ? List.of()
-                : Periods.listPeriods(rows.getDates().intersect(rowDates), Periods.FOUR_WEEKS).stream()
-                        .map(period -> rows.selectKeys(keys, period))
-                        .toList();
+        Planner rowPlanner = references -> inputs.table().plan(Rollup.fromRows(definition, Segment.WEIGHT), references);
+        Planner keyPlanner = rowPlanner;
+        List<DatedRows> affected = List.of();
+        if (!keys.isEmpty() && covering != null) {
+            ComputeContext context = inputs.table().context();
+            keyPlanner = references ->
+                    new ScanSource.SharedAggregateRows(context, covering.aggregate()).plan(definition, references);
+            affected = covering.parts().get().stream()
+                    .map(part -> new DatedRows(covering.selectKeys(context.caches(), part, keys), part.dates()))
+                    .toList();
+        } else if (!keys.isEmpty()) {
+            affected = selectKeys(rows, keys, rowDates);
+        }
         GatheredBlock changes =
                 rows.getChanges(List.of(new ShardRows.SiteVersion(site.siteId(), site.incarnation(), fromVersion)));
         List<ColumnBatch> signedRows = new ArrayList<>();
-        aggregateRows(List.of(changes), rowDates, fromReferences, 1, signedRows);
-        aggregateRows(affected, rowDates, fromReferences, -1, signedRows);
-        aggregateRows(affected, rowDates, inputs.getReferences(), 1, signedRows);
+        aggregateRows(List.of(new DatedRows(changes, rowDates)), rowPlanner, fromReferences, 1, signedRows);
+        aggregateRows(affected, keyPlanner, fromReferences, -1, signedRows);
+        aggregateRows(affected, keyPlanner, inputs.getReferences(), 1, signedRows);
         return signedRows;
     }
 
+    /** Tests on the median date whether the keys have few rows. */
+    private static List<DatedRows> selectKeys(ShardRows rows, List<ChangedKeys> keys, IntRanges rowDates) {
+        IntRanges filledDates = rows.getDates().intersect(rowDates);
+        filledDates.stream().skip(filledDates.getSize() / 2).findFirst().ifPresent(date -> {
+            int rowCount = rows.selectKeys(keys, IntRanges.of(date)).getRowCount();
+            if (rowCount > MIN_SELECTED_ROW_LIMIT + rows.countRows(date) / ROWS_PER_SELECTED_ROW) {
+                throw new UnsupportedAggregationException(
+                        "The changed keys have row_count=%d on date=%d".formatted(rowCount, date));
+            }
+        });
+        return Periods.listPeriods(filledDates, Periods.FOUR_WEEKS).stream()
+                .map(period -> new DatedRows(rows.selectKeys(keys, period), rowDates))
+                .toList();
+    }
+
     private void aggregateRows(
-            List<GatheredBlock> blocks,
-            IntRanges rowDates,
+            List<DatedRows> parts,
+            Planner planner,
             @Nullable LookupTables references,
             int sign,
             List<ColumnBatch> output) {
-        if (blocks.stream().allMatch(block -> block.getDateRuns().countRows(rowDates) == 0)) {
+        if (parts.stream().allMatch(part -> part.countRows() == 0)) {
             return;
         }
-        Aggregation aggregation = inputs.table()
-                .plan(Rollup.fromRows(definition, Segment.WEIGHT), references)
-                .start();
-        for (GatheredBlock block : blocks) {
-            ComputeMetrics.CORRECTED_ROWS.increment(block.getDateRuns().countRows(rowDates));
-            aggregation.add(new SiteBlock(site.siteId(), block), rowDates);
+        Aggregation aggregation = planner.createPlan(references).start();
+        for (DatedRows part : parts) {
+            ComputeMetrics.CORRECTED_ROWS.increment(part.countRows());
+            aggregation.add(new SiteBlock(site.siteId(), part.rows()), part.dates());
         }
         output.add(aggregation.finishBlock(sign).toBatch());
     }

@@ -13,6 +13,7 @@ import dev.carpool.core.config.PlannerSettings;
 import dev.carpool.core.config.Settings;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.query.FragmentUse;
+import dev.carpool.engine.aggregate.CoveringRows;
 import dev.carpool.engine.aggregate.DifferenceScan;
 import dev.carpool.engine.aggregate.Inputs;
 import dev.carpool.engine.memory.DatabaseMemory;
@@ -281,13 +282,15 @@ public final class FragmentEvaluator implements AutoCloseable {
      *
      * @param site its table has the dates, and every change since the earlier version
      * @param references returns the looked-up tables at each of the two versions
+     * @param covering is at the snapshot's version
      */
     public Optional<List<ColumnBatch>> findDifference(
             AggregateDefinition definition,
             IntRanges dates,
             long fromVersion,
             SiteSnapshot site,
-            LongFunction<LookupTables> references) {
+            LongFunction<LookupTables> references,
+            @Nullable CoveringRows covering) {
         ComputeContext context = new ComputeContext(catalog, aggregator, caches, references.apply(site.version()));
         Inputs inputs = new Inputs(
                 new ScanSource.StoredRows(context, (Source.Table) definition.source()),
@@ -297,7 +300,7 @@ public final class FragmentEvaluator implements AutoCloseable {
                 ReplicaSource.NONE);
         try {
             return Optional.of(new DifferenceScan(inputs, site, definition, dates)
-                    .computeRows(fromVersion, references.apply(fromVersion)));
+                    .computeRows(fromVersion, references.apply(fromVersion), covering));
         } catch (UnsupportedAggregationException e) {
             LOG.debug("A difference needs a scan of both versions: {}", e.getMessage());
             return Optional.empty();

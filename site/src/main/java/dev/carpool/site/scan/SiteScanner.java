@@ -180,7 +180,7 @@ public final class SiteScanner implements TaskScanner, AutoCloseable {
                                 .createResult(inputs)
                                 .queryRows(inputs.getSnapshotAggregateRowsSql(key.toVersion(), key.dates()));
                 completeTask(task, inputs, rows, "sql");
-            } else {
+            } else if (!(usesHeap && tryScanBuiltDates(inputs, task))) {
                 String sql = key.isDiff()
                         ? getDiffSql(inputs, key)
                         : inputs.getSnapshotAggregateRowsSql(key.toVersion(), key.dates());
@@ -188,6 +188,30 @@ public final class SiteScanner implements TaskScanner, AutoCloseable {
                 countScan("sql");
             }
             return true;
+        }
+    }
+
+    /** Reads only the dates without a partition from the store, if the other dates merge with them. */
+    private boolean tryScanBuiltDates(ScanInputs inputs, ScanTask task) {
+        TransferKey key = task.getKey();
+        SegmentScan.Input input = null;
+        try {
+            input = key.isDiff() ? null : segmentInputs.openInput(inputs, task).orElse(null);
+            if (input == null || !input.mergesAcrossDates() || input.hasDates(key.dates())) {
+                return false;
+            }
+            IntRanges builtDates = key.dates().intersect(input.table().getDates());
+            if (builtDates.isEmpty() || !input.hasDates(builtDates)) {
+                return false;
+            }
+            PartialResult result = evaluator.runScan(new SegmentScan(input, builtDates, key.toVersion()));
+            result.addRows(result.queryRows(inputs.getSnapshotAggregateRowsSql(
+                    key.toVersion(), key.dates().subtract(builtDates))));
+            completeTask(task, inputs, result.mergeRows(), "sql");
+            return true;
+        } catch (RuntimeException e) {
+            handleError(input, e);
+            return false;
         }
     }
 

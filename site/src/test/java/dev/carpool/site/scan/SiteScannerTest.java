@@ -277,6 +277,35 @@ class SiteScannerTest {
         assertThat(registry.get("carpool.site.scan.rows").counter().count()).isBetween(1.0, 1000.0);
     }
 
+    /** Each product has about 450 rows, 24 rows of a base aggregate, and one in each of two periods. */
+    @Test
+    void diffsAfterPopularProductsMoveReadOnlyTheirAggregateRows() {
+        site.runMaintenance();
+        List<Measure> sums = List.of(Measure.of(Measure.Kind.SUM, TestingScanSite.AMOUNT));
+        List<Long> versions = List.of(1L, site.moveProduct(1, 20), site.moveProduct(2, 20), site.moveProduct(1, 0));
+        for (boolean isDaily : List.of(false, true)) {
+            List<Expression> keys = isDaily
+                    ? List.of(TestingScanSite.CATEGORY, TestingScanSite.DATE)
+                    : List.of(TestingScanSite.CATEGORY);
+            AggregateDefinition definition = new AggregateDefinition(TestingScanSite.SALES, List.of(), keys, sums);
+            for (List<Integer> pair : List.of(List.of(0, 1), List.of(0, 2), List.of(1, 2), List.of(3, 0))) {
+                Task diff = site.createTask(
+                        definition, IntRanges.ALL, versions.get(pair.getFirst()), versions.get(pair.getLast()));
+                SimpleMeterRegistry registry = new SimpleMeterRegistry();
+                Metrics.addRegistry(registry);
+
+                site.runTasks(List.of(diff));
+
+                Metrics.removeRegistry(registry);
+                site.verifyAggregateRows(diff);
+                assertThat(registry.counter("carpool.site.scan.rows").count()).isZero();
+                assertThat(registry.counter("carpool.compute.scanned.rows", "source", "correction")
+                                .count())
+                        .isBetween(1.0, isDaily ? 200.0 : 100.0);
+            }
+        }
+    }
+
     @ParameterizedTest
     @CsvSource({
         ">=, 01:00:00, true",

@@ -122,6 +122,11 @@ class SiteSegmentsTest {
 
         tasks.forEach(site::verifyAggregateRows);
         assertThat(tasks).extracting(task -> task.isShared).containsExactly(false, true);
+        assertThat(countScannedRows(
+                        new AggregateDefinition(SALES, List.of(), List.of(CATEGORY), List.of()),
+                        IntRanges.ALL,
+                        version))
+                .isPositive();
         verifyScans(1, version);
         site.runMaintenance();
         assertThat(verifyScans(version, site.commitChanges(20))).allMatch(task -> task.isShared);
@@ -244,7 +249,6 @@ class SiteSegmentsTest {
             Task task = site.createTask(definition, dates, 0, version);
             site.runTasks(List.of(task));
             site.verifyAggregateRows(task);
-            assertThat(task.isShared).isTrue();
             return registry.counter("carpool.site.scan.rows").count();
         } finally {
             Metrics.removeRegistry(registry);
