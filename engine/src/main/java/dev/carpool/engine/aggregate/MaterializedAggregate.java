@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongFunction;
@@ -50,6 +51,9 @@ public final class MaterializedAggregate implements Sized {
 
     /** The latest revision, then the others from the most recently created. It is replaced under the lock. */
     private volatile List<Revision> revisions = List.of();
+
+    /** What reads have cost since the last move, because each was too cheap to pay for one. */
+    private final AtomicLong forgoneRows = new AtomicLong();
 
     private volatile long byteCount;
     private volatile double rowsPerSourceRow;
@@ -143,7 +147,8 @@ public final class MaterializedAggregate implements Sized {
 
     /**
      * Returns a revision that is exact for the sites that the inputs fix. It returns null if the changes do not lead to
-     * one, or if applying them or waiting for another thread would cost more than scanning some rows.
+     * one, or if applying them or waiting for another thread would cost more than scanning some rows, together with
+     * those of the earlier reads that it has refused.
      */
     public @Nullable Revision findRevision(Inputs inputs, LongSupplier getMaxCost) {
         if (!format.canLookUp(inputs.getReferences())) {
@@ -159,7 +164,7 @@ public final class MaterializedAggregate implements Sized {
         }
         try {
             held = findHeldRevision(inputs);
-            return held != null ? held : moveNearestRevision(inputs, maxCost);
+            return held != null ? held : moveNearestRevision(inputs, maxCost + forgoneRows.getAndAdd(maxCost));
         } finally {
             lock.unlock();
         }
@@ -205,6 +210,7 @@ public final class MaterializedAggregate implements Sized {
                 readNanos = System.nanoTime();
                 return null;
             }
+            forgoneRows.set(0);
             setRevisions(Stream.concat(
                             isLatest ? Stream.of(moved) : Stream.of(latest, moved),
                             current.stream()

@@ -42,6 +42,9 @@ public record ReadPlan(List<AggregateRead> reads, List<Region> remainder) {
     /** The columnar engine evaluates a disjunction of this many conditions without DuckDB. */
     private static final int MAX_DISJUNCT_COUNT = 16;
 
+    /** Other reads are likely to need the same revision, so even the smallest may spend this many rows on it. */
+    private static final long MIN_MOVE_COST = 10_000_000;
+
     /** All combinations of some sites and some dates. */
     public record Region(IntRanges siteIds, IntRanges dates) {}
 
@@ -193,7 +196,7 @@ public record ReadPlan(List<AggregateRead> reads, List<Region> remainder) {
                                         inputs.table().context().catalog())
                                 .isEmpty())
                 ? null
-                : aggregate.findRevision(inputs, () -> aggregate.estimateSourceRows(expectedDates));
+                : aggregate.findRevision(inputs, () -> MIN_MOVE_COST + aggregate.estimateSourceRows(expectedDates));
         IntRanges dates = revision == null ? IntRanges.EMPTY : expectedDates.intersect(revision.dates());
         if (revision == null || dates.isEmpty()) {
             return;
