@@ -50,6 +50,11 @@ public final class CoordinatorPeers implements AutoCloseable {
         return clients.getNames();
     }
 
+    /** See {@link RpcClients#getTimeoutFactor}. */
+    public int getTimeoutFactor(String peerName) {
+        return clients.getTimeoutFactor(peerName);
+    }
+
     public List<String> getDisconnectedNames() {
         return clients.getDisconnectedNames();
     }

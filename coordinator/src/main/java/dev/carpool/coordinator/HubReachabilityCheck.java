@@ -3,6 +3,7 @@ package dev.carpool.coordinator;
 import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.coordinator.membership.MembershipService;
 import dev.carpool.core.CarpoolException;
+import dev.carpool.core.CpuStarvation;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.protocol.CommitIndexStore;
 import dev.carpool.protocol.CommitMark;
@@ -125,7 +126,7 @@ public final class HubReachabilityCheck implements AutoCloseable {
     }
 
     private boolean isRecent(long replyTick) {
-        return tick.get() - replyTick <= REPLY_TICK_COUNT;
+        return tick.get() - replyTick <= (long) REPLY_TICK_COUNT * CpuStarvation.getFactor();
     }
 
     /** Asks the peers again, and returns the one that recently reached most hubs, if it reached more than this node. */
@@ -141,7 +142,9 @@ public final class HubReachabilityCheck implements AutoCloseable {
     }
 
     private void confirmSuccessor(String successor, long reachableCount) {
-        if (++ticksWithSuccessor >= (reachableCount == 0 ? CONFIRMATION_TICK_COUNT : PARTIAL_CONFIRMATION_TICK_COUNT)) {
+        if (++ticksWithSuccessor
+                >= (reachableCount == 0 ? CONFIRMATION_TICK_COUNT : PARTIAL_CONFIRMATION_TICK_COUNT)
+                        * CpuStarvation.getFactor()) {
             LOG.warn(
                     "This leader reaches {} hubs, and transfers the leadership to {}, which reaches more",
                     reachableCount,

@@ -28,8 +28,9 @@ public final class WriteTracker {
         }
     }
 
+    /** Creates a tracker that does not count the time for which the process is paused or short of CPU time. */
     public WriteTracker() {
-        this(System::nanoTime);
+        this(CpuStarvation::getScaledNanos);
     }
 
     public WriteTracker(LongSupplier nanoClock) {

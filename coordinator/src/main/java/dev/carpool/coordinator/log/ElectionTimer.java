@@ -27,7 +27,8 @@ import org.slf4j.LoggerFactory;
  * for a whole timeout between its own checks, so it takes up to twice as long.
  *
  * <p>Such an election skips Ratis's pre-vote, and the poll of the peers takes its place. Silence is counted in ticks,
- * so a pause of this process does not count.
+ * so a pause of this process does not count. While this node or the leader is short of CPU time, the timeout is longer, and this
+ * class also holds back the timers of Ratis, which are fixed.
  */
 final class ElectionTimer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ElectionTimer.class);
@@ -43,7 +44,9 @@ final class ElectionTimer implements AutoCloseable {
             Thread.ofPlatform().daemon().name("election-timer").factory());
     private final RaftTransport transport;
     private long messageCount;
-    private volatile long silentTickCount;
+    private long silentTickCount;
+    private String leaderName = "";
+    private volatile boolean hasTimedOut;
 
     /** A node's view of the leader, and the end of its log. */
     record PeerState(boolean hasTimedOut, boolean isFollower, long currentTerm, long lastTerm, long lastIndex) {
@@ -80,8 +83,14 @@ final class ElectionTimer implements AutoCloseable {
         long tickCount = messageCount != previousCount || info.isLeader() ? 0 : silentTickCount + 1;
         silentTickCount = tickCount;
         RaftPeerId leader = info.getLeaderId();
+        leaderName = leader == null ? leaderName : leader.toString();
+        int timeoutFactor = peers.getTimeoutFactor(leaderName);
+        hasTimedOut = tickCount >= timeoutTickCount * timeoutFactor;
+        transport.setWaitingForSlowLeader(timeoutFactor > 1 && !hasTimedOut);
         try {
-            if (tickCount >= timeoutTickCount && info.isFollower() && leader != null) {
+            if (info.isLeader()) {
+                transport.excuseSlowFollowers(division.properties());
+            } else if (hasTimedOut && info.isFollower() && leader != null) {
                 PeerState own = getState();
                 if (hasMajority(own, leader) && transport.getLeaderMessageCount() == messageCount) {
                     silentTickCount = 0;
@@ -139,10 +148,6 @@ final class ElectionTimer implements AutoCloseable {
         DivisionInfo info = division.getInfo();
         TermIndex lastEntry = RaftNode.getLastEntry(division);
         return new PeerState(
-                silentTickCount >= timeoutTickCount,
-                info.isFollower(),
-                info.getCurrentTerm(),
-                lastEntry.getTerm(),
-                lastEntry.getIndex());
+                hasTimedOut, info.isFollower(), info.getCurrentTerm(), lastEntry.getTerm(), lastEntry.getIndex());
     }
 }

@@ -1,6 +1,7 @@
 package dev.carpool.coordinator.log;
 
 import dev.carpool.core.CarpoolException;
+import dev.carpool.core.CpuStarvation;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeAddress;
@@ -174,7 +175,7 @@ public final class QueryLog implements AutoCloseable {
     private CompletableFuture<?> submitCommand(CommandBatcher target, Command command) {
         CompletableFuture<Long> index = target.append(command);
         return index.thenCompose(this::awaitApplied)
-                .orTimeout(appendTimeout.toNanos(), TimeUnit.NANOSECONDS)
+                .orTimeout(appendTimeout.toNanos() * CpuStarvation.getFactor(), TimeUnit.NANOSECONDS)
                 .exceptionally(error -> {
                     index.cancel(false);
                     if (error instanceof TimeoutException) {
@@ -269,7 +270,7 @@ public final class QueryLog implements AutoCloseable {
         commit(new Command.Barrier());
         if (!catchUpCompletion
                 .copy()
-                .completeOnTimeout(false, appendTimeout.toMillis(), TimeUnit.MILLISECONDS)
+                .completeOnTimeout(false, appendTimeout.toMillis() * CpuStarvation.getFactor(), TimeUnit.MILLISECONDS)
                 .join()) {
             throw new CarpoolException(ErrorCode.CANNOT_CONNECT_NOW, "Catching up with the query log");
         }

@@ -4,6 +4,7 @@ import dev.carpool.coordinator.CoordinatorPeers;
 import dev.carpool.coordinator.log.RaftTransport.Payload;
 import dev.carpool.coordinator.log.RecoveryGate.PeerPosition;
 import dev.carpool.core.CarpoolException;
+import dev.carpool.core.CpuStarvation;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeAddress;
@@ -182,7 +183,7 @@ final class RaftNode implements AutoCloseable {
         try {
             RaftServer.Division division = server.getDivision(GROUP_ID);
             server.start();
-            StallDetector stallDetector = new StallDetector(System::nanoTime);
+            StallDetector stallDetector = new StallDetector(CpuStarvation::getScaledNanos);
             running = new Running(division, new ElectionTimer(division, peers, transport), stallDetector);
         } catch (IOException | RuntimeException e) {
             server.close();

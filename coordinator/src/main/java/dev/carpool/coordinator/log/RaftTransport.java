@@ -38,6 +38,7 @@ import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcFactory;
 import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.DivisionProperties;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.ServerFactory;
@@ -71,7 +72,9 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     private final AtomicLong leaderMessageCount = new AtomicLong();
     private volatile BooleanSupplier isStalled = () -> false;
     private volatile BooleanSupplier isSnapshotIntact = () -> true;
+    private final Map<String, Long> repliedAtNanosByPeer = new ConcurrentHashMap<>();
     private volatile boolean isRefusing;
+    private volatile boolean isWaitingForSlowLeader;
     private long installedSnapshotIndex = RaftLog.INVALID_LOG_INDEX;
     private volatile long candidacyResumesAtNanos = System.nanoTime();
 
@@ -176,8 +179,30 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
         candidacyResumesAtNanos = System.nanoTime() + duration.toNanos();
     }
 
+    /** While it is set, this node asks for no pre-vote, with which Ratis's own timer starts an election. */
+    void setWaitingForSlowLeader(boolean isWaiting) {
+        isWaitingForSlowLeader = isWaiting;
+    }
+
+    /** Counts a follower as responsive until its extended timeout, since Ratis would end the term after the fixed one. */
+    void excuseSlowFollowers(DivisionProperties timeouts) {
+        appendersByFollower.forEach((name, appender) -> {
+            Long repliedAtNanos = repliedAtNanosByPeer.get(name);
+            if (repliedAtNanos != null
+                    && appender.getFollower().getLastRpcResponseTime().elapsedTimeMs() > timeouts.minRpcTimeoutMs() / 2
+                    && TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - repliedAtNanos)
+                            < (peers.getTimeoutFactor(name) - 1L) * timeouts.maxRpcTimeoutMs()) {
+                appender.getFollower().updateLastRpcResponseTime();
+                appender.triggerHeartbeat();
+            }
+        });
+    }
+
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+        if (request.getPreVote() && isWaitingForSlowLeader) {
+            throw new IOException("This node waits for a leader that is short of CPU time");
+        }
         if (System.nanoTime() - candidacyResumesAtNanos < 0) {
             throw new IOException("This node has stepped down and is not a candidate");
         }
@@ -312,7 +337,7 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
             throw new IOException("This node's disk has stalled");
         }
         String peerName = header.getReplyId().toStringUtf8();
-        CompletableFuture<Payload> reply = peers.call(peerName, method, new Payload(message.toByteArray()), timeout);
+        CompletableFuture<Payload> reply = callPeer(peerName, method, new Payload(message.toByteArray()), timeout);
         while (true) {
             try {
                 return reply.get(PING_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
@@ -333,8 +358,14 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     private void pingFollower(String peerName) {
         LogAppender appender = appendersByFollower.get(peerName);
         if (appender != null) {
-            var _ = peers.call(peerName, PING, Empty.INSTANCE, VOTE_TIMEOUT)
+            var _ = callPeer(peerName, PING, Empty.INSTANCE, VOTE_TIMEOUT)
                     .thenRun(appender.getFollower()::updateLastRpcResponseTime);
         }
+    }
+
+    private <Q, R> CompletableFuture<R> callPeer(String peerName, RpcMethod<Q, R> method, Q request, Duration timeout) {
+        CompletableFuture<R> reply = peers.call(peerName, method, request, timeout);
+        var _ = reply.thenRun(() -> repliedAtNanosByPeer.put(peerName, System.nanoTime()));
+        return reply;
     }
 }

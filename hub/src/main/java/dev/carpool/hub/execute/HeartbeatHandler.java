@@ -1,6 +1,7 @@
 package dev.carpool.hub.execute;
 
 import com.sun.management.OperatingSystemMXBean;
+import dev.carpool.core.CpuStarvation;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.config.LiveShards;
 import dev.carpool.core.config.LiveTopology;
@@ -113,7 +114,7 @@ final class HeartbeatHandler {
                 versions.getReachedVersion(),
                 peers.getUnreachableHubs(),
                 call.getElapsedNanos(),
-                previous != null && previous.isBusyUntil(current),
+                CpuStarvation.getFactor() > 1 || (previous != null && previous.isBusyUntil(current)),
                 isDiskStalled.getAsBoolean(),
                 previous == null ? Map.of() : previous.heartbeat().extendOutages(nowNanos - previous.receivedAtNanos()),
                 gateway.reportCopies(request.copyOrderRevision()),

@@ -187,7 +187,8 @@ final class SiteSession {
      * the connection, since a congested link may recover.
      */
     boolean isUnresponsive() {
-        return isProbing && clock.getNanos() - silentSinceNanos >= PROBE_REPLY_TIMEOUT.toNanos();
+        return isProbing
+                && clock.getNanos() - silentSinceNanos >= PROBE_REPLY_TIMEOUT.toNanos() * connection.getTimeoutFactor();
     }
 
     /** Removes and returns the outstanding deltas, which cost little to repeat. Downloads keep their progress. */

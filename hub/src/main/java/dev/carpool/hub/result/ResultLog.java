@@ -85,15 +85,19 @@ public final class ResultLog implements AutoCloseable {
         }
     }
 
-    private ResultLog(Options options, LongSupplier nanoClock) {
+    private ResultLog(Options options, LongSupplier nanoClock, WriteTracker writes) {
         this.options = options;
         this.nanoClock = nanoClock;
-        writes = new WriteTracker(nanoClock);
+        this.writes = writes;
     }
 
     /** Opens or creates a log, and indexes the pages that it holds. */
     public static ResultLog open(Options options, LongSupplier nanoClock) {
-        ResultLog log = new ResultLog(options, nanoClock);
+        return open(options, nanoClock, new WriteTracker());
+    }
+
+    static ResultLog open(Options options, LongSupplier nanoClock, WriteTracker writes) {
+        ResultLog log = new ResultLog(options, nanoClock, writes);
         try (Stream<Path> files = Files.list(DurableFiles.createDirectories(options.directory))) {
             for (Path file : files.filter(path -> path.toString().endsWith(SUFFIX))
                     .sorted()

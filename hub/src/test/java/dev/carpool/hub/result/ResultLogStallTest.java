@@ -31,7 +31,8 @@ class ResultLogStallTest {
             }
             return nanos.get();
         };
-        try (ResultLog log = ResultLog.open(new ResultLog.Options(directory, Duration.ofHours(1), 1 << 20), clock)) {
+        try (ResultLog log = ResultLog.open(
+                new ResultLog.Options(directory, Duration.ofHours(1), 1 << 20), clock, new WriteTracker(clock))) {
             CompletableFuture<Void> durable = log.appendPage(ResultPage.create(
                     new ResultPage.Key("result", 0), 1, ResultPage.encodeRows(List.of(List.of("1")))));
             blocked.join();

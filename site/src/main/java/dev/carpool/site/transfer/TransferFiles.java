@@ -1,6 +1,7 @@
 package dev.carpool.site.transfer;
 
 import dev.carpool.core.CarpoolException;
+import dev.carpool.core.CpuStarvation;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.WriteTracker;
 import dev.carpool.site.ledger.ByteLedger;
@@ -86,7 +87,7 @@ final class TransferFiles implements AutoCloseable {
     private <T> T readLedger(Supplier<T> reader) {
         try {
             return CompletableFuture.supplyAsync(() -> ledger.readDurably(reader), diskTimer)
-                    .orTimeout(WriteTracker.STALL_THRESHOLD.toNanos(), TimeUnit.NANOSECONDS)
+                    .orTimeout(WriteTracker.STALL_THRESHOLD.toNanos() * CpuStarvation.getFactor(), TimeUnit.NANOSECONDS)
                     .join();
         } catch (CompletionException | RejectedExecutionException e) {
             throw new CarpoolException(

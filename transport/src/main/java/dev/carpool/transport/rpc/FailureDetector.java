@@ -32,7 +32,8 @@ final class FailureDetector {
         return tickMs;
     }
 
-    Action advanceTick(boolean hasReceived, boolean hasPendingCall, boolean hasPartialMessage) {
+    /** {@code timeoutFactor} multiplies the read timeout. */
+    Action advanceTick(boolean hasReceived, boolean hasPendingCall, boolean hasPartialMessage, int timeoutFactor) {
         msReceivingMessage = hasPartialMessage ? msReceivingMessage + tickMs : 0;
         if (hasReceived) {
             msWithoutInput = 0;
@@ -47,7 +48,7 @@ final class FailureDetector {
         msWithoutInput += tickMs;
         if (msSincePing >= 0) {
             msSincePing += tickMs;
-            return msSincePing >= readTimeoutMs ? Action.CLOSE : Action.NONE;
+            return msSincePing >= readTimeoutMs * timeoutFactor ? Action.CLOSE : Action.NONE;
         }
         if (msWithoutInput >= (hasPendingCall ? activePingMs : idlePingMs)) {
             msSincePing = 0;

@@ -6,6 +6,7 @@ import dev.carpool.core.config.NodeAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -50,6 +51,14 @@ public final class RpcClients implements AutoCloseable {
                 .filter(entry -> !entry.client().isConnected())
                 .map(entry -> entry.address().name())
                 .toList();
+    }
+
+    /** Returns {@link RpcConnection#getTimeoutFactor}, or 1 without a connection. */
+    public int getTimeoutFactor(String name) {
+        return Optional.ofNullable(entries.get(name))
+                .flatMap(entry -> entry.client().findConnection())
+                .map(RpcConnection::getTimeoutFactor)
+                .orElse(1);
     }
 
     /** Throws CONNECTION_FAILURE if no such node is listed. */

@@ -1,10 +1,12 @@
 package dev.carpool.transport.rpc;
 
 import dev.carpool.core.CarpoolException;
+import dev.carpool.core.CpuStarvation;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.transport.EventLoops;
 import io.netty.channel.Channel;
 import io.netty.util.concurrent.ScheduledFuture;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -23,6 +25,10 @@ public final class RpcConnection implements RpcCaller, AutoCloseable {
     record RemoteError(ErrorCode code, String message) {}
 
     private record PendingCall<R>(Class<R> responseType, CompletableFuture<R> future, ScheduledFuture<?> timer) {
+        PendingCall<R> withTimer(ScheduledFuture<?> newTimer) {
+            return new PendingCall<>(responseType, future, newTimer);
+        }
+
         void completeCall(int kind, InboundMessage message) {
             try {
                 if (kind == Wire.RESPONSE) {
@@ -50,6 +56,8 @@ public final class RpcConnection implements RpcCaller, AutoCloseable {
     private final Map<Long, RpcCall> runningCalls = new HashMap<>();
     private String closeReason = "connection closed";
     private volatile boolean open = true;
+    private int announcedFactor = 1;
+    private volatile int peerFactor = 1;
 
     RpcConnection(
             Channel channel,
@@ -85,6 +93,11 @@ public final class RpcConnection implements RpcCaller, AutoCloseable {
     /** Returns the bytes read from the socket, TLS included. */
     public long getReceivedByteCount() {
         return socketMeter.getReceivedByteCount();
+    }
+
+    /** Returns the factor by which the timeouts of this connection are extended, because one of its ends is short of CPU time. */
+    public int getTimeoutFactor() {
+        return Math.max(peerFactor, CpuStarvation.getFactor());
     }
 
     public boolean isOpen() {
@@ -167,21 +180,39 @@ public final class RpcConnection implements RpcCaller, AutoCloseable {
         } else if (pendingCalls.size() >= Wire.MAX_CALL_COUNT || !writer.hasCapacity(message)) {
             failLater(future, createOverloadError());
         } else {
-            ScheduledFuture<?> timer = channel.eventLoop()
-                    .schedule(
-                            () -> failLater(future, new RpcTimeoutException(methodName, peerName, options.timeout())),
-                            TimeUnit.NANOSECONDS.convert(options.timeout()),
-                            TimeUnit.NANOSECONDS);
-            pendingCalls.put(Wire.getCallId(message.key), new PendingCall<>(responseType, future, timer));
+            long callId = Wire.getCallId(message.key);
+            Runnable onTimeout =
+                    () -> failLater(future, new RpcTimeoutException(methodName, peerName, options.timeout()));
+            pendingCalls.put(
+                    callId,
+                    new PendingCall<>(responseType, future, scheduleTimeout(callId, options.timeout(), 1, onTimeout)));
             if (Wire.getKind(message.key) == Wire.ONE_WAY) {
                 message.dequeueListener = () -> {
-                    if (removeCall(Wire.getCallId(message.key)) != null) {
+                    if (removeCall(callId) != null) {
                         EventLoops.VIRTUAL_THREADS.execute(() -> future.complete(null));
                     }
                 };
             }
             writer.enqueueMessage(message);
         }
+    }
+
+    /** A call times out after as many periods as {@link #getTimeoutFactor} then has. */
+    private ScheduledFuture<?> scheduleTimeout(long callId, Duration period, int periodCount, Runnable onTimeout) {
+        return channel.eventLoop()
+                .schedule(
+                        () -> {
+                            if (periodCount >= getTimeoutFactor()) {
+                                onTimeout.run();
+                            } else {
+                                pendingCalls.computeIfPresent(
+                                        callId,
+                                        (_, call) -> call.withTimer(
+                                                scheduleTimeout(callId, period, periodCount + 1, onTimeout)));
+                            }
+                        },
+                        TimeUnit.NANOSECONDS.convert(period),
+                        TimeUnit.NANOSECONDS);
     }
 
     private @Nullable PendingCall<?> removeCall(long callId) {
@@ -227,6 +258,7 @@ public final class RpcConnection implements RpcCaller, AutoCloseable {
                     });
                 }
             }
+            case Wire.STARVATION -> peerFactor = Math.clamp(callId, 1, CpuStarvation.MAX_FACTOR);
             case Wire.CANCEL -> {
                 RpcCall call = runningCalls.get(callId);
                 if (call != null) {
@@ -275,8 +307,15 @@ public final class RpcConnection implements RpcCaller, AutoCloseable {
     }
 
     private void checkLiveness() {
+        int factor = CpuStarvation.getFactor();
+        if (factor != announcedFactor) {
+            announcedFactor = factor;
+            writer.enqueueMessage(MessageCodec.encode(
+                    Wire.createKey(factor, Wire.STARVATION), 0, Priority.CONTROL, null, Empty.INSTANCE));
+        }
         boolean hasPendingCall = !pendingCalls.isEmpty();
-        switch (failureDetector.advanceTick(socketMeter.pollReceived(), hasPendingCall, reader.hasPartialMessage())) {
+        switch (failureDetector.advanceTick(
+                socketMeter.pollReceived(), hasPendingCall, reader.hasPartialMessage(), getTimeoutFactor())) {
             case NONE -> {}
             case PING -> writer.sendPing();
             case PONG -> writer.sendPong();

@@ -1,5 +1,6 @@
 package dev.carpool.transport.rpc;
 
+import dev.carpool.core.CpuStarvation;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.CorruptedFrameException;
 
@@ -27,6 +28,9 @@ final class Wire {
     static final int CANCEL = 3;
     /** A request without a response. */
     static final int ONE_WAY = 4;
+
+    /** The sender's {@link CpuStarvation#getFactor} has changed to the value in the position of the call id. */
+    static final int STARVATION = 5;
 
     static final int FLAG_MORE = 0;
     static final int FLAG_LAST = 1;

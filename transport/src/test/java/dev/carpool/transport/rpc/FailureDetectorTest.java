@@ -12,7 +12,7 @@ final class FailureDetectorTest {
         int pingCount = 0;
         boolean pongReceived = false;
         for (long timeMs = 0; timeMs < 3_600_000; timeMs += detector.getTickMs()) {
-            pongReceived = detector.advanceTick(pongReceived, false, false) == FailureDetector.Action.PING;
+            pongReceived = detector.advanceTick(pongReceived, false, false, 1) == FailureDetector.Action.PING;
             pingCount += pongReceived ? 1 : 0;
         }
         assertThat(pingCount).isBetween(70, 80);
@@ -22,7 +22,7 @@ final class FailureDetectorTest {
     void unresponsiveBackbonePeerIsDetectedWithinThreeSeconds() {
         FailureDetector detector = new FailureDetector(Liveness.BACKBONE, true);
         long timeMs = detector.getTickMs();
-        while (detector.advanceTick(false, true, false) != FailureDetector.Action.CLOSE) {
+        while (detector.advanceTick(false, true, false, 1) != FailureDetector.Action.CLOSE) {
             timeMs += detector.getTickMs();
         }
         assertThat(timeMs).isBetween(2000L, 2750L);
@@ -31,7 +31,7 @@ final class FailureDetectorTest {
     @Test
     void receiverOfLongMessageSendsUnsolicitedPong() {
         FailureDetector detector = new FailureDetector(Liveness.SITE_LINK, false);
-        assertThat(Stream.generate(() -> detector.advanceTick(true, false, true))
+        assertThat(Stream.generate(() -> detector.advanceTick(true, false, true, 1))
                         .limit(2))
                 .containsExactly(FailureDetector.Action.NONE, FailureDetector.Action.PONG);
     }

@@ -1,0 +1,65 @@
+package dev.carpool.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CpuStarvationTest {
+    private long nowNanos;
+    private final CpuStarvation starvation = new CpuStarvation(0);
+    private final WriteTracker writes = new WriteTracker(() -> starvation.readClock(() -> nowNanos));
+
+    @ParameterizedTest
+    @CsvSource({
+        "0, 0, 1",
+        "0.002, 0.1, 1",
+        "8, 24, 1",
+        "0.5, 4, 1",
+        "0.25, 4, 2",
+        "0.05, 3, 8",
+        "0.001, 3, 16",
+        "0, 3, 16"
+    })
+    void factorGrowsOnlyIfABusyProcessGetsLittleOfACore(double runningCount, double waitingCount, int expectedFactor) {
+        runSampler(Duration.ofSeconds(1), runningCount, waitingCount);
+
+        assertThat(starvation.readFactor()).isEqualTo(expectedFactor);
+    }
+
+    @Test
+    void timeoutsAreNormalAgainWithinHalfAMinute() {
+        runSampler(Duration.ofMinutes(5), 0.001, 3);
+        runSampler(Duration.ofSeconds(25), 1, 0);
+
+        assertThat(starvation.readFactor()).isEqualTo(1);
+    }
+
+    @Test
+    void writeThatSpansAPauseOrStarvationIsNoStall() {
+        var _ = writes.beginWrite();
+
+        nowNanos += Duration.ofMinutes(1).toNanos();
+        assertThat(writes.findStall()).isEmpty();
+        runSampler(Duration.ofMinutes(1), 0.05, 3);
+        assertThat(writes.findStall()).isEmpty();
+    }
+
+    @Test
+    void writeOfARunningProcessStallsAtTheThreshold() {
+        var _ = writes.beginWrite();
+
+        runSampler(WriteTracker.STALL_THRESHOLD, 0.01, 0);
+
+        assertThat(writes.findStall()).isPresent();
+    }
+
+    private void runSampler(Duration duration, double runningCount, double waitingCount) {
+        for (int index = 0; index < duration.toMillis() / 250; index++) {
+            nowNanos += Duration.ofMillis(250).toNanos();
+            starvation.addSample(() -> nowNanos, runningCount, waitingCount);
+        }
+    }
+}
