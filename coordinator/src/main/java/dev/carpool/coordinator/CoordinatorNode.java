@@ -140,6 +140,7 @@ public final class CoordinatorNode implements Node {
                 config,
                 log,
                 membership.getCatalogService(),
+                roles,
                 () -> membership.isReconciled() && users.isReconciled(),
                 peers,
                 schedulerFactory,

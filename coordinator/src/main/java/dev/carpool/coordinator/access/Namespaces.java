@@ -1,6 +1,8 @@
 package dev.carpool.coordinator.access;
 
 import dev.carpool.coordinator.log.QueryLog;
+import dev.carpool.coordinator.roles.Authorization;
+import dev.carpool.coordinator.roles.Rights;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.TableSchema;
@@ -8,59 +10,94 @@ import dev.carpool.core.config.Privileges;
 import dev.carpool.core.query.Namespace;
 import dev.carpool.core.query.QueryContext;
 import dev.carpool.core.query.RelationName;
+import dev.carpool.core.query.RoleContext;
 import dev.carpool.core.query.View;
+import dev.carpool.core.syntax.Lexer;
+import dev.carpool.core.syntax.Token;
 import dev.carpool.sql.QueryDescription;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Decides which relations exist for a requester. */
 public final class Namespaces {
+    private static final Set<String> USER_KEYWORDS = Set.of("current_user", "current_role", "user", "session_user");
+
     private final Catalog catalog;
 
     private final ViewTypes viewTypes;
     private final QueryLog log;
+    private final RoleService roles;
 
-    public Namespaces(Catalog catalog, QueryLog log, BiFunction<String, QueryContext, QueryDescription> describer) {
+    /**
+     * What the names in a query mean, and the rights from which that follows.
+     *
+     * @param authorization null if no role affects the query
+     */
+    public record Resolution(Namespace namespace, @Nullable Authorization authorization) {}
+
+    public Namespaces(
+            Catalog catalog,
+            QueryLog log,
+            RoleService roles,
+            BiFunction<String, QueryContext, QueryDescription> describer) {
 
         viewTypes = new ViewTypes(catalog, describer);
 
         this.catalog = catalog;
         this.log = log;
+        this.roles = roles;
     }
 
     /** Returns the requester's relations in this replica's state. Throws if one of its changes no longer applies. */
     public RelationSet getRelations(Requester requester) {
-        return new RelationSet(log.getTable().getViews(), requester, catalog, viewTypes);
+        return new RelationSet(log.getTable().getViews(), requester, catalog, viewTypes, roles);
     }
 
     /** Returns the requester's privileges, with each visible relation that sql can name. */
-    public Namespace createNamespace(Requester requester, String sql) {
+    public Resolution resolveNames(Requester requester, String sql) {
         RelationSet relations = getRelations(requester);
-        Map<String, View> usedViews = new HashMap<>();
+        Rights rights = relations.getRights();
+        RelationAccess access = relations.createAccess();
+        boolean needsNames = !relations.getViews().isEmpty() || !rights.hasUniformSites() || mayReferToUser(sql);
         boolean usesSearchPath = false;
-        for (RelationName name :
-                relations.getViews().isEmpty() ? Set.<RelationName>of() : RelationNames.findNames(sql)) {
+        for (RelationName name : needsNames ? RelationNames.findNames(sql) : Set.<RelationName>of()) {
             View view = relations.findRelation(name).orElse(null);
-            if (view != null && relations.addIfVisible(view.name(), usedViews)) {
+            access.addSourceTable(name.localName());
+            if (view != null && access.isReadable(view)) {
+                access.addRelation(view);
                 usesSearchPath |= name.schemaName() == null && !ViewChange.isBuiltInSchema(view.schemaName());
             }
         }
+        Map<String, View> usedViews = new HashMap<>(access.getUsedViews());
+        boolean refersToUser =
+                refersToUser(sql) || usedViews.values().stream().anyMatch(view -> refersToUser(view.sql()));
+        Privileges privileges = access.isUniform() ? rights.getPrivileges() : access.computePrivileges();
+        RoleContext context = access.isUniform() && !refersToUser
+                ? null
+                : access.createContext(
+                        Rights.getSites(privileges),
+                        refersToUser ? rights.getRoleName() : null,
+                        refersToUser ? requester.user().name() : null);
         usedViews.replaceAll((_, view) -> (view.isTable()
                         ? relations.updateTypes(view).withTable(view.getTable().withoutHistory())
                         : view)
                 .withComments(Map.of()));
-        return new Namespace(
-                requester.user().privileges(),
+        Namespace namespace = new Namespace(
+                privileges,
                 usedViews.values().stream().allMatch(View::isTemporary)
                         ? 0
                         : relations.getState().definitionVersion(),
                 usedViews,
                 requester.inlineTables(),
-                usesSearchPath ? relations.getSearchPath() : List.of());
+                usesSearchPath ? relations.getSearchPath() : List.of(),
+                context);
+        return new Resolution(namespace, relations.getRoles().createAuthorization(access.getObjectIdsByRole()));
     }
 
     /** Returns every table, whoever may read it. */
@@ -70,20 +107,35 @@ public final class Namespaces {
 
     public VisibleSchema getVisibleSchema(Requester requester) {
         RelationSet relations = getRelations(requester);
-        Map<String, View> visibleViews = new TreeMap<>();
-        relations.getViews().keySet().forEach(name -> relations.addIfVisible(name, visibleViews));
+        RelationAccess access = relations.createAccess();
         return new VisibleSchema(
                 catalog.tables().stream()
-                        .map(table -> restrictTable(table, requester.user().privileges()))
+                        .map(table -> restrictTable(table, relations.getRights().getPrivileges()))
                         .filter(table -> !table.columns().isEmpty())
                         .toList(),
-                visibleViews.values().stream()
-                        .map(relations::updateTypes)
+                relations.getViews().values().stream()
+                        .filter(access::isReadable)
+                        .sorted(Comparator.comparing(View::name))
+                        .map(view -> access.isDefinitionVisible(view)
+                                ? relations.updateTypes(view)
+                                : relations.updateTypes(view).withoutQuery())
                         .map(view ->
                                 view.isTable() ? view.withTable(view.getTable().withUncommittedFiles(List.of())) : view)
                         .toList(),
                 List.copyOf(relations.getSchemas().values()),
                 relations.getSearchPath());
+    }
+
+    /** Only such a query gets the user's name, since it shares its compilation with no other user. */
+    private static boolean refersToUser(String sql) {
+        return mayReferToUser(sql)
+                && Lexer.tokenize(sql).stream()
+                        .anyMatch(token -> token.type() == Token.Type.WORD && USER_KEYWORDS.contains(token.text()));
+    }
+
+    private static boolean mayReferToUser(String sql) {
+        String lowerCaseSql = sql.toLowerCase(Locale.ROOT);
+        return lowerCaseSql.contains("user") || lowerCaseSql.contains("current_role");
     }
 
     private static TableSchema restrictTable(TableSchema table, Privileges privileges) {

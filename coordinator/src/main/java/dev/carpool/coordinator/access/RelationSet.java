@@ -3,17 +3,21 @@ package dev.carpool.coordinator.access;
 import static dev.carpool.sql.value.SqlErrors.fail;
 
 import dev.carpool.coordinator.log.ViewState;
+import dev.carpool.coordinator.roles.OwnerChanges;
+import dev.carpool.coordinator.roles.Permission;
+import dev.carpool.coordinator.roles.Privilege;
+import dev.carpool.coordinator.roles.Rights;
+import dev.carpool.coordinator.roles.RoleDirectory;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.TableSchema;
-import dev.carpool.core.config.User.UserRole;
 import dev.carpool.core.query.RelationName;
 import dev.carpool.core.query.Schema;
 import dev.carpool.core.query.View;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,23 +35,27 @@ public final class RelationSet {
     private final ViewTypes viewTypes;
     private final Map<String, View> views;
     private final Map<String, Schema> schemas;
+    private final TransactionRoles roles;
     private final List<String> droppedDependentNames = new ArrayList<>();
 
     /** Throws the error of the first of the requester's changes that does not apply. */
-    RelationSet(ViewState state, Requester requester, Catalog catalog, ViewTypes viewTypes) {
+    RelationSet(ViewState state, Requester requester, Catalog catalog, ViewTypes viewTypes, RoleService roleService) {
         this.state = state;
         this.requester = requester;
         this.catalog = catalog;
         this.viewTypes = viewTypes;
+        roles = new TransactionRoles(roleService, requester.user().name(), this::indexOwners);
         if (requester.viewChanges().isEmpty() && requester.temporaryRelations().isEmpty()) {
             views = Collections.unmodifiableMap(state.viewsByName());
             schemas = Collections.unmodifiableMap(state.schemasByName());
+            roles.finishChanges(requester.roleName());
             return;
         }
         views = new TreeMap<>(state.viewsByName());
         views.putAll(requester.temporaryRelations());
         schemas = new TreeMap<>(state.schemasByName());
         requester.viewChanges().forEach(change -> change.applyTo(this));
+        roles.finishChanges(requester.roleName());
     }
 
     /** Returns the relation that a name means, unless that is none, a hidden one, or a site or reference table. */
@@ -65,7 +73,7 @@ public final class RelationSet {
     public boolean isSourceTable(RelationName name) {
         return findSourceTable(name)
                 .filter(table ->
-                        !requester.user().privileges().filterColumns(table).isEmpty())
+                        !getRights().getPrivileges().filterColumns(table).isEmpty())
                 .isPresent();
     }
 
@@ -93,7 +101,7 @@ public final class RelationSet {
         return views.values().stream().filter(View::isTemporary).toList();
     }
 
-    Optional<Schema> findSchema(String name) {
+    public Optional<Schema> findSchema(String name) {
         return Optional.ofNullable(schemas.get(name));
     }
 
@@ -111,20 +119,21 @@ public final class RelationSet {
 
     /** Throws unless the requester has a privilege, such as "INSERT", on a table. */
     public void checkTablePrivilege(View table, String privilege) {
-        if (!hasTablePrivilege(table, privilege)) {
+        if (!hasTablePrivilege(table, Privilege.valueOf(privilege))) {
             throw fail(ErrorCode.INSUFFICIENT_PRIVILEGE, "permission denied for table %s", table.name());
         }
     }
 
     public void checkOwner(View view) {
-        if (!isOwner(view.ownerName())) {
+        if (!view.isTemporary()
+                && !(view.isTable() ? isOwner(view.ownerName()) : getRights().isViewOwner(view.ownerName()))) {
             throw fail(ErrorCode.INSUFFICIENT_PRIVILEGE, "must be owner of %s %s", view.getKindName(), view.name());
         }
     }
 
     /** Returns the owner of the objects that the requester creates. */
     public String getCreatorName() {
-        return requester.user().name();
+        return requester.roleName();
     }
 
     /** Returns the schemas of search_path that exist. "$user" needs a schema that the user owns, so that no other user can capture its queries. */
@@ -140,7 +149,57 @@ public final class RelationSet {
                 .toList();
     }
 
-    Requester getRequester() {
+    /** Returns the rights of the requester's current role. Throws INSUFFICIENT_PRIVILEGE if it may not set that role. */
+    public Rights getRights() {
+        return roles.getRights();
+    }
+
+    /** Returns the roles with the transaction's changes. */
+    public RoleDirectory getRoleDirectory() {
+        return roles.getDirectory();
+    }
+
+    public boolean hasTablePrivilege(View table, Privilege privilege) {
+        return createAccess().hasTablePrivilege(getRights(), table, privilege);
+    }
+
+    /** Returns the relations of a schema that the requester can name, or throws INVALID_SCHEMA_NAME. */
+    public List<RelationName> listRelations(String schemaName) {
+        if (!ViewChange.isBuiltInSchema(schemaName)) {
+            var _ = getSchema(schemaName);
+        }
+        return Stream.concat(
+                        catalog.tables().stream()
+                                .map(table -> new RelationName(schemaName, table.declaredName()))
+                                .filter(this::isSourceTable),
+                        views.values().stream()
+                                .filter(view -> view.schemaName().equals(schemaName) && isKnown(view))
+                                .map(view -> new RelationName(schemaName, view.getLocalName())))
+                .toList();
+    }
+
+    /** Returns the columns of a site or reference table that the requester may read. */
+    public List<String> listSourceColumns(RelationName name) {
+        return findSourceTable(name).stream()
+                .flatMap(table -> getRights().getPrivileges().filterColumns(table).stream())
+                .map(ColumnSchema::declaredName)
+                .toList();
+    }
+
+    /** Returns the views and tables that a statement of the requester can name. */
+    public List<View> listKnownRelations() {
+        return views.values().stream().filter(this::isKnown).toList();
+    }
+
+    TransactionRoles getRoles() {
+        return roles;
+    }
+
+    RelationAccess createAccess() {
+        return new RelationAccess(getRights(), views, schemas, catalog);
+    }
+
+    public Requester getRequester() {
         return requester;
     }
 
@@ -228,46 +287,27 @@ public final class RelationSet {
         return found;
     }
 
-    /** Adds a relation and those that it reads, if the requester may read everything that they use. */
-    boolean addIfVisible(String name, Map<String, View> visibleViews) {
-        View view = views.get(name);
-        if (view == null || visibleViews.containsKey(name)) {
-            return view != null;
-        }
-        if (view.isTable() && !hasTablePrivilege(view, "SELECT")) {
-            return false;
-        }
-        for (Map.Entry<String, View.Input> input : view.inputs().entrySet()) {
-            if (input.getValue().isView()
-                    ? !input.getValue().matches(views.get(input.getKey()))
-                            || !addIfVisible(input.getKey(), visibleViews)
-                    : !requester
-                            .user()
-                            .privileges()
-                            .allowsColumns(input.getKey(), input.getValue().usedColumnNames())) {
-                return false;
-            }
-        }
-        visibleViews.put(name, view);
-        return true;
-    }
-
     /** Returns whether a statement can name the relation. An owner can still drop a view that its privileges no longer cover. */
     private boolean isKnown(View view) {
-        return view.ownerName().equals(getCreatorName()) || addIfVisible(view.name(), new HashMap<>());
-    }
-
-    private boolean hasTablePrivilege(View table, @SuppressWarnings("UnusedVariable") String privilege) {
-        return table.isTemporary() || isOwner(table.ownerName());
+        return view.isTemporary()
+                || isOwner(view.ownerName())
+                || createAccess().isReadable(view)
+                || (view.isTable()
+                        && Stream.of(Privilege.INSERT, Privilege.UPDATE, Privilege.DELETE, Privilege.TRUNCATE)
+                                .anyMatch(privilege -> hasTablePrivilege(view, privilege)));
     }
 
     private boolean mayCreateIn(Schema schema) {
-        return isOwner(schema.ownerName());
+        return isOwner(schema.ownerName())
+                || getRights().hasGrant(Permission.ObjectKind.SCHEMA, schema.id(), Privilege.CREATE);
     }
 
     private boolean isOwner(String ownerName) {
-        return requester.user().role() == UserRole.OPERATOR
-                || ownerName.equals(requester.user().name());
+        return getRights().isOwner(ownerName);
+    }
+
+    private Map<String, String> indexOwners() {
+        return OwnerChanges.indexOwners(views.values(), schemas.values());
     }
 
     private Schema getSchema(String name) {

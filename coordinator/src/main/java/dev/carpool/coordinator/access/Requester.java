@@ -15,6 +15,7 @@ import java.util.stream.Stream;
  * @param viewChanges those of the current transaction
  * @param temporaryRelations those that the session had before the transaction, by {@link View#name}
  * @param snapshotVersion the version that the transaction reads, or 0 for the newest
+ * @param roleName the role of SET ROLE, or else the user's name
  */
 public record Requester(
         User user,
@@ -22,7 +23,8 @@ public record Requester(
         Map<String, View> temporaryRelations,
         List<String> searchPath,
         long snapshotVersion,
-        Map<String, InlineTable> inlineTables) {
+        Map<String, InlineTable> inlineTables,
+        String roleName) {
     /** The value of search_path unless a session or a user's defaults set it. */
     public static final String DEFAULT_SEARCH_PATH = "\"$user\", public";
 
@@ -34,7 +36,8 @@ public record Requester(
                 Map.of(),
                 parseSearchPath(user.settings().getOrDefault("search_path", DEFAULT_SEARCH_PATH)),
                 0,
-                Map.of());
+                Map.of(),
+                user.name());
     }
 
     /** Returns the schema names in a value of search_path. */
@@ -47,21 +50,26 @@ public record Requester(
     }
 
     public Requester withViewChanges(List<ViewChange> newChanges) {
-        return new Requester(user, newChanges, temporaryRelations, searchPath, snapshotVersion, inlineTables);
+        return new Requester(user, newChanges, temporaryRelations, searchPath, snapshotVersion, inlineTables, roleName);
     }
 
     /** Returns this requester with one more temporary relation. */
     public Requester withTemporaryRelation(View relation) {
         Map<String, View> relations = new HashMap<>(temporaryRelations);
         relations.put(relation.name(), relation);
-        return new Requester(user, viewChanges, relations, searchPath, snapshotVersion, inlineTables);
+        return new Requester(user, viewChanges, relations, searchPath, snapshotVersion, inlineTables, roleName);
     }
 
     public Requester withSnapshotVersion(long newVersion) {
-        return new Requester(user, viewChanges, temporaryRelations, searchPath, newVersion, inlineTables);
+        return new Requester(user, viewChanges, temporaryRelations, searchPath, newVersion, inlineTables, roleName);
     }
 
     public Requester withInlineTables(Map<String, InlineTable> newTables) {
-        return new Requester(user, viewChanges, temporaryRelations, searchPath, snapshotVersion, newTables);
+        return new Requester(user, viewChanges, temporaryRelations, searchPath, snapshotVersion, newTables, roleName);
+    }
+
+    public Requester withRole(String newRoleName) {
+        return new Requester(
+                user, viewChanges, temporaryRelations, searchPath, snapshotVersion, inlineTables, newRoleName);
     }
 }

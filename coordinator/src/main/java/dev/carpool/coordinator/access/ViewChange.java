@@ -5,7 +5,6 @@ import static dev.carpool.sql.value.SqlErrors.fail;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Lists;
 import dev.carpool.core.catalog.SqlType;
-import dev.carpool.core.config.User.UserRole;
 import dev.carpool.core.query.RelationName;
 import dev.carpool.core.query.ResultColumn;
 import dev.carpool.core.query.SavedTable;
@@ -301,6 +300,36 @@ public sealed interface ViewChange {
         }
     }
 
+    /**
+     * A statement on roles, grants or owners.
+     *
+     * @param description the statement without any password, for the audit log
+     */
+    record ChangeAccess(List<AccessChange> steps, String description) implements ViewChange {
+        @Override
+        public void applyTo(RelationSet relations) {
+            steps.forEach(step -> step.applyTo(relations));
+        }
+
+        @Override
+        public boolean isTemporary() {
+            return false;
+        }
+    }
+
+    /** Sets the role with whose rights the following changes apply. The first ones apply with the user's own. */
+    record SetRole(String roleName) implements ViewChange {
+        @Override
+        public void applyTo(RelationSet relations) {
+            relations.getRoles().setRole(roleName);
+        }
+
+        @Override
+        public boolean isTemporary() {
+            return true;
+        }
+    }
+
     /** A change of schemas. */
     sealed interface SchemaChange extends ViewChange {
         @Override
@@ -407,7 +436,7 @@ public sealed interface ViewChange {
     private static void checkOwnerCounts(
             RelationSet relations, String kindName, List<String> ownerNames, int maxCount) {
         if (ownerNames.size() >= maxCount
-                || (relations.getRequester().user().role() != UserRole.OPERATOR
+                || (!relations.getRights().isOperator()
                         && Collections.frequency(ownerNames, relations.getCreatorName()) >= MAX_COUNT_PER_ANALYST)) {
             throw fail(
                     ErrorCode.PROGRAM_LIMIT_EXCEEDED,

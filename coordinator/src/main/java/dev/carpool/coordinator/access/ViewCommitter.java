@@ -6,6 +6,7 @@ import dev.carpool.coordinator.log.Command;
 import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.coordinator.log.ViewState;
 import dev.carpool.coordinator.membership.CatalogService;
+import dev.carpool.coordinator.roles.OwnerChanges;
 import dev.carpool.coordinator.table.PrimaryKeyCheck;
 import dev.carpool.coordinator.table.StagedFiles;
 import dev.carpool.coordinator.table.TableFileService;
@@ -134,6 +135,22 @@ public final class ViewCommitter {
                                     table.withTable(table.getTable()
                                             .withUncommittedFiles(files.mergeLastFiles(table.getFiles()))));
                 }));
+        if (relations.getRoles().hasChanges()
+                && !relations
+                        .getRoles()
+                        .getDirectory()
+                        .isOperator(requester.user().name())) {
+            Map<String, String> previousOwners =
+                    OwnerChanges.indexOwners(relations.getState().viewsByName().values(), List.of());
+            relations.getViews().values().stream()
+                    .filter(view -> view.isTable()
+                            && !previousOwners
+                                    .getOrDefault(view.id(), view.ownerName())
+                                    .equals(view.ownerName()))
+                    .map(View::ownerName)
+                    .distinct()
+                    .forEach(ownerName -> checkQuota(relations, ownerName, 0));
+        }
         return relations;
     }
 
@@ -149,7 +166,10 @@ public final class ViewCommitter {
                 .map(view -> view.isTable() ? view.withTable(view.getTable().withoutHistory()) : view)
                 .toList();
         boolean changesSchemas = !relations.getSchemas().equals(state.schemasByName());
-        if (droppedNames.isEmpty() && storedViews.isEmpty() && !changesSchemas) {
+        if (droppedNames.isEmpty()
+                && storedViews.isEmpty()
+                && !changesSchemas
+                && !relations.getRoles().hasChanges()) {
             return true;
         }
         Set<TableFile> newFiles = storedViews.stream()
@@ -166,6 +186,9 @@ public final class ViewCommitter {
                 changesSchemas ? relations.getSchemas() : null,
                 ChangeId.createNonce());
         try {
+            if (relations.getRoles().hasChanges()) {
+                return relations.getRoles().tryCommit(command);
+            }
             log.commit(command);
         } catch (CarpoolException e) {
             throw e.getCode() == ErrorCode.CANNOT_CONNECT_NOW ? createUnknownOutcomeError(e.getMessage(), e) : e;
@@ -179,7 +202,7 @@ public final class ViewCommitter {
     private static CarpoolException createUnknownOutcomeError(String reason, @Nullable Throwable cause) {
         return new CarpoolException(
                 ErrorCode.TRANSACTION_RESOLUTION_UNKNOWN,
-                "the change of views or tables may or may not commit: " + reason,
+                "the change of views, tables or roles may or may not commit: " + reason,
                 cause);
     }
 

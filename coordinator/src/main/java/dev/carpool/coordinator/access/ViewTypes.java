@@ -11,14 +11,19 @@ import dev.carpool.core.config.Privileges;
 import dev.carpool.core.query.Namespace;
 import dev.carpool.core.query.QueryContext;
 import dev.carpool.core.query.ResultColumn;
+import dev.carpool.core.query.RoleContext;
 import dev.carpool.core.query.View;
 import dev.carpool.sql.QueryDescription;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiFunction;
 
 /** A view stores the column types of its creation, but its query is bound against the current schema. */
 final class ViewTypes {
+    private static final RoleContext ALL_RIGHTS =
+            new RoleContext(new RoleContext.Reader(Privileges.ALL, Map.of(), Set.of()), Map.of(), Set.of(), "", "");
+
     private final Catalog catalog;
     private final BiFunction<String, QueryContext, QueryDescription> describer;
     /** By the identity of the stored view, so that an entry goes with it. */
@@ -72,7 +77,8 @@ final class ViewTypes {
                                     System.currentTimeMillis() * 1000,
                                     "UTC",
                                     List.of(),
-                                    new Namespace(Privileges.ALL, 0, Map.copyOf(views), Map.of())))
+                                    new Namespace(
+                                            Privileges.ALL, 0, Map.copyOf(views), Map.of(), List.of(), ALL_RIGHTS)))
                     .declaredColumns();
         } catch (CarpoolException e) {
             return view.columns();

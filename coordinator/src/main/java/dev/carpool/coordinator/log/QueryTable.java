@@ -3,6 +3,7 @@ package dev.carpool.coordinator.log;
 import dev.carpool.coordinator.log.QueryRecord.Active;
 import dev.carpool.coordinator.log.QueryRecord.Finished;
 import dev.carpool.coordinator.roles.Authorization;
+import dev.carpool.coordinator.roles.OwnerChanges;
 import dev.carpool.coordinator.roles.RoleState;
 import dev.carpool.coordinator.schedule.ResultHandle;
 import dev.carpool.core.ErrorCode;
@@ -364,14 +365,33 @@ public final class QueryTable {
         roles = roles.followUsers(replacedNames, users.findChangedNames(previous), nextQueryId)
                 .applyRevocations(users.revocations(), nextQueryId);
         remainingNames.addAll(roles.rolesByName().keySet());
+        ViewState previousViews = views;
         users.toUserList()
                 .findFirstOperator()
                 .ifPresent(operator -> views = views.reassignViews(remainingNames, operator.name()));
+        followObjects(previousViews);
     }
 
     /** No answer has the changed rows, so they start above every answered snapshot. Version 1 is that of an empty new table. */
     private void changeViews(Command.ChangeViews change) {
+        ViewState previous = views;
         views = views.apply(change, Math.max(latestAnsweredVersion, 1) + 1);
+        if (views.definitionVersion() != previous.definitionVersion()) {
+            followObjects(previous);
+        }
+    }
+
+    /** Removes the grants of dropped objects, and those that a change of owner since {@code previous} ends. */
+    private void followObjects(ViewState previous) {
+        if (roles.version() > 0) {
+            roles = roles.followObjects(
+                    OwnerChanges.indexOwners(
+                                    views.viewsByName().values(),
+                                    views.schemasByName().values())
+                            .keySet(),
+                    OwnerChanges.findAffectedIds(previous.viewsByName(), views.viewsByName()),
+                    nextQueryId);
+        }
     }
 
     private void changeRoles(Command.ChangeRoles change) {
@@ -380,9 +400,12 @@ public final class QueryTable {
                 && change.expectedUsersVersion() == users.version()
                 && (viewChange == null || viewChange.expectedVersion() == views.version())) {
             users = users.addRevocations(change.addedRevocations());
-            roles = roles.apply(change.change(), nextQueryId);
             if (viewChange != null) {
                 changeViews(viewChange);
+            }
+            roles = roles.apply(change.change(), nextQueryId);
+            if (viewChange != null) {
+                followObjects(views);
             }
         }
     }

@@ -140,7 +140,8 @@ final class LeaderTerm implements AutoCloseable {
         return createFinish(
                 query,
                 membershipVersion,
-                new Outcome.Failed(clock.millis(), error.getCode(), error.getMessage(), cost));
+                new Outcome.Failed(
+                        clock.millis(), error.getCode(), GrantedViews.formatError(query.submission(), error), cost));
     }
 
     private Command.Finish createFinish(QueryRecord.Active query, long validMembershipVersion, Outcome outcome) {
@@ -154,11 +155,13 @@ final class LeaderTerm implements AutoCloseable {
                     createFinish(query, membershipVersion, new Outcome.Cancelled(clock.millis(), cost.get())));
         }
         Submission submission = query.submission();
+        boolean hidesPlan =
+                submission.explainMode() != QueryScheduler.ExplainMode.NONE && GrantedViews.hasGrantedView(submission);
         CompletableFuture<QueryScheduler.Completion> execution = scheduler.execute(new ScheduledQuery(
                 query.queryId(),
                 submission.userName(),
-                compiled,
-                submission.explainMode(),
+                hidesPlan ? GrantedViews.HIDDEN_PLAN : compiled,
+                hidesPlan ? QueryScheduler.ExplainMode.NONE : submission.explainMode(),
                 submission.pinnedVersion() != 0
                         ? submission.minVersion()
                         : Math.max(

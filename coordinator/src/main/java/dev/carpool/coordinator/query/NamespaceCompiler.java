@@ -6,7 +6,6 @@ import dev.carpool.coordinator.membership.CatalogService;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.CatalogSnapshot;
-import dev.carpool.core.query.Namespace;
 import dev.carpool.core.query.QueryContext;
 import dev.carpool.sql.QueryDescription;
 import java.util.Set;
@@ -32,8 +31,8 @@ final class NamespaceCompiler {
         QueryDescription description = callInNamespace(
                 requester,
                 sql,
-                namespace -> CarpoolException.joinOrThrow(
-                        compiler.describe(prefix.query(), context.withNamespace(namespace))));
+                resolution -> CarpoolException.joinOrThrow(
+                        compiler.describe(prefix.query(), context.withNamespace(resolution.namespace()))));
         return new QueryDescription(
                 ExplainPrefix.getResultColumns(prefix.mode(), description.columns()),
                 description.parameterTypes(),
@@ -43,22 +42,35 @@ final class NamespaceCompiler {
                 description.declaredColumns());
     }
 
+    /** This replica may lack the membership that SET ROLE needs. */
+    private Namespaces.Resolution resolveNames(Requester requester, String sql) {
+        try {
+            return namespaces.resolveNames(requester, sql);
+        } catch (CarpoolException e) {
+            if (e.getCode() != ErrorCode.INSUFFICIENT_PRIVILEGE) {
+                throw e;
+            }
+            catalog.synchronizeWithLeader();
+            return namespaces.resolveNames(requester, sql);
+        }
+    }
+
     /**
-     * Runs an action that compiles sql. This replica may lack a view or schema change that another coordinator has
+     * Runs an action that compiles sql. This replica may lack a view, role or schema change that another coordinator has
      * acknowledged, so after a failure it catches up, and runs the action again if the names in sql now mean something else.
      */
-    <T> T callInNamespace(Requester requester, String sql, Function<Namespace, T> action) {
+    <T> T callInNamespace(Requester requester, String sql, Function<Namespaces.Resolution, T> action) {
         while (true) {
-            Namespace namespace = namespaces.createNamespace(requester, sql);
+            Namespaces.Resolution resolution = resolveNames(requester, sql);
             CatalogSnapshot usedCatalog = compiler.getCatalog();
             try {
-                return action.apply(namespace);
+                return action.apply(resolution);
             } catch (CarpoolException e) {
                 if (e instanceof OverloadException || SCHEMA_INDEPENDENT_ERRORS.contains(e.getCode())) {
                     throw e;
                 }
                 catalog.synchronizeWithLeader();
-                if (namespaces.createNamespace(requester, sql).equals(namespace)
+                if (namespaces.resolveNames(requester, sql).equals(resolution)
                         && compiler.getCatalog().version() == usedCatalog.version()) {
                     throw e;
                 }

@@ -3,6 +3,7 @@ package dev.carpool.coordinator.query;
 import dev.carpool.coordinator.CoordinatorPeers;
 import dev.carpool.coordinator.access.Namespaces;
 import dev.carpool.coordinator.access.Requester;
+import dev.carpool.coordinator.access.RoleService;
 import dev.carpool.coordinator.access.ViewCommitter;
 import dev.carpool.coordinator.audit.SubmissionArchive;
 import dev.carpool.coordinator.log.Outcome;
@@ -43,6 +44,7 @@ public final class QueryService implements AutoCloseable {
     private final ScheduledExecutorService backlogPoller = Executors.newScheduledThreadPool(
             2, Thread.ofVirtual().name("backlog-poller").factory());
     private final CatalogService catalog;
+    private final RoleService roles;
     private final Namespaces namespaces;
     private final ViewCommitter viewCommitter;
     private final PageCache pageCache = new PageCache(Runtime.getRuntime().maxMemory() / 8);
@@ -65,6 +67,7 @@ public final class QueryService implements AutoCloseable {
             NodeConfig config,
             QueryLog log,
             CatalogService catalog,
+            RoleService roles,
             BooleanSupplier isReconciled,
             CoordinatorPeers peers,
             QueryScheduler.Factory schedulerFactory,
@@ -74,6 +77,7 @@ public final class QueryService implements AutoCloseable {
             InstantSource clock) {
         Settings settings = config.settings();
         this.catalog = catalog;
+        this.roles = roles;
         pageReader = new PageReader(resultReader, System::nanoTime);
         this.clock = clock;
         RetentionLimit retentionLimit =
@@ -85,7 +89,10 @@ public final class QueryService implements AutoCloseable {
                 LoadPoller.createLoad(log, QueryScheduler.LoadReport.EMPTY));
         compiler = new CompilerPool(config.catalog());
         namespaces = new Namespaces(
-                config.catalog(), log, (sql, context) -> CarpoolException.joinOrThrow(compiler.describe(sql, context)));
+                config.catalog(),
+                log,
+                roles,
+                (sql, context) -> CarpoolException.joinOrThrow(compiler.describe(sql, context)));
         viewCommitter = new ViewCommitter(namespaces, log, catalog, tableFiles);
         Duration retention = settings.get(QueryLogSettings.QUERY_RETENTION);
         runner = new QueryRunner(
@@ -100,7 +107,7 @@ public final class QueryService implements AutoCloseable {
         RawRowAdmission rawRowAdmission = new RawRowAdmission(config.name(), log, runner, peers);
         reports = new SchedulerReports(config.name(), log, runner, peers, admission::getBacklog);
         namespaceCompiler = new NamespaceCompiler(catalog, namespaces, compiler);
-        states = new QueryStateReader(log, catalog);
+        states = new QueryStateReader(log, catalog, roles);
         canceller = new QueryCanceller(log, catalog, states, reports, clock);
         submitter = new QuerySubmitter(
                 log,
@@ -128,6 +135,10 @@ public final class QueryService implements AutoCloseable {
     /** Returns the current value of {@code now()}. */
     public long getNowMicros() {
         return ChronoUnit.MICROS.between(Instant.EPOCH, clock.instant());
+    }
+
+    public RoleService getRoles() {
+        return roles;
     }
 
     public Namespaces getNamespaces() {

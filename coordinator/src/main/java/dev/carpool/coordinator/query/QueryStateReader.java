@@ -1,5 +1,6 @@
 package dev.carpool.coordinator.query;
 
+import dev.carpool.coordinator.access.RoleService;
 import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.coordinator.log.QueryRecord;
 import dev.carpool.coordinator.membership.CatalogService;
@@ -14,26 +15,30 @@ import java.util.function.Predicate;
 final class QueryStateReader {
     private final QueryLog log;
     private final CatalogService catalog;
+    private final RoleService roles;
 
-    QueryStateReader(QueryLog log, CatalogService catalog) {
+    QueryStateReader(QueryLog log, CatalogService catalog, RoleService roles) {
+        this.roles = roles;
         this.log = log;
         this.catalog = catalog;
     }
 
-    /** Returns a query, or throws UNDEFINED_OBJECT if it does not exist, has expired or is not visible to the user. */
+    /** Returns a query, or throws UNDEFINED_OBJECT if it does not exist, has expired or is not visible to the user, and INSUFFICIENT_PRIVILEGE after a revocation. */
     QueryRecord getQuery(User user, long queryId) {
         QueryService.checkQueryPrivilege(user);
-        Predicate<QueryRecord> isVisible = query -> user.role() == UserRole.OPERATOR
-                || (query.getUserName().equals(user.name())
+        Predicate<QueryRecord> isVisible = found -> user.role() == UserRole.OPERATOR
+                || (found.getUserName().equals(user.name())
                         && queryId >= log.getTable().getFirstQueryId(user));
         if (!log.hasCaughtUp() || log.getTable().findQuery(queryId).isEmpty()) {
             catalog.synchronizeWithLeader();
         }
-        return log.getTable()
+        QueryRecord query = log.getTable()
                 .findQuery(queryId)
                 .filter(isVisible)
                 .orElseThrow(() -> new CarpoolException(
                         ErrorCode.UNDEFINED_OBJECT, "Query %d does not exist or has expired".formatted(queryId)));
+        roles.checkResult(user, query);
+        return query;
     }
 
     QueryRecord awaitQuery(User user, long queryId, Duration maxWait) {

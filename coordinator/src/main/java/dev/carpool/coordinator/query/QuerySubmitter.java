@@ -1,22 +1,24 @@
 package dev.carpool.coordinator.query;
 
+import dev.carpool.coordinator.access.Namespaces;
 import dev.carpool.coordinator.access.Requester;
 import dev.carpool.coordinator.log.Command;
 import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.coordinator.log.Submission;
 import dev.carpool.coordinator.membership.CatalogService;
+import dev.carpool.coordinator.roles.ResultScope;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.config.User;
 import dev.carpool.core.fairness.UserLimits;
 import dev.carpool.core.query.CompiledQuery;
-import dev.carpool.core.query.Namespace;
 import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -78,7 +80,17 @@ final class QuerySubmitter {
         UUID digest =
                 Submission.computeDigest(prefix.query(), prefix.mode(), request.minVersion(), request.exclusion());
         // The check follows the commit, because another coordinator may have admitted the same key meanwhile.
-        log.getTable().findQuery(queryId).ifPresent(query -> query.checkRetry(key, digest));
+        log.getTable().findQuery(queryId).ifPresent(query -> {
+            query.checkRetry(key, digest);
+            String roleName = Optional.ofNullable(query.getScope())
+                    .map(ResultScope::roleName)
+                    .orElse(query.getUserName());
+            if (!roleName.equals(requester.roleName())) {
+                throw new CarpoolException(
+                        ErrorCode.UNIQUE_VIOLATION,
+                        "idempotency_key \"%s\" belongs to query %d, which has another role".formatted(key, queryId));
+            }
+        });
         return queryId;
     }
 
@@ -128,10 +140,10 @@ final class QuerySubmitter {
 
     private long admitQuery(Requester requester, QueryRequest request, String key) {
         return namespaceCompiler.callInNamespace(
-                requester, request.sql(), namespace -> commitQuery(requester.user(), request, namespace, key));
+                requester, request.sql(), resolution -> commitQuery(requester.user(), request, resolution, key));
     }
 
-    private long commitQuery(User user, QueryRequest request, Namespace namespace, String key) {
+    private long commitQuery(User user, QueryRequest request, Namespaces.Resolution resolution, String key) {
         long latestVersion =
                 ChronoUnit.MICROS.between(Instant.EPOCH, clock.instant()) + TimeUnit.MICROSECONDS.convert(maxClockSkew);
         if (request.minVersion() > latestVersion) {
@@ -146,12 +158,14 @@ final class QuerySubmitter {
                         key,
                         prefix.query(),
                         prefix.mode(),
-                        request.context().withNamespace(namespace),
+                        request.context().withNamespace(resolution.namespace()),
                         request.minVersion(),
                         request.pinnedVersion(),
                         request.exclusion(),
                         request.timeoutMs(),
-                        clock.millis())
+                        clock.millis(),
+                        resolution.authorization(),
+                        UserLimits.DEFAULT)
                 .withLimits(UserLimits.parse(user.settings()));
         admission.reserveSlots(submission);
         try {

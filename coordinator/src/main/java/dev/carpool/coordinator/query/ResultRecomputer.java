@@ -5,6 +5,8 @@ import dev.carpool.coordinator.log.Outcome;
 import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.coordinator.log.QueryRecord;
 import dev.carpool.coordinator.log.Submission;
+import dev.carpool.coordinator.roles.Authorization;
+import dev.carpool.coordinator.roles.ResultScope;
 import dev.carpool.coordinator.schedule.QueryScheduler;
 import dev.carpool.coordinator.schedule.ResultHandle;
 import dev.carpool.core.CarpoolException;
@@ -15,6 +17,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces a result that no hub holds, by running its query again at the same snapshot. The second run is an ordinary
@@ -82,20 +85,29 @@ final class ResultRecomputer {
                                 && failure.code().getSqlState().matches("(08|53|57).*")));
     }
 
+    /** The reader of the lost result may be an operator, while its user has lost the right, so the new query is hidden. */
+    private @Nullable Authorization createAuthorization(Submission original) {
+        long rolesVersion = log.getTable().getRoles().version();
+        return original.authorization() == null && rolesVersion == 0
+                ? null
+                : new Authorization(rolesVersion, log.getTable().getUsers().version(), ResultScope.INTERNAL);
+    }
+
     /** The namespace holds the views as they were, so the current version of the views does not matter. */
     private Submission createSubmission(Submission original, String key, QueryScheduler.QueryOutcome lost) {
         Namespace namespace = original.context().namespace();
         return new Submission(
-                        original.userName(),
-                        key,
-                        original.sql(),
-                        original.explainMode(),
-                        original.context().withNamespace(namespace.withViews(0, namespace.views())),
-                        0,
-                        lost.snapshotVersion(),
-                        SiteExclusion.ofSites(lost.excludedSites()),
-                        original.timeoutMs(),
-                        clock.millis())
-                .withLimits(original.limits());
+                original.userName(),
+                key,
+                original.sql(),
+                original.explainMode(),
+                original.context().withNamespace(namespace.withViews(0, namespace.views())),
+                0,
+                lost.snapshotVersion(),
+                SiteExclusion.ofSites(lost.excludedSites()),
+                original.timeoutMs(),
+                clock.millis(),
+                createAuthorization(original),
+                original.limits());
     }
 }

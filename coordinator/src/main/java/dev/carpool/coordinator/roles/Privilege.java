@@ -7,6 +7,8 @@ public enum Privilege {
     UPDATE,
     DELETE,
     TRUNCATE,
+    /** Uses the grants on the relations of a schema. */
+    USAGE,
     /** Creates relations in a schema. */
     CREATE,
     /** Membership in a role, from GRANT. */

@@ -7,14 +7,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A change of roles or grants. A transaction applies it to its own copy of the roles, and again to the latest at commit. */
 public sealed interface RoleChange {
-    /**
-     * A change with the session's state at its statement.
-     *
-     * @param roleName the current role
-     * @param description the statement without any password, for the audit log
-     */
-    record Pending(RoleChange change, String roleName, String description) {}
-
     record Create(String name, List<RoleOption> options) implements RoleChange {}
 
     record Alter(String name, List<RoleOption> options) implements RoleChange {}
@@ -31,17 +23,20 @@ public sealed interface RoleChange {
     /** Revokes every privilege on an object from the roles, for DROP OWNED. */
     record RevokeAll(List<String> roleNames) implements RoleChange {}
 
+    /** Revokes every grant on the views, which a change of owner affects. */
+    record RevokeViews(Set<String> viewIds) implements RoleChange {}
+
     /**
      * The privileges of a statement on one object.
      *
-     * @param ownerName null for a source table, which the operators own
+     *
      * @param column null for the whole object
      */
     record Target(
             ObjectKind kind,
             String objectId,
             String name,
-            @Nullable String ownerName,
+
             @Nullable String column,
             Set<Privilege> privileges) {}
 }

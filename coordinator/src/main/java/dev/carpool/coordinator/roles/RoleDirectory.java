@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -118,6 +120,11 @@ public final class RoleDirectory {
                                                         id,
                                                         getRights(entry.getKey())
                                                                 .getGranteeNames())));
+    }
+
+    /** Returns the roles of which a role is a direct or indirect member, itself included. */
+    public Set<String> listMemberships(String name) {
+        return new TreeSet<>(getMemberships(name).keySet());
     }
 
     public boolean isOperator(String name) {

@@ -89,7 +89,7 @@ public final class RoleEditor {
         return Optional.ofNullable(rolesByName.get(name));
     }
 
-    boolean hasRole(String name) {
+    public boolean hasRole(String name) {
         return directory.findDefinedUser(name).isPresent() ? directory.hasRole(name) : rolesByName.containsKey(name);
     }
 
@@ -204,7 +204,7 @@ public final class RoleEditor {
         return found.contains(roleName);
     }
 
-    private void removeAllGrants(Predicate<Permission> condition) {
+    void removeAllGrants(Predicate<Permission> condition) {
         Stream.concat(directory.getState().grants().stream().map(Grant::permission), addedGrants.keySet().stream())
                 .filter(condition)
                 .map(Permission::grantee)

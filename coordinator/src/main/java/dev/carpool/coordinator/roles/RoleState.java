@@ -86,7 +86,7 @@ public record RoleState(
         for (Permission permission : change.removedPermissions()) {
             if (permission.isMembership() || permission.kind() == Permission.ObjectKind.SOURCE_TABLE) {
                 narrowedNames.add(permission.grantee());
-            } else if (permission.privilege() == Privilege.SELECT) {
+            } else if (permission.privilege() == Privilege.SELECT || permission.privilege() == Privilege.USAGE) {
                 queryIds.put("grant " + permission.objectId() + " " + permission.grantee(), nextQueryId);
             }
         }
@@ -133,17 +133,15 @@ public record RoleState(
     /**
      * Follows a change of views, saved tables and schemas.
      *
-     * @param reassignedIds the objects that have a new owner, and the views that read such a view. These views lose
-     *     their grants, which would otherwise run a query with the rights of a role that has not granted it.
+     * @param existingIds all of them
+     * @param reassignedIds the {@link OwnerChanges#findAffectedIds}, of which the views lose their grants
      */
-    public RoleState followObjects(Set<String> droppedIds, Set<String> reassignedIds, long nextQueryId) {
-        if (reassignedIds.isEmpty() && droppedIds.isEmpty()) {
-            return this;
-        }
+    public RoleState followObjects(Set<String> existingIds, Set<String> reassignedIds, long nextQueryId) {
+
         List<Grant> remaining = grants.stream()
                 .filter(grant -> {
                     Permission permission = grant.permission();
-                    return !(permission.hasOwnedObject() && droppedIds.contains(permission.objectId()))
+                    return (!permission.hasOwnedObject() || existingIds.contains(permission.objectId()))
                             && !(permission.kind() == Permission.ObjectKind.VIEW
                                     && reassignedIds.contains(permission.objectId()));
                 })

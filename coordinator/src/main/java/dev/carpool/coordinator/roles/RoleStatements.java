@@ -9,9 +9,11 @@ import dev.carpool.core.config.Revocations;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** Applies the statements of one transaction to the roles, with PostgreSQL's checks and errors. */
+/** Applies one role's statement to the roles, with PostgreSQL's checks and errors. */
 public final class RoleStatements {
     /** Every node stores each revocation permanently, so an analyst's share is bounded. */
     static final int MAX_REVOCATION_COUNT_PER_ANALYST = 5000;
@@ -21,29 +23,34 @@ public final class RoleStatements {
     private final RoleEditor editor;
     private final RoleDirectory directory;
     private final String userName;
-    private final Map<String, String> ownersByObjectId;
+    private final Rights rights;
+    private final Supplier<Map<String, String>> ownersByObjectId;
     private final Revocations revocations;
 
-    /** {@code ownersByObjectId} has the views, saved tables and schemas that the transaction leaves. */
+    /** {@code ownersByObjectId} has the transaction's views, saved tables and schemas. */
     public RoleStatements(
-            RoleEditor editor, String userName, Map<String, String> ownersByObjectId, Revocations revocations) {
+            RoleEditor editor,
+            String userName,
+            Rights rights,
+            Supplier<Map<String, String>> ownersByObjectId,
+            Revocations revocations) {
         this.editor = editor;
         directory = editor.getDirectory();
         this.userName = userName;
+        this.rights = rights;
         this.ownersByObjectId = ownersByObjectId;
         this.revocations = revocations;
     }
 
-    /** Applies a change with the committed rights of its role, or throws. */
-    public void applyChange(RoleChange.Pending pending) {
-        Rights rights = directory.getRights(userName, pending.roleName());
+    /** Applies a change, or throws. */
+    public void applyChange(RoleChange roleChange) {
         int previousKeyCount = editor.getRevokedKeys().size();
-        switch (pending.change()) {
+        switch (roleChange) {
             case RoleChange.Create create -> {
                 require(rights.isOperator(), "permission denied to create role");
                 storeRole(editor.createRole(create.name()), create.options());
             }
-            case RoleChange.Alter alter -> alterRole(alter, rights);
+            case RoleChange.Alter alter -> alterRole(alter);
             case RoleChange.Drop drop -> {
                 require(rights.isOperator(), "permission denied to drop role");
                 drop.names().stream()
@@ -52,14 +59,17 @@ public final class RoleStatements {
             }
             case RoleChange.Membership change -> {
                 change.memberNames().forEach(this::checkRoleExists);
-                change.roleNames().forEach(name -> changeMembers(name, change, rights));
+                change.roleNames().forEach(name -> changeMembers(name, change));
             }
             case RoleChange.ObjectPrivileges change -> {
                 change.grantees().stream()
                         .filter(name -> !name.equals(Permission.PUBLIC))
                         .forEach(this::checkRoleExists);
-                change.targets().forEach(target -> changePrivileges(target, change, rights));
+                change.targets().forEach(target -> changePrivileges(target, change));
             }
+            case RoleChange.RevokeViews revoke ->
+                editor.removeAllGrants(permission ->
+                        permission.kind() == ObjectKind.VIEW && revoke.viewIds().contains(permission.objectId()));
             case RoleChange.RevokeAll revoke -> {
                 for (String name : revoke.roleNames()) {
                     checkRoleExists(name);
@@ -78,7 +88,7 @@ public final class RoleStatements {
         }
     }
 
-    private void alterRole(RoleChange.Alter alter, Rights rights) {
+    private void alterRole(RoleChange.Alter alter) {
         checkRoleExists(alter.name());
         // A member must not take over the login of a role that it has set.
         require(
@@ -138,11 +148,11 @@ public final class RoleStatements {
                     "role \"%s\" is a defined user; remove it with cluster apply or remove-user",
                     name);
         }
-        if (ownersByObjectId.containsValue(name)
+        Map<String, String> owners = ownersByObjectId.get();
+        if (owners.containsValue(name)
                 || editor.getPermissions(name).stream()
                         .anyMatch(permission -> permission.kind() == ObjectKind.SOURCE_TABLE
-                                || (permission.hasOwnedObject()
-                                        && ownersByObjectId.containsKey(permission.objectId())))) {
+                                || (permission.hasOwnedObject() && owners.containsKey(permission.objectId())))) {
             throw fail(
                     ErrorCode.DEPENDENT_OBJECTS_STILL_EXIST,
                     "role \"%s\" cannot be dropped because some objects depend on it; use REASSIGN OWNED and DROP OWNED",
@@ -151,7 +161,7 @@ public final class RoleStatements {
         editor.dropRole(name);
     }
 
-    private void changeMembers(String roleName, RoleChange.Membership change, Rights rights) {
+    private void changeMembers(String roleName, RoleChange.Membership change) {
         checkRoleExists(roleName);
         require(
                 rights.isOperator() || rights.hasGrant(ObjectKind.ROLE, roleName, Privilege.ADMIN),
@@ -188,26 +198,22 @@ public final class RoleStatements {
         }
     }
 
-    private void changePrivileges(RoleChange.Target target, RoleChange.ObjectPrivileges change, Rights rights) {
-        String ownerName = target.ownerName();
-        // A later statement of the transaction may have changed the owner. Its check stands for this one too.
-        String currentOwnerName =
-                ownerName == null ? null : ownersByObjectId.getOrDefault(target.objectId(), ownerName);
+    private void changePrivileges(RoleChange.Target target, RoleChange.ObjectPrivileges change) {
+        String ownerName = target.kind() == ObjectKind.SOURCE_TABLE
+                ? null
+                : Optional.ofNullable(ownersByObjectId.get().get(target.objectId()))
+                        .orElseThrow(() -> fail(
+                                ErrorCode.SERIALIZATION_FAILURE, "\"%s\" was dropped concurrently", target.name()));
         require(
-                currentOwnerName == null
+                ownerName == null
                         ? rights.isOperator()
-                        : target.kind() == ObjectKind.VIEW
-                                ? rights.isViewOwner(currentOwnerName)
-                                : rights.isOwner(currentOwnerName),
+                        : target.kind() == ObjectKind.VIEW ? rights.isViewOwner(ownerName) : rights.isOwner(ownerName),
                 "permission denied for %s %s"
                         .formatted(target.kind() == ObjectKind.SCHEMA ? "schema" : "table", target.name()));
-        boolean isObsolete = ownerName != null
-                && (!ownersByObjectId.containsKey(target.objectId())
-                        || (target.kind() == ObjectKind.VIEW && !ownerName.equals(currentOwnerName)));
         for (String grantee : change.grantees()) {
             if (!change.isGrant()) {
                 revokePrivileges(target, grantee);
-            } else if (!isObsolete) {
+            } else {
                 checkRevocationCount();
                 target.privileges()
                         .forEach(privilege -> editor.addGrant(

@@ -11,8 +11,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A relation that a user has defined: a stored query, which runs with the privileges of the user who reads it, or a
- * table.
+ * A relation that a user has defined: a stored query or a table.
  *
  * @param name the {@link RelationName#toKey}
  * @param sql empty for a table
@@ -148,6 +147,11 @@ public record View(
     public View withColumns(List<ResultColumn> newColumns) {
         return new View(
                 name, ownerName, sql, newColumns, inputs, timeZone, creationMicros, id, schemaName, table, comments);
+    }
+
+    /** Returns this view as the catalog shows it to a reader who may not see its query. */
+    public View withoutQuery() {
+        return new View(name, ownerName, "", columns, Map.of(), null, 0, id, schemaName, table, comments);
     }
 
     public View withTable(SavedTable newTable) {

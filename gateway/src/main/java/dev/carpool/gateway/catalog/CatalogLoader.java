@@ -270,12 +270,17 @@ final class CatalogLoader {
                 ? addTable(table, view.schemaName(), ownerOid)
                 : addRelation(table.name(), 'v', table.columns(), false, view.schemaName(), ownerOid);
         if (!view.isTable()) {
-            addObject("view", oid, table.name(), view.sql() + ";");
+            addObject("view", oid, table.name(), view.sql().isEmpty() ? "" : view.sql() + ";");
         }
         view.comments()
                 .forEach((key, text) ->
                         addComment(CLASS_CATALOG_OID, oid, view.getColumnNames().indexOf(key) + 1, text));
         return oid;
+    }
+
+    /** Returns the OID that a role has in the catalog of {@code currentName}. */
+    static int getRoleOid(String name, String currentName) {
+        return name.equals(currentName) ? USER_ROLE_OID : computeOid("role " + name);
     }
 
     /** Derives an OID from a key, since a client uses it in later queries, when other objects may have come or gone. */

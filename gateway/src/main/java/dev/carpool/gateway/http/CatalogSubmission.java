@@ -8,12 +8,12 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.SqlText;
 import dev.carpool.core.catalog.SqlType;
-import dev.carpool.core.config.User;
 import dev.carpool.core.query.InlineTable;
 import dev.carpool.core.query.QueryContext;
 import dev.carpool.core.query.ResultColumn;
 import dev.carpool.gateway.catalog.CatalogDatabase;
 import dev.carpool.gateway.catalog.CatalogQuery;
+import dev.carpool.gateway.catalog.CatalogRoles;
 import dev.carpool.gateway.session.Session;
 import dev.carpool.gateway.session.SessionStatement;
 import dev.carpool.gateway.session.StatementParser;
@@ -34,8 +34,7 @@ record CatalogSubmission(Requester requester, String sql) {
     private static final int MAX_VALUE_COUNT = 100_000;
 
     /** Returns any other query unchanged. */
-    static CatalogSubmission translate(QueryService service, CatalogDatabase catalog, User user, String sql) {
-        Requester requester = Requester.of(user);
+    static CatalogSubmission translate(QueryService service, CatalogDatabase catalog, Requester requester, String sql) {
         Supplier<VisibleSchema> schema = () -> service.getNamespaces().getVisibleSchema(requester);
         QueryRequest.checkSqlLength(sql);
         if (!catalog.isCatalogQuery(sql, schema)) {
@@ -49,11 +48,12 @@ record CatalogSubmission(Requester requester, String sql) {
         CatalogDatabase.Answer answer = catalog.executeQuery(new CatalogQuery(
                 query.sql(),
                 List.of(),
-                user.name(),
+                requester.roleName(),
                 0,
-                Session.getDefaultSettings(user),
+                Session.getDefaultSettings(requester.user()),
                 new QueryContext(service.getNowMicros(), "UTC", List.of()),
-                schema.get()));
+                schema.get(),
+                CatalogRoles.createTables(sql, () -> service.getNamespaces().getRelations(requester))));
         String selectList = IntStream.range(0, answer.fields().size())
                 .mapToObj(index -> "c" + index + " AS "
                         + SqlText.quoteIdentifier(answer.fields().get(index).name()))

@@ -2,6 +2,7 @@ package dev.carpool.gateway.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.carpool.coordinator.CoordinatorNode;
+import dev.carpool.coordinator.access.Requester;
 import dev.carpool.coordinator.audit.AuditLog;
 import dev.carpool.coordinator.log.Outcome;
 import dev.carpool.coordinator.log.QueryLog;
@@ -44,7 +45,8 @@ public final class QueryRoutes {
             @Nullable String idempotencyKey,
             @Nullable Long timeoutMs,
             @Nullable Long minVersion,
-            @Nullable String unavailableSites) {}
+            @Nullable String unavailableSites,
+            @Nullable String role) {}
 
     record SubmitResponse(String queryId) {}
 
@@ -72,7 +74,13 @@ public final class QueryRoutes {
             throw new CarpoolException(ErrorCode.INVALID_PARAMETER_VALUE, "The request has no \"sql\" field");
         }
         try {
-            CatalogSubmission submission = CatalogSubmission.translate(service, catalog, request.getUser(), body.sql());
+            CatalogSubmission submission = CatalogSubmission.translate(
+                    service,
+                    catalog,
+                    Requester.of(request.getUser())
+                            .withRole(Objects.requireNonNullElse(
+                                    body.role(), request.getUser().name())),
+                    body.sql());
             QueryRequest query = new QueryRequest(
                     submission.sql(),
                     new QueryContext(service.getNowMicros(), "UTC", List.of()),

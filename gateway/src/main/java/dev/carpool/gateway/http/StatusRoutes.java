@@ -4,13 +4,16 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.carpool.coordinator.CoordinatorNode;
 import dev.carpool.coordinator.CoordinatorPeers;
+import dev.carpool.coordinator.access.RoleService;
 import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.coordinator.query.SchedulerReports;
 import dev.carpool.coordinator.query.SchedulerReports.Topic;
+import dev.carpool.coordinator.roles.RoleDirectory;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
 import dev.carpool.core.config.Privileges;
+import dev.carpool.core.config.User;
 import dev.carpool.transport.http.Access;
 import dev.carpool.transport.http.HttpResponse;
 import dev.carpool.transport.http.Routes;
@@ -21,6 +24,7 @@ import java.util.stream.Stream;
 public final class StatusRoutes {
     private final String nodeName;
     private final QueryLog log;
+    private final RoleService roles;
     private final SchedulerReports reports;
     private final CoordinatorPeers peers;
 
@@ -31,6 +35,7 @@ public final class StatusRoutes {
         log = services.log();
         reports = services.queries().getReports();
         peers = services.peers();
+        roles = services.queries().getRoles();
     }
 
     public void addTo(Routes routes) {
@@ -38,8 +43,7 @@ public final class StatusRoutes {
                         "GET",
                         "/v1/status",
                         Access.QUERY,
-                        request -> HttpResponse.json(
-                                200, getStatus(request.getUser().privileges())))
+                        request -> HttpResponse.json(200, getStatus(getPrivileges(request.getUser()))))
                 .add(
                         "GET",
                         "/v1/windows",
@@ -57,6 +61,14 @@ public final class StatusRoutes {
                         "/v1/windows/{window_id}",
                         Access.OPERATOR,
                         request -> QueryRoutes.respond(() -> getWindowPlan(request.getPathParameter("window_id"))));
+    }
+
+    /** A login role has its sites from its grants, and none from a definition. */
+    private Privileges getPrivileges(User user) {
+        RoleDirectory directory = roles.getDirectory();
+        return directory.getState().findLoginRole(user.name()).isPresent()
+                ? directory.getRights(user.name()).getPrivileges()
+                : user.privileges();
     }
 
     /** Answers during an election too, without the scheduler's fields. */

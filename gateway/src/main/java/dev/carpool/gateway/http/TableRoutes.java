@@ -9,6 +9,7 @@ import dev.carpool.coordinator.query.QueryService;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.ColumnSchema;
+import dev.carpool.gateway.session.AccessStatements;
 import dev.carpool.gateway.session.SessionStatement;
 import dev.carpool.gateway.session.SessionStatement.ViewStatement;
 import dev.carpool.gateway.session.StatementAudit;
@@ -73,7 +74,7 @@ public final class TableRoutes {
                         describeColumns(VisibleSchema.toTableSchema(view).columns()),
                         VisibleSchema.toTableSchema(view).primaryKey(),
                         view.ownerName(),
-                        view.isTable() ? null : view.sql()));
+                        view.sql().isEmpty() ? null : view.sql()));
         return HttpResponse.json(
                 200,
                 Stream.concat(tables, views)
@@ -84,17 +85,31 @@ public final class TableRoutes {
     private HttpResponse changeViews(HttpRequest request) {
         List<SessionStatement> statements = StatementParser.parseAll(
                 Objects.toString(request.readJson(ViewRequest.class).sql(), ""));
-        if (statements.size() != 1 || !(statements.getFirst() instanceof ViewStatement statement)) {
+        if (statements.size() != 1
+                || !(statements.getFirst() instanceof ViewStatement
+                        || statements.getFirst() instanceof SessionStatement.ChangeAccess)) {
             throw new CarpoolException(
                     ErrorCode.FEATURE_NOT_SUPPORTED,
-                    "sql must be one CREATE VIEW, CREATE SCHEMA, ALTER, COMMENT or DROP statement");
+                    "sql must be one CREATE VIEW, CREATE SCHEMA, CREATE ROLE, ALTER, COMMENT, DROP, GRANT or REVOKE statement");
         }
         StatementAudit audit = new StatementAudit(auditLog, HistoryRoutes.getActor(request));
         try {
             Requester requester = Requester.of(request.getUser());
-            List<ViewChange> changes =
-                    ViewCommands.createChange(service, requester, "UTC", service.getNowMicros(), statement).stream()
-                            .toList();
+            List<ViewChange> changes;
+            String tag;
+            if (statements.getFirst() instanceof ViewStatement statement) {
+                changes =
+                        ViewCommands.createChange(service, requester, "UTC", service.getNowMicros(), statement).stream()
+                                .toList();
+                tag = statement.tag();
+            } else {
+                service.synchronizeWithLeader();
+                AccessStatements.Parsed parsed = AccessStatements.parse(
+                        (SessionStatement.ChangeAccess) statements.getFirst(),
+                        service.getNamespaces().getRelations(requester));
+                changes = List.of(parsed.change());
+                tag = parsed.tag();
+            }
             if (changes.stream().anyMatch(ViewChange::isTemporary)) {
                 throw new CarpoolException(
                         ErrorCode.FEATURE_NOT_SUPPORTED, "a temporary view needs a PostgreSQL session");
@@ -106,7 +121,7 @@ public final class TableRoutes {
                             .commitChanges(
                                     requester.withViewChanges(changes), committer.createStagedFiles(request.getUser()))
                             .dependentNames());
-            return HttpResponse.json(200, Map.of("command", statement.tag()));
+            return HttpResponse.json(200, Map.of("command", tag));
         } catch (CarpoolException e) {
             audit.recordError(e);
             throw e;

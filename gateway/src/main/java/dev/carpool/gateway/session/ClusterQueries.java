@@ -141,13 +141,14 @@ final class ClusterQueries {
                         Math.max(Long.parseLong(settings.getValue("carpool.min_version")), transaction.getMinVersion()),
                         transaction.getPinnedVersion(),
                         exclusion));
-        return switch (awaitOutcome(queryId)) {
+        QueryRecord.Finished finished = awaitFinished(queryId);
+        return switch (finished.outcome()) {
             case Outcome.Failed failure -> throw new CarpoolException(failure.code(), failure.message());
             case Outcome.Cancelled _ -> throw createCancellation();
             case Outcome.Succeeded success
             when snapshotPolicy.hidesExcludedSites(success.answer(), description) ->
                 runQuery(sql, arguments, snapshotPolicy.chooseNoExclusion(), description);
-            case Outcome.Succeeded success -> createResult(queryId, success, description);
+            case Outcome.Succeeded success -> createResult(finished, success, description);
         };
     }
 
@@ -212,7 +213,7 @@ final class ClusterQueries {
                         ErrorCode.UNDEFINED_OBJECT, "the type with OID %d does not exist".formatted(type.oid())));
     }
 
-    private Outcome awaitOutcome(long queryId) {
+    private QueryRecord.Finished awaitFinished(long queryId) {
         long startNanos = System.nanoTime();
         try {
             for (boolean isCancelled = false; ; isCancelled = isCancelRequested || isClientGone.getAsBoolean()) {
@@ -223,7 +224,7 @@ final class ClusterQueries {
                                 ? service.cancelQuery(user, queryId)
                                 : service.awaitQuery(user, queryId, POLL_INTERVAL));
                 if (query instanceof QueryRecord.Finished finished) {
-                    return finished.outcome();
+                    return finished;
                 }
             }
         } catch (CarpoolException e) {
@@ -266,7 +267,9 @@ final class ClusterQueries {
         }
     }
 
-    private Result createResult(long queryId, Outcome.Succeeded success, Supplier<QueryDescription> description) {
+    private Result createResult(
+            QueryRecord.Finished query, Outcome.Succeeded success, Supplier<QueryDescription> description) {
+        long queryId = query.queryId();
         QueryOutcome answer = success.answer();
         String message = "snapshot version %d, query id %d".formatted(answer.snapshotVersion(), queryId);
         boolean isOld = success.isStale() || snapshotPolicy.exceedsMaxStaleness(answer);
@@ -295,7 +298,7 @@ final class ClusterQueries {
                 !isWarning && settings.getValue("client_min_messages").matches("warning|error|fatal|panic");
         return Result.ofSelect(
                 Field.fromColumns(success.columns()),
-                new RowIterator(success),
+                new RowIterator(query, success),
                 isHidden ? List.of() : List.of(new Notice(isWarning, message)));
     }
 
@@ -318,12 +321,14 @@ final class ClusterQueries {
 
     /** A position in a result. It holds no rows, so an open cursor takes no memory that the page cache does not bound. */
     private final class RowIterator implements Iterator<List<@Nullable String>> {
+        private final QueryRecord.Finished query;
         private final Outcome.Succeeded success;
         private int pageIndex;
         private int rowIndex;
         private int pageRowCount = Integer.MAX_VALUE;
 
-        RowIterator(Outcome.Succeeded success) {
+        RowIterator(QueryRecord.Finished query, Outcome.Succeeded success) {
+            this.query = query;
             this.success = success;
         }
 
@@ -348,6 +353,7 @@ final class ClusterQueries {
         }
 
         private void readBatch() {
+            service.getRoles().checkResult(user, query);
             PageCache cache = service.getPageCache();
             ResultPage.Key key = new ResultPage.Key(success.answer().result().resultId(), pageIndex);
             List<List<@Nullable String>> page = cache.getPage(

@@ -7,6 +7,7 @@ import dev.carpool.core.Lists;
 import dev.carpool.core.config.User;
 import dev.carpool.gateway.catalog.CatalogDatabase;
 import dev.carpool.gateway.catalog.CatalogQuery;
+import dev.carpool.gateway.catalog.CatalogRoles;
 import dev.carpool.gateway.copy.CopyFormat;
 import dev.carpool.gateway.session.SessionStatement.Assign;
 import dev.carpool.gateway.session.SessionStatement.Begin;
@@ -272,6 +273,7 @@ public final class Session implements AutoCloseable {
             case CopyTo copy -> executeQuery(copy.query(), arguments).withTag(rowCount -> "COPY " + rowCount);
             case TableStatement command -> tableCommands.executeStatement(command, arguments);
             case ViewStatement command -> runCommand(command.tag(), () -> changeViews(command));
+            case SessionStatement.ChangeAccess command -> changeAccess(command);
             case Assign assign -> runCommand(assign.tag(), () -> assignSettings(assign.values(), assign.isLocal()));
             case ResetAll _ -> runCommand("RESET", settings::resetAll);
             case Show(String name) ->
@@ -359,6 +361,12 @@ public final class Session implements AutoCloseable {
                 .ifPresent(change -> relations.addChange(change, command.tag()));
     }
 
+    private Result changeAccess(SessionStatement.ChangeAccess command) {
+        service.synchronizeWithLeader();
+        AccessStatements.Parsed parsed = AccessStatements.parse(command, relations.getRelations());
+        return runCommand(parsed.tag(), () -> relations.addChange(parsed.change(), parsed.tag()));
+    }
+
     private void addPreparedQuery(Prepare prepare) {
         List<@Nullable WireType> declaredTypes = ParameterLists.resolveTypes(clusterQueries, prepare);
         statements.add(
@@ -398,17 +406,22 @@ public final class Session implements AutoCloseable {
         return new CatalogQuery(
                 query.sql(),
                 arguments,
-                client.user().name(),
+                settings.getRoleName(),
                 client.processId(),
                 settings.getValues(false),
                 clusterQueries.createContext(List.of()),
-                relations.getVisibleSchema());
+                relations.getVisibleSchema(),
+                CatalogRoles.createTables(query.sql(), relations::getRelations));
     }
 
     private void assignSettings(Map<String, Optional<String>> values, boolean isLocal) {
         values.forEach((name, value) -> {
             if (name.equals("transaction_isolation")) {
                 transaction.checkIsolationLevelChange(value.orElse(""));
+            }
+            if (name.equals(SessionSettings.ROLE)) {
+                value.filter(roleName -> !roleName.equals(SessionSettings.NO_ROLE))
+                        .ifPresent(relations::checkRole);
             }
             settings.assignValue(name, value, isLocal || name.startsWith("transaction_"));
         });
@@ -419,6 +432,7 @@ public final class Session implements AutoCloseable {
             throw new CarpoolException(
                     ErrorCode.ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
         }
+        settings.assignValue(SessionSettings.ROLE, Optional.empty(), false);
         settings.resetAll();
         relations.dropTemporaryRelations();
         statements.removeOneOrAll(null);

@@ -9,7 +9,9 @@ import dev.carpool.coordinator.access.ViewChange;
 import dev.carpool.coordinator.access.ViewCommitter;
 import dev.carpool.coordinator.access.VisibleSchema;
 import dev.carpool.coordinator.query.QueryService;
+import dev.carpool.coordinator.roles.RoleDirectory;
 import dev.carpool.coordinator.table.StagedFiles;
+import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.config.User;
 import dev.carpool.core.query.TableFile;
@@ -30,6 +32,7 @@ final class SessionRelations implements AutoCloseable {
     private static final int MAX_CHANGE_COUNT = 500;
 
     private final User user;
+    private final QueryService service;
     private final Namespaces namespaces;
     private final ViewCommitter committer;
     private final SessionSettings settings;
@@ -50,6 +53,7 @@ final class SessionRelations implements AutoCloseable {
 
     SessionRelations(User user, QueryService service, SessionSettings settings, StatementAudit audit) {
         this.user = user;
+        this.service = service;
         namespaces = service.getNamespaces();
         committer = service.getViewCommitter();
         this.settings = settings;
@@ -64,11 +68,22 @@ final class SessionRelations implements AutoCloseable {
                 temporaryRelations,
                 Requester.parseSearchPath(settings.getValue("search_path")),
                 snapshotVersion,
-                Map.of());
+                Map.of(),
+                settings.getRoleName());
     }
 
     RelationSet getRelations() {
         return namespaces.getRelations(getRequester());
+    }
+
+    /** Throws unless the user may set a role. Every query checks that again, so an outdated replica may allow it. */
+    void checkRole(String roleName) {
+        try {
+            checkRoleInReplica(roleName);
+        } catch (CarpoolException _) {
+            service.synchronizeWithLeader();
+            checkRoleInReplica(roleName);
+        }
     }
 
     VisibleSchema getVisibleSchema() {
@@ -107,7 +122,17 @@ final class SessionRelations implements AutoCloseable {
 
     void addChange(ViewChange change, String command) {
         checkWritable(change.isTemporary(), command);
-        setChanges(Stream.concat(changes.stream(), Stream.of(change)).toList());
+        List<ViewChange> newChanges = new ArrayList<>(changes);
+        String previousRoleName = changes.reversed().stream()
+                .flatMap(earlier ->
+                        earlier instanceof ViewChange.SetRole(String roleName) ? Stream.of(roleName) : Stream.empty())
+                .findFirst()
+                .orElse(user.name());
+        if (!previousRoleName.equals(settings.getRoleName())) {
+            newChanges.add(new ViewChange.SetRole(settings.getRoleName()));
+        }
+        newChanges.add(change);
+        setChanges(newChanges);
     }
 
     /** Returns whether the transaction has changed the rows of a table. */
@@ -182,11 +207,19 @@ final class SessionRelations implements AutoCloseable {
         files.retainFiles(Set.of());
     }
 
+    private void checkRoleInReplica(String roleName) {
+        RoleDirectory directory = getRelations().getRoleDirectory();
+        if (!directory.hasRole(roleName)) {
+            throw fail(ErrorCode.INVALID_PARAMETER_VALUE, "role \"%s\" does not exist", roleName);
+        }
+        var _ = directory.getRights(user.name(), roleName);
+    }
+
     private void setChanges(List<ViewChange> newChanges) {
         if (newChanges.size() > MAX_CHANGE_COUNT) {
             throw fail(
                     ErrorCode.PROGRAM_LIMIT_EXCEEDED,
-                    "a transaction can change views and tables at most %d times",
+                    "a transaction can change views, tables and roles at most %d times",
                     MAX_CHANGE_COUNT);
         }
         var _ = namespaces.getRelations(getRequester().withViewChanges(newChanges));

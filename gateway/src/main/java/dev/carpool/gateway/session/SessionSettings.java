@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The run-time parameters of one session. As in PostgreSQL, changes are transactional. Names are in lower case. */
 final class SessionSettings {
+    static final String ROLE = "role";
+    static final String NO_ROLE = "none";
+
     private static final int MAX_VALUE_COUNT = 200;
     private static final int MAX_TEXT_LENGTH = 4096;
 
@@ -90,10 +93,18 @@ final class SessionSettings {
         baseValues.put(name, new Value(value, false));
     }
 
+    /** Returns the role of SET ROLE, or else the session's user. */
+    String getRoleName() {
+        String roleName = getValue(ROLE);
+        return roleName.equals(NO_ROLE) ? getValue("session_authorization") : roleName;
+    }
+
+    /** As in PostgreSQL, the role stays. */
     void resetAll() {
         Map<String, Value> transactionModes = new HashMap<>(current.localValues());
-        transactionModes.keySet().removeIf(name -> !name.startsWith("transaction_"));
-        current = new State(Map.of(), transactionModes);
+        transactionModes.keySet().removeIf(name -> !name.startsWith("transaction_") && !name.equals(ROLE));
+        Value role = current.sessionValues().get(ROLE);
+        current = new State(role == null ? Map.of() : Map.of(ROLE, role), transactionModes);
     }
 
     State getState() {

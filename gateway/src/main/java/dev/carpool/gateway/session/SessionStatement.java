@@ -68,6 +68,9 @@ public sealed interface SessionStatement {
     /** A command that concerns only features which Carpool lacks, such as UNLISTEN. */
     record NoOperation(String tag) implements SessionStatement {}
 
+    /** A statement on roles, grants or owners, which {@link AccessStatements} parses. */
+    record ChangeAccess(String sql) implements SessionStatement {}
+
     /** COPY TO STDOUT. */
     record CopyTo(Query query, CopyFormat format) implements SessionStatement {}
 

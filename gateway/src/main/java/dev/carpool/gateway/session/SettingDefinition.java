@@ -45,6 +45,8 @@ record SettingDefinition(
             new SettingDefinition(UserLimits.MAX_QUERY_CPU_MS, "0", false, null),
             new SettingDefinition(UserLimits.MAX_QUERY_BYTES, "0", false, null),
             new SettingDefinition(UserLimits.MAX_TIMEOUT_MS, "0", false, null),
+            new SettingDefinition(SessionSettings.ROLE, SessionSettings.NO_ROLE, false, Optional::of),
+            defineChoice("password_encryption", "scram-sha-256", "scram-sha-256"),
             new SettingDefinition("application_name", "", true, Optional::of),
             new SettingDefinition("client_encoding", "UTF8", true, SettingDefinition::normalizeEncoding),
             defineFixed("DateStyle", "ISO, MDY", "iso|mdy|iso, ?(mdy|us)|mdy, ?iso"),

@@ -58,6 +58,8 @@ public record StatementAudit(AuditLog log, AuditLog.Actor actor) {
                                         rows.isTruncation() ? " TRUNCATE" : "",
                                         TableFile.countRows(rows.addedFiles())
                                                 - TableFile.countRows(rows.removedFiles())));
+            case ViewChange.ChangeAccess access -> recordEvent("access_changed", access.description());
+            case ViewChange.SetRole _ -> {}
             case ViewChange.CreateSchema create ->
                 recordEvent(
                         "schema_created",

@@ -52,7 +52,13 @@ public final class StatementParser {
         for (int end = 0; end <= tokens.size(); end++) {
             if (end == tokens.size() || tokens.get(end).is(";")) {
                 if (end > start) {
-                    statements.add(new StatementParser(tokens.subList(start, end), sql).parseStatement());
+                    List<Token> statementTokens = tokens.subList(start, end);
+                    statements.add(
+                            AccessStatements.matches(statementTokens)
+                                    ? new SessionStatement.ChangeAccess(sql.substring(
+                                            tokens.get(start).start(),
+                                            tokens.get(end - 1).end()))
+                                    : new StatementParser(statementTokens, sql).parseStatement());
                 }
                 start = end + 1;
             }
@@ -141,12 +147,17 @@ public final class StatementParser {
         if (accept("transaction")) {
             return new Assign(parseTransactionModes(""), true, "SET");
         }
-        // Npgsql's reset of a pooled connection includes the second form.
-        if (accept("role", "none") || accept("authorization", "default")) {
-            return new NoOperation("SET");
+        if (!cursor.peek(1).isAnyOf("to", "=", ".") && accept("role")) {
+            return new Assign(
+                    Map.of(SessionSettings.ROLE, Optional.of(cursor.readToken().text())), isLocal, "SET");
         }
-        if (accept("role") || accept("authorization")) {
-            throw new CarpoolException(ErrorCode.FEATURE_NOT_SUPPORTED, "a session cannot change its user");
+        // Npgsql's reset of a pooled connection includes this form, which also ends SET ROLE.
+        if (accept("authorization", "default")) {
+            return new Assign(Map.of(SessionSettings.ROLE, Optional.empty()), isLocal, "SET");
+        }
+        if (accept("authorization")) {
+            throw new CarpoolException(
+                    ErrorCode.FEATURE_NOT_SUPPORTED, "a session cannot change its user; use SET ROLE");
         }
         String name;
         if (accept("time", "zone")) {

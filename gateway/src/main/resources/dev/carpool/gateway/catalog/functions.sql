@@ -12,7 +12,7 @@ CREATE DOMAIN yes_or_no AS text;
 -- Session state. CatalogQuery supplies the tables pg_session and pg_session_settings.
 
 CREATE FUNCTION current_user() RETURN (SELECT user_name FROM pg_session);
-CREATE FUNCTION session_user() RETURN (SELECT user_name FROM pg_session);
+CREATE FUNCTION session_user() RETURN coalesce((SELECT setting FROM pg_session_settings WHERE name = 'session_authorization'), current_user);
 CREATE FUNCTION current_role() RETURN (SELECT user_name FROM pg_session);
 CREATE FUNCTION user() RETURN (SELECT user_name FROM pg_session);
 CREATE FUNCTION pg_backend_pid() RETURN (SELECT process_id FROM pg_session);
@@ -24,12 +24,24 @@ SELECT name, setting, NULL AS unit, '' AS category, '' AS short_desc, NULL AS ex
     'default' AS source, NULL AS min_val, NULL AS max_val, NULL::text[] AS enumvals, setting AS boot_val, setting AS reset_val,
     NULL AS sourcefile, NULL::int4 AS sourceline, false AS pending_restart
 FROM pg_session_settings;
--- The roles are the session's user and the owners of the views that it sees.
+-- The roles are those of CatalogRoles, and the owners of the objects that the session sees.
 CREATE VIEW pg_roles AS
-SELECT rolname, false AS rolsuper, true AS rolinherit,
-    false AS rolcreaterole, false AS rolcreatedb, true AS rolcanlogin, false AS rolreplication, -1 AS rolconnlimit,
-    '********' AS rolpassword, NULL::timestamptz AS rolvaliduntil, false AS rolbypassrls, NULL::text[] AS rolconfig, oid
-FROM (SELECT 10 AS oid, user_name AS rolname FROM pg_session UNION SELECT oid, name FROM pg_object WHERE class = 'regrole') r;
+SELECT rolname, false AS rolsuper, coalesce(inherits::bool, true) AS rolinherit,
+    false AS rolcreaterole, false AS rolcreatedb, coalesce(can_login::bool, true) AS rolcanlogin, false AS rolreplication, -1 AS rolconnlimit,
+    '********' AS rolpassword, NULL::timestamptz AS rolvaliduntil, false AS rolbypassrls, NULL::text[] AS rolconfig, r.oid
+FROM (SELECT 10 AS oid, user_name AS rolname FROM pg_session UNION SELECT oid, name FROM pg_object WHERE class = 'regrole'
+    UNION SELECT oid::int4, name FROM pg_session_roles) r LEFT JOIN pg_session_roles s ON s.name = r.rolname;
+CREATE VIEW pg_auth_members AS
+SELECT role_id::int4 AS roleid, member_id::int4 AS member, 10 AS grantor, is_admin::bool AS admin_option FROM pg_session_members;
+CREATE VIEW "information_schema.table_privileges" AS
+SELECT grantor, grantee, 'carpool' AS table_catalog, schema_name AS table_schema, table_name, privilege_name AS privilege_type,
+    'NO' AS is_grantable, CASE privilege_name WHEN 'SELECT' THEN 'YES' ELSE 'NO' END AS with_hierarchy
+FROM pg_session_grants WHERE column_name = '';
+CREATE VIEW "information_schema.role_table_grants" AS SELECT * FROM information_schema.table_privileges WHERE grantee <> 'PUBLIC' OR grantor = current_user;
+CREATE VIEW "information_schema.column_privileges" AS
+SELECT grantor, grantee, 'carpool' AS table_catalog, schema_name AS table_schema, table_name, column_name, privilege_name AS privilege_type,
+    'NO' AS is_grantable
+FROM pg_session_grants WHERE column_name <> '';
 CREATE VIEW pg_authid AS
 SELECT oid, rolname, rolsuper, rolinherit, rolcreaterole, rolcreatedb, rolcanlogin, rolreplication, rolbypassrls, rolconnlimit,
     NULL AS rolpassword, rolvaliduntil
@@ -37,7 +49,7 @@ FROM pg_roles;
 CREATE VIEW pg_user AS
 SELECT rolname AS usename, oid AS usesysid, false AS usecreatedb, false AS usesuper, false AS userepl,
     false AS usebypassrls, rolpassword AS passwd, rolvaliduntil AS valuntil, rolconfig AS useconfig
-FROM pg_roles;
+FROM pg_roles WHERE rolcanlogin;
 
 CREATE FUNCTION version() RETURN 'PostgreSQL 15.0 (Carpool), 64-bit';
 CREATE FUNCTION current_schemas(has_implicit) RETURN CASE WHEN has_implicit THEN ARRAY['pg_catalog'] ELSE '{}'::text[] END
@@ -74,7 +86,8 @@ CREATE FUNCTION format_type(type_id, modifier) RETURN regexp_replace(CASE
     WHEN type_id::oid IN (1083, 1183, 1114, 1115, 1184, 1185, 1186, 1187) THEN '(' || (modifier & 65535) || ')'
     WHEN type_id::oid IN (1700, 1231) THEN '(' || ((modifier - 4) >> 16) || ',' || ((modifier - 4) & 65535) || ')'
     ELSE '(' || (modifier - 4) || ')' END || '\1\2');
-CREATE FUNCTION pg_get_userbyid(role_id) RETURN coalesce(pg_get_name('regrole', role_id), current_user);
+CREATE FUNCTION pg_get_userbyid(role_id) RETURN coalesce(
+    pg_get_name('regrole', role_id), (SELECT min(name) FROM pg_session_roles WHERE oid::int4 = role_id::oid), current_user);
 CREATE FUNCTION pg_get_constraintdef(object_id, is_pretty DEFAULT false) RETURN pg_get_definition('constraint', object_id);
 CREATE FUNCTION pg_get_viewdef(target, is_pretty DEFAULT false) RETURN pg_get_definition('view', target::regclass);
 CREATE FUNCTION pg_get_indexdef(object_id, column_number DEFAULT 0, is_pretty DEFAULT false)
@@ -106,9 +119,15 @@ CREATE FUNCTION pg_has_access(role_name, privilege, is_listed) RETURN CASE
 CREATE FUNCTION pg_has_relation(target) RETURN pg_is_system_relation(target) OR pg_find_relation(target) IS NOT NULL;
 CREATE FUNCTION pg_has_column(target, column_name) RETURN pg_is_system_relation(target) OR EXISTS (
     SELECT 1 FROM pg_attribute WHERE attrelid = pg_find_relation(target) AND column_name IN (attname, attnum::text));
+CREATE FUNCTION pg_can_write(target, privilege) RETURN EXISTS (
+    SELECT 1 FROM pg_session_writes w JOIN pg_namespace n ON n.nspname = w.schema_name
+        JOIN pg_class r ON r.relnamespace = n.oid AND r.relname = w.table_name
+    WHERE r.oid = pg_find_relation(target) AND strpos(upper(privilege), w.privilege_name) > 0);
 CREATE FUNCTION has_table_privilege(a, b, c DEFAULT NULL) RETURN pg_has_access(
     CASE WHEN c::text IS NOT NULL THEN a::text END, coalesce(c::text, b::text),
-    pg_has_relation(CASE WHEN c::text IS NULL THEN a::text ELSE b::text END));
+    pg_has_relation(CASE WHEN c::text IS NULL THEN a::text ELSE b::text END))
+    OR ((c::text IS NULL OR a::text IN (current_user, '10'))
+        AND pg_can_write(CASE WHEN c::text IS NULL THEN a::text ELSE b::text END, coalesce(c::text, b::text)));
 CREATE FUNCTION has_any_column_privilege(a, b, c DEFAULT NULL) RETURN has_table_privilege(a, b, c);
 CREATE FUNCTION has_column_privilege(a, b, c, d DEFAULT NULL) RETURN pg_has_access(
     CASE WHEN d::text IS NOT NULL THEN a::text END, coalesce(d::text, c::text),
@@ -118,7 +137,13 @@ CREATE FUNCTION has_database_privilege(a, b, c DEFAULT NULL) RETURN pg_is_read_p
 CREATE FUNCTION has_sequence_privilege(a, b, c DEFAULT NULL) RETURN pg_is_read_privilege(coalesce(c::text, b::text));
 CREATE FUNCTION has_function_privilege(a, b, c DEFAULT NULL) RETURN pg_is_read_privilege(coalesce(c::text, b::text));
 CREATE FUNCTION has_tablespace_privilege(a, b, c DEFAULT NULL) RETURN pg_is_read_privilege(coalesce(c::text, b::text));
-CREATE FUNCTION pg_has_role(a, b, c DEFAULT NULL) RETURN pg_is_read_privilege(coalesce(c::text, b::text));
+CREATE FUNCTION pg_to_role_name(target) RETURN coalesce((SELECT min(name) FROM pg_session_roles WHERE oid = target), target);
+CREATE FUNCTION pg_is_member(member_target, role_target, privilege) RETURN member_target = role_target OR EXISTS (
+    SELECT 1 FROM pg_session_memberships
+    WHERE member_name = member_target AND role_name = role_target AND (is_inherited::bool OR privilege ~* 'member'));
+CREATE FUNCTION pg_has_role(a, b, c DEFAULT NULL) RETURN pg_is_member(
+    CASE WHEN c::text IS NULL THEN current_user ELSE pg_to_role_name(a::text) END,
+    pg_to_role_name(CASE WHEN c::text IS NULL THEN a::text ELSE b::text END), coalesce(c::text, b::text));
 
 -- Properties that no object has, or that the coordinator does not know.
 

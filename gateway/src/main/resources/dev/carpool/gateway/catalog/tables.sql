@@ -25,9 +25,6 @@ CREATE TABLE pg_attribute (
     attinhcount int4 NOT NULL, attcollation oid NOT NULL, attacl text[], attoptions text[], attfdwoptions text[],
     attmissingval text);
 
-CREATE TABLE pg_auth_members (
-    roleid oid NOT NULL, member oid NOT NULL, grantor oid NOT NULL, admin_option bool NOT NULL);
-
 CREATE TABLE pg_class (
     oid oid NOT NULL, relname text NOT NULL, relnamespace oid NOT NULL, reltype oid NOT NULL,
     reloftype oid NOT NULL, relowner oid NOT NULL, relam oid NOT NULL, relfilenode oid NOT NULL,
@@ -239,10 +236,6 @@ CREATE TABLE information_schema.table_constraints (
     constraint_catalog text, constraint_schema text, constraint_name text, table_catalog text, table_schema text,
     table_name text, constraint_type text, is_deferrable text, initially_deferred text, enforced text,
     nulls_distinct text);
-
-CREATE TABLE information_schema.table_privileges (
-    grantor text, grantee text, table_catalog text, table_schema text, table_name text, privilege_type text,
-    is_grantable text, with_hierarchy text);
 
 CREATE TABLE information_schema.tables (
     table_catalog text, table_schema text, table_name text, table_type text, self_referencing_column_name text,

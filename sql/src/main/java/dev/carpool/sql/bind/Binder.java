@@ -45,13 +45,14 @@ public final class Binder {
         BindingSession session = new BindingSession(context);
         BindContext bindContext =
                 new BindContext(catalog, systemObjects, context.parameters(), allowsMissingParameters, session);
-        TableBinder tables = new TableBinder(bindContext, context.namespace(), null);
+        TableBinder tables = new TableBinder(bindContext, context.namespace(), null, null);
         try {
             Query query = SqlParser.parse(sql);
             Plan plan = session.run(() -> new QueryBinder(bindContext, tables)
                     .bind(query, null)
                     .materialize(bindContext)
-                    .mapRelation(OptimizationFences::removeNeedlessFences));
+                    .mapRelation(OptimizationFences::removeNeedlessFences)
+                    .mapRelation(SecurityBarriers::removeNeedlessBarriers));
             if (plan.values().isEmpty()) {
                 throw unsupported("a result without columns");
             }

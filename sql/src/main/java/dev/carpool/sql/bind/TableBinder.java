@@ -3,10 +3,12 @@ package dev.carpool.sql.bind;
 import static dev.carpool.sql.value.SqlErrors.fail;
 
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.IntRanges;
 import dev.carpool.core.Lists;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.core.expression.Conditions;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expression.Literal;
@@ -15,6 +17,7 @@ import dev.carpool.core.query.InlineTable;
 import dev.carpool.core.query.Namespace;
 import dev.carpool.core.query.RelationName;
 import dev.carpool.core.query.ResultColumn;
+import dev.carpool.core.query.RoleContext;
 import dev.carpool.core.query.TableScan;
 import dev.carpool.core.query.View;
 import dev.carpool.sql.function.BindingSession;
@@ -57,6 +60,9 @@ final class TableBinder {
     /** The view whose query is being bound; null in the statement's own text. */
     private final @Nullable View enclosingView;
 
+    /** The owner of a granted view, with whose rights this binder reads; null for the statement's own. */
+    private final @Nullable String ownerName;
+
     private final List<Reference> references = new ArrayList<>();
     private final Map<String, Set<String>> writtenNames = new HashMap<>();
     private final Map<List<Expression>, SiteLocalKey> siteLocalKeys = new HashMap<>();
@@ -71,7 +77,8 @@ final class TableBinder {
     /** A primary key without the site column. {@code siteColumn} is null if the user may not read it. */
     record SiteLocalKey(String tableName, @Nullable Expression siteColumn) {}
 
-    TableBinder(BindContext context, Namespace namespace, @Nullable View enclosingView) {
+    TableBinder(BindContext context, Namespace namespace, @Nullable View enclosingView, @Nullable String ownerName) {
+        this.ownerName = ownerName;
         this.context = context;
         this.namespace = namespace;
         this.enclosingView = enclosingView;
@@ -159,7 +166,9 @@ final class TableBinder {
 
     private Optional<Reference> findRelation(RelationName name) {
         for (String schemaName : name.getSearchedSchemas(namespace.searchPath())) {
-            Optional<View> view = name.findIn(schemaName, namespace.views());
+            Optional<View> view = name.findIn(schemaName, namespace.views())
+                    .filter(found -> namespace.roles() == null
+                            || !namespace.roles().hiddenNames().contains(found.name()));
             boolean isDeclaredSchema = schemaName.equals(RelationName.PUBLIC_SCHEMA)
                     || context.getCatalog()
                             .findDeclaredTable(name.localName())
@@ -241,7 +250,10 @@ final class TableBinder {
     }
 
     private Reference bindTable(TableSchema table) {
-        List<ColumnSchema> columns = namespace.privileges().filterColumns(table);
+        List<ColumnSchema> columns = findReader(ownerName)
+                .map(RoleContext.Reader::privileges)
+                .orElse(namespace.privileges())
+                .filterColumns(table);
         Relation.Scan scan = new Relation.Scan(
                 table.name(),
                 Lists.map(
@@ -262,8 +274,53 @@ final class TableBinder {
         return new Reference(
                 table.declaredName(),
                 false,
-                new Plan(scan, Lists.map(columns, ColumnSchema::declaredName), List.copyOf(scan.getOutput())),
+                restrictSites(
+                        new Plan(scan, Lists.map(columns, ColumnSchema::declaredName), List.copyOf(scan.getOutput())),
+                        scan,
+                        table),
                 primaryKey.size() == table.primaryKey().size() ? primaryKey : List.of());
+    }
+
+    /** The compiler limits the whole query to the sites of its namespace. This table may have fewer. */
+    private Plan restrictSites(Plan plan, Relation.Scan scan, TableSchema table) {
+        IntRanges sites = findReader(ownerName)
+                .map(reader -> reader.sitesByTable().get(table.declaredName()))
+                .orElse(null);
+        if (sites == null) {
+            return plan;
+        }
+        ColumnSchema siteColumn = table.getColumn(Objects.requireNonNull(table.siteColumn()));
+        List<ScanColumn> columns = new ArrayList<>(scan.columns());
+        Column site = Relations.findScanColumn(scan, siteColumn.name()).orElseGet(() -> {
+            columns.add(new ScanColumn(context.createColumn(siteColumn.type()), siteColumn.name()));
+            return columns.getLast().output();
+        });
+        // The reference site holds no site table. It keeps the list from being empty.
+        Expression condition = Conditions.createIn(
+                site,
+                sites
+                        .intersect(IntRanges.range(
+                                0,
+                                site.type().kind() == SqlType.Kind.SMALLINT ? Short.MAX_VALUE + 1 : Integer.MAX_VALUE))
+                        .union(IntRanges.of(0))
+                        .stream()
+                        .mapToObj(siteId -> new Literal(Integer.toString(siteId), site.type()))
+                        .toList());
+        return SecurityBarriers.addBarrier(
+                plan.mapRelation(_ -> new Relation.Filter(new Relation.Scan(scan.name(), columns), condition)));
+    }
+
+    private Optional<RoleContext.Reader> findReader(@Nullable String roleName) {
+        return Optional.ofNullable(namespace.roles())
+                .map(roles -> roleName == null
+                        ? roles.reader()
+                        : Objects.requireNonNull(roles.ownersByName().get(roleName), roleName));
+    }
+
+    private boolean isGranted(View view, @Nullable String roleName) {
+        return findReader(roleName)
+                .filter(reader -> reader.grantedViewNames().contains(view.name()))
+                .isPresent();
     }
 
     private Reference bindSavedTable(View table) {
@@ -289,13 +346,23 @@ final class TableBinder {
         if (view.isTable()) {
             return bindSavedTable(view);
         }
+        // An owner's rights extend to its own views. Any other view that it was not granted runs as if the reader had
+        // named it.
+        boolean keepsOwner = view.ownerName().equals(ownerName);
+        boolean isGranted = !keepsOwner && (isGranted(view, ownerName) || isGranted(view, null));
+        String innerOwnerName = keepsOwner || isGranted ? view.ownerName() : null;
         Plan plan = BindingSession.runWithLiteralContext(
                         view.timeZone(),
                         view.creationMicros(),
-                        () -> new QueryBinder(context, new TableBinder(context, namespace, view))
+                        () -> new QueryBinder(context, new TableBinder(context, namespace, view, innerOwnerName))
                                 .bind(SqlParser.parse(view.sql()), null))
                 .rename(view.name(), view.getColumnNames());
-        return new Reference(view.name(), true, plan.project(context), List.of(), view.schemaName());
+        return new Reference(
+                view.name(),
+                true,
+                isGranted ? SecurityBarriers.addBarrier(plan.project(context)) : plan.project(context),
+                List.of(),
+                view.schemaName());
     }
 
     private Plan bindRows(InlineTable table) {

@@ -7,6 +7,7 @@ import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Literal;
 import dev.carpool.core.query.QueryContext;
+import dev.carpool.core.query.RoleContext;
 import dev.carpool.sql.plan.ClockUse;
 import dev.carpool.sql.value.DateTimes;
 import dev.carpool.sql.value.LegacyZones;
@@ -43,6 +44,7 @@ public final class BindingSession {
     private final ZoneId zone;
     private final long nowMicros;
     private final boolean escapesBytea;
+    private final @Nullable RoleContext roles;
     private final Map<Integer, SqlType> inferredParameterTypes = new HashMap<>();
     private final Set<Expression> namedValues = Collections.newSetFromMap(new IdentityHashMap<>());
     private final IdentityHashMap<Expression, List<Integer>> declaredModifiers = new IdentityHashMap<>();
@@ -60,11 +62,18 @@ public final class BindingSession {
         nowMicros = context.nowMicros();
         literalMicros = context.literalMicros();
         escapesBytea = context.escapesBytea();
+        roles = context.namespace().roles();
     }
 
     /** Runs an action with this session as the current one. */
     public <T> T run(Supplier<T> action) {
         return ScopedValue.where(CURRENT, this).call(action::get);
+    }
+
+    /** Returns the current role, or the user who has signed in; nothing if the query's namespace has neither. */
+    static Optional<String> findUserName(boolean isSessionUser) {
+        return Optional.ofNullable(CURRENT.isBound() ? CURRENT.get().roles : null)
+                .map(context -> isSessionUser ? context.sessionUser() : context.currentUser());
     }
 
     /** Returns the time zone of the current session, or UTC outside a session. */

@@ -152,8 +152,10 @@ public final class SpecialFunctions {
             case "current_schema" -> literal("public");
             case "current_catalog", "current_database" -> literal("carpool");
 
-            case "current_time", "current_user", "current_role", "session_user", "user" ->
-                throw unsupported(name + " in a query over tables");
+            case "current_user", "current_role", "session_user", "user" ->
+                literal(BindingSession.findUserName(name.equals("session_user"))
+                        .orElseThrow(() -> unsupported(name + " without a user")));
+            case "current_time" -> throw unsupported(name + " in a query over tables");
             default -> null;
         };
     }

@@ -1,0 +1,110 @@
+package dev.carpool.coordinator.access;
+
+import static dev.carpool.sql.value.SqlErrors.fail;
+
+import dev.carpool.coordinator.log.Command;
+import dev.carpool.coordinator.roles.Authorization;
+import dev.carpool.coordinator.roles.ResultScope;
+import dev.carpool.coordinator.roles.Rights;
+import dev.carpool.coordinator.roles.RoleChange;
+import dev.carpool.coordinator.roles.RoleDirectory;
+import dev.carpool.coordinator.roles.RoleEditor;
+import dev.carpool.coordinator.roles.RoleStatements;
+import dev.carpool.core.ErrorCode;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The roles as one transaction sees them: those of the query log, with its changes and its current role. */
+final class TransactionRoles {
+    private final RoleService service;
+    private final RoleDirectory committed;
+    private final String userName;
+    private final Supplier<Map<String, String>> ownersByObjectId;
+    private String roleName;
+    private boolean isReplaying = true;
+    private @Nullable RoleEditor editor;
+    private @Nullable RoleDirectory edited;
+
+    TransactionRoles(RoleService service, String userName, Supplier<Map<String, String>> ownersByObjectId) {
+        this.service = service;
+        committed = service.getDirectory();
+        this.userName = userName;
+        this.ownersByObjectId = ownersByObjectId;
+        roleName = userName;
+    }
+
+    /** Sets the role of the transaction's following changes. */
+    void setRole(String newRoleName) {
+        roleName = newRoleName;
+    }
+
+    /** Ends the transaction's changes, and sets the role of its next statement. */
+    void finishChanges(String newRoleName) {
+        roleName = newRoleName;
+        isReplaying = false;
+    }
+
+    /**
+     * Returns the current role's rights. Indexing the edited roles after each change would be quadratic, so a change is
+     * checked against the committed ones if they have its role.
+     */
+    Rights getRights() {
+        return (isReplaying && committed.hasRole(roleName) ? committed : getDirectory()).getRights(userName, roleName);
+    }
+
+    RoleDirectory getDirectory() {
+        if (editor != null && edited == null) {
+            edited = committed.withState(committed.getState().apply(editor.createChange(), 0));
+        }
+        return Objects.requireNonNullElse(edited, committed);
+    }
+
+    void applyChange(RoleChange change) {
+        Rights rights = getRights();
+        if (editor == null) {
+            editor = new RoleEditor(committed);
+        }
+        edited = null;
+        new RoleStatements(editor, userName, rights, ownersByObjectId, service.getRevocations()).applyChange(change);
+    }
+
+    /** Throws unless the current role may set another, which it needs to give that one an object. */
+    void checkMember(String otherName) {
+        if (!(editor == null ? committed.hasRole(otherName) : editor.hasRole(otherName))) {
+            throw fail(ErrorCode.UNDEFINED_OBJECT, "role \"%s\" does not exist", otherName);
+        }
+        if (!getRights().isMemberOf(otherName)) {
+            throw fail(ErrorCode.INSUFFICIENT_PRIVILEGE, "must be member of role \"%s\"", otherName);
+        }
+    }
+
+    /** Returns what the log must check for a query, given what each role reads for it; null if no role can affect it. */
+    @Nullable
+    Authorization createAuthorization(Map<String, Set<String>> objectIdsByRole) {
+        boolean hasSetRole = !roleName.equals(userName);
+        if (committed.getState().version() == 0 && !hasSetRole && editor == null) {
+            return null;
+        }
+        // The log does not have a role that this transaction has created.
+        boolean hasScope = hasSetRole ? committed.hasRole(roleName) : !objectIdsByRole.isEmpty();
+        return new Authorization(
+                committed.getState().version(),
+                committed.getUsersVersion(),
+                hasScope
+                        ? new ResultScope(
+                                hasSetRole ? roleName : null, getRights().getSiteLimit(), objectIdsByRole)
+                        : null);
+    }
+
+    boolean hasChanges() {
+        return editor != null;
+    }
+
+    /** Commits the changes of roles together with those of the views. Returns false if another change has preceded them. */
+    boolean tryCommit(Command.ChangeViews views) {
+        return service.tryCommit(committed, Objects.requireNonNull(editor), views);
+    }
+}
