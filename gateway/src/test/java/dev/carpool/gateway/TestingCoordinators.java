@@ -135,6 +135,11 @@ final class TestingCoordinators implements AutoCloseable {
     static List<String> queryRows(Connection connection, String sql) throws SQLException {
         try (Statement statement = connection.createStatement();
                 ResultSet result = statement.executeQuery(sql)) {
+            return readRows(result);
+        }
+    }
+
+    static List<String> readRows(ResultSet result) throws SQLException {
             List<String> rows = new ArrayList<>();
             while (result.next()) {
                 StringJoiner row = new StringJoiner("|");
@@ -144,7 +149,6 @@ final class TestingCoordinators implements AutoCloseable {
                 rows.add(row.toString());
             }
             return rows;
-        }
     }
 
     NodeConfig getConfig(int index) {
