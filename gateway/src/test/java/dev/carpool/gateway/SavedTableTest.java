@@ -1,35 +1,37 @@
 package dev.carpool.gateway;
 
-import org.junit.jupiter.api.AfterAll;
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeAll;
-import java.sql.Connection;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import org.apache.ratis.util.FileUtils;
-import java.nio.file.Files;
-import java.util.concurrent.Future;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import org.postgresql.PGConnection;
-import java.nio.file.Path;
-import java.sql.PreparedStatement;
-import java.sql.SQLException;
-import dev.carpool.core.query.SavedTable;
-import java.util.Set;
-import java.nio.charset.StandardCharsets;
-import java.util.stream.Stream;
-import java.io.StringReader;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.TimeUnit;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static dev.carpool.gateway.TestingCoordinators.queryRows;
 import static dev.carpool.gateway.TestingCoordinators.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.carpool.core.query.SavedTable;
+import java.io.IOException;
+import java.io.StringReader;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.ratis.util.FileUtils;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.PGConnection;
+
 /** Saved tables on three coordinators: privacy, limits, concurrency and the durability of their files. */
 class SavedTableTest {
     private static final String BOB = "user=bob&password=bob";
@@ -39,7 +41,8 @@ class SavedTableTest {
 
     @BeforeAll
     static void startCluster(@TempDir Path directory) throws IOException {
-        cluster = new TestingCoordinators(directory, 3, Map.of("tables.quota_mib.bob", "1", "tables.file_retention_ms", "2000"));
+        cluster = new TestingCoordinators(
+                directory, 3, Map.of("tables.quota_mib.bob", "1", "tables.file_retention_ms", "2000"));
     }
 
     @AfterAll
@@ -52,7 +55,9 @@ class SavedTableTest {
         try (Connection ann = cluster.connect(0, "");
                 Connection bob = cluster.connect(1, BOB);
                 Connection operator = cluster.connect(2, "user=operator&password=operator")) {
-            execute(ann, "CREATE SCHEMA hr; CREATE TABLE hr.pay AS SELECT 7 AS amount; CREATE VIEW pay_view AS TABLE hr.pay");
+            execute(
+                    ann,
+                    "CREATE SCHEMA hr; CREATE TABLE hr.pay AS SELECT 7 AS amount; CREATE VIEW pay_view AS TABLE hr.pay");
 
             for (String sql : List.of(
                     "TABLE hr.pay",
@@ -89,7 +94,8 @@ class SavedTableTest {
 
             assertSqlState("53400", bob, "INSERT INTO large TABLE large");
             assertSqlState("53400", bob, "CREATE TEMP TABLE twin AS TABLE large");
-            assertThatThrownBy(() -> copyRows(bob, "large", "x".repeat(99), 100_000)).hasMessageContaining("tables.quota_mib=1");
+            assertThatThrownBy(() -> copyRows(bob, "large", "x".repeat(99), 100_000))
+                    .hasMessageContaining("tables.quota_mib=1");
             execute(bob, "DELETE FROM large WHERE text NOT LIKE '%00'; INSERT INTO large TABLE large");
             assertThat(queryRows(bob, "SELECT count(*) FROM large")).containsExactly("16");
         }
@@ -116,8 +122,12 @@ class SavedTableTest {
                             .<Callable<Boolean>>mapToObj(writer -> () -> {
                                 try (Connection connection = cluster.connect(writer % 3, "")) {
                                     for (int number = 1; number <= 15; number++) {
-                                        execute(connection, "INSERT INTO events VALUES (%d, %d)".formatted(writer, number));
-                                        assertThat(queryRows(connection, "SELECT count(*) FROM events WHERE writer = " + writer))
+                                        execute(
+                                                connection,
+                                                "INSERT INTO events VALUES (%d, %d)".formatted(writer, number));
+                                        assertThat(queryRows(
+                                                        connection,
+                                                        "SELECT count(*) FROM events WHERE writer = " + writer))
                                                 .containsExactly(Integer.toString(number));
                                     }
                                 }
@@ -130,7 +140,8 @@ class SavedTableTest {
                 writer.get();
             }
 
-            assertThat(queryRows(ann, "SELECT count(*), count(DISTINCT 100 * writer + n) FROM events")).containsExactly("90|90");
+            assertThat(queryRows(ann, "SELECT count(*), count(DISTINCT 100 * writer + n) FROM events"))
+                    .containsExactly("90|90");
         }
     }
 
@@ -142,7 +153,10 @@ class SavedTableTest {
             for (List<String> conflict : List.of(
                     List.of("INSERT INTO seats VALUES (1), (2)", "INSERT INTO seats VALUES (2), (3)", "23505"),
                     List.of("DELETE FROM seats WHERE id = 2", "DELETE FROM seats WHERE id = 3", "40001"),
-                    List.of("INSERT INTO seats VALUES (4)", "DROP TABLE seats; CREATE TABLE seats AS SELECT 5", "40001"))) {
+                    List.of(
+                            "INSERT INTO seats VALUES (4)",
+                            "DROP TABLE seats; CREATE TABLE seats AS SELECT 5",
+                            "40001"))) {
                 execute(first, "BEGIN; " + conflict.get(0));
                 execute(second, conflict.get(1));
                 List<String> expected = queryRows(second, "TABLE seats ORDER BY 1");
@@ -180,8 +194,10 @@ class SavedTableTest {
                 insert.setInt(1, number);
                 delete.setInt(1, number);
 
-                assertThat(List.of(insert.executeUpdate(), insert.executeUpdate(), delete.executeUpdate())).containsOnly(1);
-                assertThat(TestingCoordinators.readRows(sum.executeQuery())).containsExactly(Integer.toString(2 * number));
+                assertThat(List.of(insert.executeUpdate(), insert.executeUpdate(), delete.executeUpdate()))
+                        .containsOnly(1);
+                assertThat(TestingCoordinators.readRows(sum.executeQuery()))
+                        .containsExactly(Integer.toString(2 * number));
             }
         }
     }
@@ -193,7 +209,8 @@ class SavedTableTest {
             execute(ann, "CREATE TABLE secrets (text text); CREATE TEMP TABLE notes AS SELECT 1");
             copyRows(ann, "secrets", MARKER, 1);
             assertThat(queryRows(ann, "TABLE secrets")).containsExactly(MARKER);
-            assertThat(findOtherFilesWithMarker(cluster.getConfig(0).dataDirectory())).isEmpty();
+            assertThat(findOtherFilesWithMarker(cluster.getConfig(0).dataDirectory()))
+                    .isEmpty();
 
             execute(ann, "DROP TABLE secrets");
         }
@@ -211,13 +228,19 @@ class SavedTableTest {
             execute(ann, "CREATE TABLE kept AS SELECT id FROM items");
         }
         cluster.stopNode(leader);
-        String name = listFileNames(other).stream().filter(next -> !earlierNames.contains(next)).findFirst().orElseThrow();
+        String name = listFileNames(other).stream()
+                .filter(next -> !earlierNames.contains(next))
+                .findFirst()
+                .orElseThrow();
         FileUtils.deleteFully(cluster.getConfig(leader).dataDirectory());
         cluster.startNode(lagging);
         cluster.awaitHealthy(lagging);
         cluster.startNode(leader);
         cluster.awaitHealthy(leader);
-        waitUntil("every coordinator has the file", () -> listFileNames(leader).contains(name) && listFileNames(lagging).contains(name));
+        waitUntil(
+                "every coordinator has the file",
+                () -> listFileNames(leader).contains(name)
+                        && listFileNames(lagging).contains(name));
         Path file = getFileDirectory(other).resolve(name);
         long size = Files.size(file);
         Files.writeString(file, "damaged");
@@ -247,8 +270,12 @@ class SavedTableTest {
         }
     }
 
-    private static long copyRows(Connection connection, String tableName, String line, int lineCount) throws SQLException, IOException {
-        return connection.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY " + tableName + " FROM STDIN", new StringReader((line + "\n").repeat(lineCount)));
+    private static long copyRows(Connection connection, String tableName, String line, int lineCount)
+            throws SQLException, IOException {
+        return connection
+                .unwrap(PGConnection.class)
+                .getCopyAPI()
+                .copyIn("COPY " + tableName + " FROM STDIN", new StringReader((line + "\n").repeat(lineCount)));
     }
 
     private static Path getFileDirectory(int index) {
@@ -262,7 +289,9 @@ class SavedTableTest {
     private static List<Path> findOtherFilesWithMarker(Path directory) throws IOException {
         List<Path> found = new ArrayList<>();
         try (Stream<Path> paths = Files.walk(directory)) {
-            for (Path path : paths.filter(Files::isRegularFile).filter(next -> !next.getParent().endsWith("tables")).toList()) {
+            for (Path path : paths.filter(Files::isRegularFile)
+                    .filter(next -> !next.getParent().endsWith("tables"))
+                    .toList()) {
                 if (Files.readString(path, StandardCharsets.ISO_8859_1).contains(MARKER)) {
                     found.add(path);
                 }
@@ -277,6 +306,8 @@ class SavedTableTest {
 
     private static void assertSqlState(String sqlState, Connection connection, String sql) {
         assertThatThrownBy(() -> execute(connection, sql), sql)
-                .isInstanceOfSatisfying(SQLException.class, e -> assertThat(e.getSQLState()).as(e.getMessage()).isEqualTo(sqlState));
+                .isInstanceOfSatisfying(
+                        SQLException.class,
+                        e -> assertThat(e.getSQLState()).as(e.getMessage()).isEqualTo(sqlState));
     }
 }

@@ -140,15 +140,15 @@ final class TestingCoordinators implements AutoCloseable {
     }
 
     static List<String> readRows(ResultSet result) throws SQLException {
-            List<String> rows = new ArrayList<>();
-            while (result.next()) {
-                StringJoiner row = new StringJoiner("|");
-                for (int number = 1; number <= result.getMetaData().getColumnCount(); number++) {
-                    row.add(result.getString(number));
-                }
-                rows.add(row.toString());
+        List<String> rows = new ArrayList<>();
+        while (result.next()) {
+            StringJoiner row = new StringJoiner("|");
+            for (int number = 1; number <= result.getMetaData().getColumnCount(); number++) {
+                row.add(result.getString(number));
             }
-            return rows;
+            rows.add(row.toString());
+        }
+        return rows;
     }
 
     NodeConfig getConfig(int index) {

@@ -25,8 +25,9 @@ import org.jspecify.annotations.Nullable;
 public final class ConstantRows {
     private static final Binder BINDER = new Binder(Catalog.of(List.of()));
 
+    /** It leaves out -0, whose text a float would read differently. */
     private static final Pattern SIMPLE_CONSTANT = Pattern.compile(
-            "(?i)(?<null>null)|(?<integer>-?\\d{1,18})|(?<numeric>-?\\d{1,99}\\.\\d{1,99})|\\$(?<parameter>\\d{1,5})|'(?<string>[^']*+)'");
+            "(?i)(?<null>null)|(?!-[0.]+$)(?:(?<integer>-?\\d{1,18})|(?<numeric>-?\\d{1,99}\\.\\d{1,99}))|\\$(?<parameter>\\d{1,5})|'(?<string>[^']*+)'");
 
     /** The text of a value of a type. An untyped literal has the type text. */
     public record Constant(@Nullable String text, SqlType type) {}

@@ -1,9 +1,10 @@
 package dev.carpool.coordinator.access;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.carpool.core.query.RelationName;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.carpool.core.query.RelationName;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RelationNamesTest {
     @ParameterizedTest
@@ -14,6 +15,8 @@ class RelationNamesTest {
             SELECT 1 FROM (SELECT x, y FROM a WHERE x) AS t, b UNION SELECT u, v     | a b select
             """)
     void findsTheNamesOfFromClausesAndNoColumn(String sql, String expectedNames) {
-        assertThat(RelationNames.findNames(sql)).map(RelationName::toString).containsExactlyInAnyOrder(expectedNames.split(" "));
+        assertThat(RelationNames.findNames(sql))
+                .map(RelationName::toString)
+                .containsExactlyInAnyOrder(expectedNames.split(" "));
     }
 }

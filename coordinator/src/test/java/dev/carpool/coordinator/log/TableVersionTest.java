@@ -1,32 +1,36 @@
 package dev.carpool.coordinator.log;
 
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
-import dev.carpool.core.ErrorCode;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.carpool.coordinator.schedule.QueryScheduler.ExplainMode;
-import java.io.IOException;
-import dev.carpool.core.IntRanges;
-import java.util.List;
-import java.util.Map;
-import dev.carpool.core.query.Namespace;
-import java.util.Optional;
-import dev.carpool.core.query.QueryContext;
 import dev.carpool.coordinator.schedule.QueryScheduler.QueryOutcome;
-import dev.carpool.core.query.ResultColumn;
 import dev.carpool.coordinator.schedule.ResultHandle;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.query.Namespace;
+import dev.carpool.core.query.QueryContext;
+import dev.carpool.core.query.ResultColumn;
 import dev.carpool.core.query.SavedTable;
 import dev.carpool.core.query.SiteExclusion;
-import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.query.TableFile;
-import org.junit.jupiter.api.Test;
-import java.util.UUID;
 import dev.carpool.core.query.View;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
 
 /** Every answer has the rows that its saved tables have at its snapshot version. */
 class TableVersionTest {
     private static final View TABLE = View.createTable(
-            "budget", "ann", List.of(new ResultColumn("n", SqlType.INTEGER)), SavedTable.createEmpty(List.of(), List.of()));
+            "budget",
+            "ann",
+            List.of(new ResultColumn("n", SqlType.INTEGER)),
+            SavedTable.createEmpty(List.of(), List.of()));
 
     private final QueryTable log = new QueryTable();
 
@@ -88,7 +92,8 @@ class TableVersionTest {
         writeRows(3);
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         LogFormat.writeSnapshot(log.createSnapshot(), bytes);
-        ViewState restored = LogFormat.readSnapshot(new ByteArrayInputStream(bytes.toByteArray())).views();
+        ViewState restored = LogFormat.readSnapshot(new ByteArrayInputStream(bytes.toByteArray()))
+                .views();
 
         assertThat(restored).isEqualTo(log.getViews());
         assertThat(restored.findOutcome(winner)).contains(true);
@@ -96,8 +101,10 @@ class TableVersionTest {
     }
 
     private Command.ChangeViews createChange(int rowCount) {
-        SavedTable rows = TABLE.getTable().withUncommittedFiles(List.of(new TableFile(new UUID(0, rowCount), rowCount, 8)));
-        return new Command.ChangeViews(log.getViews().version(), List.of(), List.of(TABLE.withTable(rows)), null, rowCount);
+        SavedTable rows =
+                TABLE.getTable().withUncommittedFiles(List.of(new TableFile(new UUID(0, rowCount), rowCount, 8)));
+        return new Command.ChangeViews(
+                log.getViews().version(), List.of(), List.of(TABLE.withTable(rows)), null, rowCount);
     }
 
     private void writeRows(int rowCount) {
@@ -106,19 +113,36 @@ class TableVersionTest {
 
     private Namespace readNamespace() {
         View table = log.getViews().viewsByName().get(TABLE.name());
-        return Namespace.TABLES.withViews(log.getViews().definitionVersion(), Map.of(TABLE.name(), table.withTable(table.getTable().withoutHistory())));
+        return Namespace.TABLES.withViews(
+                log.getViews().definitionVersion(),
+                Map.of(TABLE.name(), table.withTable(table.getTable().withoutHistory())));
     }
 
     private long submitQuery(Namespace namespace, long pinnedVersion) {
         QueryContext context = new QueryContext(1, "UTC", List.of(), namespace);
         String key = "key " + (log.getFinishedCount() + log.getActiveCount());
-        return log.apply(new Command.Submit(new Submission("ann", key, "TABLE budget", ExplainMode.NONE, context, 0, pinnedVersion, SiteExclusion.NONE, 1000, 1), 1), 1)
+        return log.apply(
+                        new Command.Submit(
+                                new Submission(
+                                        "ann",
+                                        key,
+                                        "TABLE budget",
+                                        ExplainMode.NONE,
+                                        context,
+                                        0,
+                                        pinnedVersion,
+                                        SiteExclusion.NONE,
+                                        1000,
+                                        1),
+                                1),
+                        1)
                 .orElseThrow()
                 .queryId();
     }
 
     private Optional<QueryRecord> finishQuery(long queryId, long version) {
-        QueryOutcome answer = new QueryOutcome(version, 0, IntRanges.EMPTY, IntRanges.EMPTY, new ResultHandle("result", List.of(), 0, 1, 0), 0);
+        QueryOutcome answer = new QueryOutcome(
+                version, 0, IntRanges.EMPTY, IntRanges.EMPTY, new ResultHandle("result", List.of(), 0, 1, 0), 0);
         return log.apply(new Command.Finish(queryId, 1, 0, new Outcome.Succeeded(1, List.of(), answer)), 1);
     }
 
@@ -127,6 +151,11 @@ class TableVersionTest {
     }
 
     private long getRowCount(long queryId) {
-        return TableFile.countRows(getSubmission(queryId).context().namespace().views().get(TABLE.name()).getFiles());
+        return TableFile.countRows(getSubmission(queryId)
+                .context()
+                .namespace()
+                .views()
+                .get(TABLE.name())
+                .getFiles());
     }
 }

@@ -1,22 +1,21 @@
 package dev.carpool.coordinator.table;
 
-import java.util.Arrays;
-import java.util.BitSet;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.ColumnVector;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.util.HexFormat;
 import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
 import java.util.Set;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import java.util.UUID;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class TableFileStoreTest {
     private static final UUID ID = new UUID(1, 2);
@@ -76,23 +75,22 @@ class TableFileStoreTest {
     /** Saved rows cannot be recomputed, so a later release must read what format 1 has stored. */
     @Test
     void fileOfFormat1IsRead() throws IOException {
-        Files.write(directory.resolve(ID.toString()), HexFormat.of().parseHex("GOLDEN"));
+        Files.write(
+                directory.resolve(ID.toString()),
+                HexFormat.of()
+                        .parseHex("010000001d0103012a62020900050500000000000000000000000000000160034afb"
+                                + "00000019010301221302000000066a616dc3b36e04000100004fce38803d844df2"));
 
-        List<ColumnBatch> columns = ChunkCodec.decodeAll(openStore().findChunks(ID).orElseThrow());
+        List<ColumnBatch> columns =
+                ChunkCodec.decodeAll(openStore().findChunks(ID).orElseThrow());
 
-        ColumnVector.Longs numbers = (ColumnVector.Longs) columns.getFirst().columns().getFirst();
-        ColumnVector.Texts texts = (ColumnVector.Texts) columns.getLast().columns().getFirst();
+        ColumnVector.Longs numbers =
+                (ColumnVector.Longs) columns.getFirst().columns().getFirst();
+        ColumnVector.Texts texts =
+                (ColumnVector.Texts) columns.getLast().columns().getFirst();
         assertThat(numbers.getValues()).containsExactly(-5, 0, 1L << 40);
         assertThat(numbers.getNulls().stream()).containsExactly(1);
         assertThat(IntStream.range(0, 3).mapToObj(texts::get)).containsExactly("jamón", "", null);
-    }
-
-    @Test
-    void printGolden() throws IOException {
-        BitSet nulls = new BitSet();
-        nulls.set(1);
-        openStore().storeFile(ID, ChunkCodec.encodeFast(List.of(new ColumnBatch(3, List.of(new ColumnVector.Longs(new long[] {-5, 0, 1L << 40}, nulls))), new ColumnBatch(3, List.of(new ColumnVector.Texts(Arrays.asList("jamón", "", null)))))));
-        Files.writeString(Path.of("/tmp/tables/golden"), HexFormat.of().formatHex(Files.readAllBytes(directory.resolve(ID.toString()))));
     }
 
     private TableFileStore openStore() {

@@ -41,6 +41,13 @@ public record TableScan(List<Integer> columnIndexes, List<SqlType> types, List<P
         return name.startsWith(PREFIX);
     }
 
+    /** Returns the rows of the files in a scan's name. */
+    public static long countRows(String scanName) {
+        return parseParts(scanName.substring(PREFIX.length())).stream()
+                .mapToLong(Part::rowCount)
+                .sum();
+    }
+
     /** Returns the token that reads columns of a scan. Each column has its index as its name. */
     public static String toToken(String scanName, List<Column> columns) {
         return columns.stream()
@@ -71,10 +78,12 @@ public record TableScan(List<Integer> columnIndexes, List<SqlType> types, List<P
                                             SqlType.Kind.valueOf(fields[1]),
                                             Integer.parseInt(fields[2]),
                                             Integer.parseInt(fields[3]))),
-                            Lists.map(
-                                    splitItems(match.group(1)),
-                                    fields -> new Part(UUID.fromString(fields[0]), Integer.parseInt(fields[1]))))));
+                            parseParts(match.group(1)))));
                 });
+    }
+
+    private static List<Part> parseParts(String text) {
+        return Lists.map(splitItems(text), fields -> new Part(UUID.fromString(fields[0]), Integer.parseInt(fields[1])));
     }
 
     private static List<String[]> splitItems(String text) {

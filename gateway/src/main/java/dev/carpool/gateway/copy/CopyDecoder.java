@@ -200,10 +200,7 @@ public final class CopyDecoder {
         if (next == special) {
             return isCsv ? readQuotedValue(start, index) : readEscapedValue(start);
         }
-        ByteBuffer bytes = input.getBytesFrom(start);
-        String value = isAscii
-                ? new String(bytes.array(), bytes.arrayOffset(), bytes.limit(), StandardCharsets.ISO_8859_1)
-                : decodeText(bytes);
+        String value = isAscii ? input.getTextFrom(start) : decodeText(input.getBytesFrom(start));
         return value.equals(format.nullText()) && !isListed(index, format.forcedNotNullColumns()) ? null : value;
     }
 
@@ -214,9 +211,8 @@ public final class CopyDecoder {
         if (decodeText(input.getBytesFrom(start)).equals(format.nullText())) {
             return null;
         }
-        return decodeText(StandardCharsets.ISO_8859_1.encode(
-                ESCAPE.matcher(StandardCharsets.ISO_8859_1.decode(input.getBytesFrom(start)))
-                        .replaceAll(escape -> Matcher.quoteReplacement(Character.toString(decodeEscape(escape))))));
+        return decodeText(StandardCharsets.ISO_8859_1.encode(ESCAPE.matcher(input.getTextFrom(start))
+                .replaceAll(escape -> Matcher.quoteReplacement(Character.toString(decodeEscape(escape))))));
     }
 
     private static int decodeEscape(MatchResult escape) {
@@ -233,7 +229,7 @@ public final class CopyDecoder {
     }
 
     private @Nullable String readQuotedValue(int start, int index) {
-        StringBuilder bytes = new StringBuilder().append(StandardCharsets.ISO_8859_1.decode(input.getBytesFrom(start)));
+        StringBuilder bytes = new StringBuilder(input.getTextFrom(start));
         boolean isQuoted = false;
         for (int next = input.peekByte(0); isQuoted || !isValueEnd(next); next = input.peekByte(0)) {
             if (next == CopyInputBuffer.END) {

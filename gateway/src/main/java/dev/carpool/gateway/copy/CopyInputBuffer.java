@@ -4,6 +4,7 @@ import static dev.carpool.sql.value.SqlErrors.fail;
 
 import dev.carpool.core.ErrorCode;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +60,11 @@ final class CopyInputBuffer {
     /** Returns the bytes from an earlier {@link #getOffset} up to the next one. They are valid until the next read. */
     ByteBuffer getBytesFrom(int offset) {
         return ByteBuffer.wrap(bytes, rowStart + offset, getOffset() - offset).slice();
+    }
+
+    /** Like {@link #getBytesFrom}, with one character for each byte. */
+    String getTextFrom(int offset) {
+        return new String(bytes, rowStart + offset, getOffset() - offset, StandardCharsets.ISO_8859_1);
     }
 
     /** Discards the remaining messages. */

@@ -31,6 +31,8 @@ final class RelationStatementParser {
             case "truncate" -> Optional.of(parseTruncate());
             case "insert" -> Optional.of(parseInsert());
             case "delete" -> Optional.of(parseDelete());
+            case "update", "merge" ->
+                throw unsupported(first.text().toUpperCase(Locale.ROOT) + " (use DELETE and INSERT)");
             case "copy" -> Optional.of(parseCopy());
             default -> new DefinitionParser(cursor).parseAfter(first);
         };

@@ -13,7 +13,9 @@ import dev.carpool.sql.value.Types.Category;
 import dev.carpool.sql.value.Values;
 import java.math.BigDecimal;
 import java.time.ZoneId;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,10 +43,10 @@ record TableColumn(ResultColumn definition, String typeSql, boolean isNullable) 
 
     /** Throws where {@link #formatCast} would apply a cast that an assignment lacks. A string can be an untyped literal, so it is accepted. */
     void checkAssignable(SqlType source) {
-        Category category = getElementCategory(getType());
-        if ((category == Category.BOOLEAN || category == Category.NUMBER)
-                && getElementCategory(source) != category
-                && getElementCategory(source) != Category.STRING) {
+        Set<Category> categories = EnumSet.of(getElementCategory(getType()), getElementCategory(source));
+        if (categories.size() > 1
+                && !categories.contains(Category.STRING)
+                && (categories.contains(Category.BOOLEAN) || categories.contains(Category.NUMBER))) {
             throw fail(
                     ErrorCode.DATATYPE_MISMATCH,
                     "column \"%s\" is of type %s but expression is of type %s",

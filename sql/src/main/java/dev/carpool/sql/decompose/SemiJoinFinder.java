@@ -45,6 +45,9 @@ final class SemiJoinFinder {
     /** Each reduction costs the compilation of its key query. */
     private static final int MAX_REDUCTION_COUNT = 8;
 
+    /** A larger saved table is assumed to have most values of a key, unless the query filters it. */
+    private static final long MAX_SELECTIVE_ROW_COUNT = 100_000;
+
     private static final Map<String, String> MIRRORED_OPERATORS =
             Map.of("=", "=", "<", ">", "<=", ">=", ">", "<", ">=", "<=");
 
@@ -242,7 +245,9 @@ final class SemiJoinFinder {
     private static boolean dropsRows(Relation operator) {
         return operator instanceof Filter
                 || operator instanceof Values
-                || (operator instanceof Scan scan && TableScan.isScanName(scan.name()))
+                || (operator instanceof Scan scan
+                        && TableScan.isScanName(scan.name())
+                        && TableScan.countRows(scan.name()) <= MAX_SELECTIVE_ROW_COUNT)
                 || (operator instanceof Sort sort && sort.limit() >= 0);
     }
 

@@ -8,6 +8,7 @@ import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.SqlType.Kind;
 import dev.carpool.storage.value.DateTimeLiteral;
 import dev.carpool.storage.value.InputText;
+import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
@@ -17,10 +18,13 @@ import java.time.temporal.ChronoUnit;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Converts the date and time input of queries, and DuckDB's text, to values. */
 public final class DateTimeParser {
     /** The last whole year of PostgreSQL's timestamps. */
+    private static final String PLAIN_LAYOUT = "0000-00-00 00:00:00";
+
     private static final int MAX_YEAR = 294_275;
 
     /** Only the binder has the clock that these need, so they are valid only as untyped literals. */
@@ -33,6 +37,14 @@ public final class DateTimeParser {
 
     /** Returns the instant in UTC for timestamptz, and the local fields for the other types. */
     public static LocalDateTime parse(String text, SqlType type, ZoneId sessionZone) {
+        LocalDateTime plain = findPlainValue(text);
+        if (plain != null) {
+            return switch (type.kind()) {
+                case DATE -> plain.truncatedTo(ChronoUnit.DAYS);
+                case TIMESTAMPTZ -> DateTimes.toUtc(plain, sessionZone);
+                default -> plain;
+            };
+        }
         String input = InputText.toLowerCase(InputText.stripWhitespace(text));
         if (input.equals("epoch")) {
             return DateTimes.EPOCH;
@@ -50,6 +62,26 @@ public final class DateTimeParser {
                 literal.date().atStartOfDay().plus(type.kind() == Kind.DATE ? 0 : literal.micros(), ChronoUnit.MICROS);
         ZoneId zone = findZone(literal, text, type).orElse(sessionZone);
         return type.kind() == Kind.TIMESTAMPTZ ? DateTimes.toUtc(local, zone) : local;
+    }
+
+    /** Returns a valid "2026-01-31" or "2026-01-31 23:59:59", or null. Bulk loads have mostly these, and the general parser is ten times slower. */
+    private static @Nullable LocalDateTime findPlainValue(String text) {
+        if (text.length() != PLAIN_LAYOUT.indexOf(' ') && text.length() != PLAIN_LAYOUT.length()) {
+            return null;
+        }
+        for (int index = 0; index < text.length(); index++) {
+            char expected = PLAIN_LAYOUT.charAt(index);
+            if (expected == '0'
+                    ? text.charAt(index) < '0' || text.charAt(index) > '9'
+                    : text.charAt(index) != expected) {
+                return null;
+            }
+        }
+        try {
+            return text.startsWith("0000") ? null : parseStored(text);
+        } catch (DateTimeException _) {
+            return null;
+        }
     }
 
     /** Validates the zone of a literal, and returns it. A type that ignores the zone needs no support for its offset. */

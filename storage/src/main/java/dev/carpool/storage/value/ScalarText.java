@@ -7,6 +7,7 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.SqlType;
 import java.math.BigDecimal;
+import java.util.UUID;
 import java.util.regex.Pattern;
 
 /** Parses PostgreSQL's input syntax of booleans, numbers and UUIDs. */
@@ -53,7 +54,7 @@ public final class ScalarText {
     /** Parses a numeric value. The caller must limit its scale, which an exponent can make huge or negative. */
     public static BigDecimal parseNumeric(String text, SqlType type) {
         String number = stripWhitespace(text);
-        if (!NUMBER.matcher(number).matches()) {
+        if (!isNumber(number)) {
             throw NON_FINITE.matcher(number).matches()
                     ? new CarpoolException(
                             ErrorCode.FEATURE_NOT_SUPPORTED, "numeric value %s is not supported".formatted(quote(text)))
@@ -65,9 +66,20 @@ public final class ScalarText {
         return new BigDecimal(number);
     }
 
+    /** Matches digits with at most one point without the pattern, which costs more than the conversion. */
+    private static boolean isNumber(String text) {
+        int digitCount = 0;
+        for (int index = 0; index < text.length(); index++) {
+            digitCount += InputText.isDigit(text.charAt(index)) ? 1 : 0;
+        }
+        int punctuationCount = (text.startsWith("-") ? 1 : 0) + (text.contains(".") ? 1 : 0);
+        return (digitCount > 0 && digitCount + punctuationCount == text.length())
+                || NUMBER.matcher(text).matches();
+    }
+
     public static double parseFloat(String text, SqlType type) {
         String number = stripWhitespace(text);
-        if (!NUMBER.matcher(number).matches()) {
+        if (!isNumber(number)) {
             if (!NON_FINITE.matcher(number).matches()) {
                 throw createSyntaxError(text, type);
             }
