@@ -10,6 +10,6 @@
 
 **What failed on the way:** At first no fix was tried. PostgreSQL's values depend on its installation's database, so no bundled one matches every server, and a refusal would also affect answers that agree today.
 
-**Cost:** New zone rules need a release. Retained aggregates that used the JDK's rules are fetched again.
+**Cost:** New zone rules need a release. Retained aggregates that used the JDK's rules are fetched again. Until its site is back, a hub serves one whose zones have the same offsets at all times in the hub's JDK and in the bundled database. Comparing them only from 1970 on would cover 100 more zones, but no node knows the site's earliest timestamp.
 
 **Test:** `BoundaryAgreementTest.mergedZoneKeepsItsHistory`, `ZoneDatabaseTest` and `ZoneDependenciesTest`.

@@ -1,5 +1,6 @@
 package dev.carpool.hub.aggregate;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.github.benmanes.caffeine.cache.Interner;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.carpool.core.IntRanges;
@@ -30,6 +31,7 @@ public final class AggregateRevision implements MaterializedAggregate {
      *
      * @param servedDates the dates of the reads that the aggregate rows were fetched for, of which columns supplied the others
      * @param pin null unless the revision is one of {@link PinnedRevisions}
+     * @param lastHeadVersion if not 0, the rows are usable only until the site has advanced beyond this version
      */
     public record Description(
             AggregateDefinition definition,
@@ -37,7 +39,8 @@ public final class AggregateRevision implements MaterializedAggregate {
             IntRanges servedDates,
             long version,
             ReferenceVersion references,
-            @Nullable Pin pin) {
+            @Nullable Pin pin,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) long lastHeadVersion) {
         public Description {
             definition = internDefinition(definition);
         }
@@ -96,9 +99,25 @@ public final class AggregateRevision implements MaterializedAggregate {
                                 description.servedDates(),
                                 version,
                                 description.references(),
-                                pin),
+                                pin,
+                                description.lastHeadVersion()),
                         base,
                         changes);
+    }
+
+    /** Returns the same aggregate rows under another definition, for a site that has been offline since headVersion. */
+    public AggregateRevision withOfflineDefinition(AggregateDefinition definition, long headVersion) {
+        return new AggregateRevision(
+                new Description(
+                        definition,
+                        getDates(),
+                        description.servedDates(),
+                        getVersion(),
+                        description.references(),
+                        description.pin(),
+                        headVersion),
+                base,
+                changes);
     }
 
     boolean hasSameAggregateRows(AggregateRevision other) {

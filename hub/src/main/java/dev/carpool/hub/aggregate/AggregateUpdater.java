@@ -214,7 +214,7 @@ final class AggregateUpdater {
     }
 
     private Description describeUpdate(AggregateUpdate update) {
-        return new Description(definition, update.dates, update.servedDates, update.version, referenceVersion, null);
+        return new Description(definition, update.dates, update.servedDates, update.version, referenceVersion, null, 0);
     }
 
     private Segment mergeAggregateRows(List<Segment> segments) {

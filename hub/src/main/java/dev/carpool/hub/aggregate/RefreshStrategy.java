@@ -72,7 +72,9 @@ public sealed interface RefreshStrategy {
 
         private RefreshStrategy findStrategyFrom(AggregateRevision source, IntRanges dates) {
             ReferenceVersion sourceReferences = source.description.references();
-            if (sourceReferences.incarnation() != references.incarnation()) {
+            long lastHeadVersion = source.description.lastHeadVersion();
+            if (sourceReferences.incarnation() != references.incarnation()
+                    || (lastHeadVersion != 0 && lastHeadVersion < state.headVersion())) {
                 return new Fetch();
             }
             if (source.getVersion() == version) {

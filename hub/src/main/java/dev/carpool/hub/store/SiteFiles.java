@@ -3,6 +3,7 @@ package dev.carpool.hub.store;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.hub.aggregate.AggregateRevision;
 import dev.carpool.hub.aggregate.MaterializedAggregate;
 import dev.carpool.hub.link.SiteGateway;
 import dev.carpool.sql.function.StoredAggregates;
@@ -126,9 +127,23 @@ final class SiteFiles {
         site.importState(manifest.createState(content.segments(), nowNanos, downtimeNanos, true), _ -> true);
         site.updateAccount(_ -> manifest.account());
         manifest.importAggregates(content.segments(), site.getState(), clock.getNanos());
-        site.getState()
-                .aggregates()
-                .removeRevisions(revision -> StoredAggregates.hasOtherZoneRules(revision.description.definition()));
+        upgradeZones(site.getState());
+    }
+
+    /** The site's own JDK may have had other rules than this hub's, so an upgraded aggregate serves only until the site is back. */
+    private void upgradeZones(SiteState state) {
+        List<AggregateRevision> outdated = state.aggregates().getAllRevisions().stream()
+                .filter(revision -> StoredAggregates.hasOtherZoneRules(revision.getDefinition()))
+                .toList();
+        state.aggregates().removeRevisions(Set.copyOf(outdated)::contains);
+        for (AggregateRevision revision : outdated) {
+            StoredAggregates.upgradeZones(revision.getDefinition())
+                    .ifPresent(definition -> state.aggregates()
+                            .importRevision(
+                                    revision.withOfflineDefinition(
+                                            definition, Math.max(state.headVersion(), revision.getVersion())),
+                                    clock.getNanos()));
+        }
     }
 
     /**

@@ -15,14 +15,17 @@ import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.query.QueryContext;
+import dev.carpool.core.query.WindowPlan;
 import dev.carpool.hub.aggregate.AggregateRevision;
 import dev.carpool.hub.aggregate.SiteAggregates;
+import dev.carpool.hub.link.SitesUnavailableException;
 import dev.carpool.sql.SqlCompiler;
 import dev.carpool.storage.segment.JsonSegments;
 import dev.carpool.storage.segment.SegmentDirectory;
 import dev.carpool.storage.segment.SegmentStore;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -87,7 +90,7 @@ class RenamedTableTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"Asia/Tokyo, true, true", "Asia/Tokyo, false, false", "+09:00, false, true"})
+    @CsvSource({"Asia/Tokyo, true, true", "Europe/Amsterdam, false, false", "+09:00, false, true"})
     void restartDiscardsAggregatesOfOtherZoneRules(String zone, boolean hasDigest, boolean isKept) throws IOException {
         retainFilteredAggregate(
                 "(CASE WHEN channel = 1 THEN timestamp '2026-01-01' END AT TIME ZONE '%s') > '2025-01-01'"
@@ -99,7 +102,32 @@ class RenamedTableTest {
         assertThat(hub.store.getRetained()).hasSize(isKept ? 2 : 1);
     }
 
-    /** Starts a hub that retains the total, and a sum under condition whose JSON definition has passed editDefinition. */
+    @Test
+    void aggregateOfEqualZoneRulesServesOnlyUntilItsSiteHasAdvanced() throws IOException {
+        retainFilteredAggregate(
+                "(CASE WHEN channel = 1 THEN timestamp '2026-01-01' END AT TIME ZONE 'Asia/Tokyo') > '2025-01-01'",
+                json -> json.replaceAll("@\\p{XDigit}{12}", ""));
+        restartFromFormat(SiteManifest.FORMAT_VERSION);
+        AggregateDefinition upgraded = hub.store.getRetained().stream()
+                .map(Slice::definition)
+                .filter(definition -> Json.toText(definition).contains("Tokyo"))
+                .findFirst()
+                .orElseThrow();
+        Slice slice = new Slice(upgraded, IntRanges.of(1), IntRanges.ALL);
+        hub.gateway.connectedSites = IntRanges.EMPTY;
+        assertThat(hub.acquire(slice, List.of(slice), 1).read(new WindowPlan.FragmentPlan(slice, 0)))
+                .succeedsWithin(Duration.ofMinutes(1));
+
+        hub.gateway.connectedSites = IntRanges.of(1);
+        hub.store.advanceSites(IntRanges.of(1), sources.insert(2, 3)).join();
+        hub.gateway.connectedSites = IntRanges.EMPTY;
+        assertThat(hub.acquire(slice, List.of(slice), 1).read(new WindowPlan.FragmentPlan(slice, 0)))
+                .failsWithin(Duration.ofMinutes(1))
+                .withThrowableThat()
+                .withCauseInstanceOf(SitesUnavailableException.class);
+    }
+
+    /** Starts a hub that retains the total, and a count under condition whose JSON definition has passed editDefinition. */
     private void retainFilteredAggregate(String condition, UnaryOperator<String> editDefinition) {
         hub = new TestingHub(sources, TestingHub.AGGREGATES, directory);
         hub.verifyRead(new Slice(TestingDefinitions.TOTAL, SITES, IntRanges.ALL), 1);
@@ -107,7 +135,7 @@ class RenamedTableTest {
                 hub.store.getSites().getSite(1).store().getState().aggregates();
         AggregateRevision total = aggregates.getAllRevisions().getFirst();
         AggregateDefinition definition = new SqlCompiler(hub.catalog)
-                .compile("SELECT sum(amount) FROM sales WHERE " + condition, new QueryContext(0, "UTC", List.of()))
+                .compile("SELECT count(*) FROM sales WHERE " + condition, new QueryContext(0, "UTC", List.of()))
                 .fragments()
                 .getFirst()
                 .definition();
@@ -117,7 +145,8 @@ class RenamedTableTest {
                 IntRanges.ALL,
                 1,
                 AggregateRevision.ReferenceVersion.NONE,
-                null);
+                null,
+                0);
         aggregates.importRevision(new AggregateRevision(description, total.base, null), 0);
     }
 

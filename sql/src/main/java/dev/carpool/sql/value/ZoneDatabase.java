@@ -4,10 +4,15 @@ import dev.carpool.core.Checksums;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.time.ZoneId;
+import java.time.zone.ZoneOffsetTransition;
+import java.time.zone.ZoneRules;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -27,6 +32,7 @@ public final class ZoneDatabase {
     private static final char DIGEST_SEPARATOR = '~';
 
     private static final int DIGEST_BYTES = 6;
+    private static final int LAST_COMPARED_YEAR = 2150;
     private static final Map<String, Zone> ZONES_BY_LOWER_CASE_NAME = new HashMap<>();
     private static final Map<String, Zone> ZONES_BY_ID = new HashMap<>();
     private static final Set<String> ZONE_DIGESTS = new HashSet<>();
@@ -89,6 +95,25 @@ public final class ZoneDatabase {
     /** Returns the IANA name of a bundled zone; empty for a fixed offset or a POSIX zone. */
     public static Optional<String> findName(ZoneId zone) {
         return findById(zone.getId()).map(bundled -> bundled.name);
+    }
+
+    /** Returns the bundled zone with a name, if the JDK's zone of that name has the same offset at every instant. */
+    public static Optional<ZoneId> findEqualToJdkZone(String name) {
+        return findZone(name.toLowerCase(Locale.ROOT))
+                .filter(zone -> ZoneId.getAvailableZoneIds().contains(name)
+                        && listTransitions(zone.getRules())
+                                .equals(listTransitions(ZoneId.of(name).getRules())));
+    }
+
+    /** Returns the first offset, and each transition up to a year in which only recurring rules are left. */
+    private static List<Object> listTransitions(ZoneRules rules) {
+        List<Object> transitions = new ArrayList<>(List.of(rules.getOffset(Instant.MIN)));
+        for (ZoneOffsetTransition next = rules.nextTransition(Instant.MIN);
+                next != null && next.getDateTimeBefore().getYear() < LAST_COMPARED_YEAR;
+                next = rules.nextTransition(next.getInstant())) {
+            transitions.add(next);
+        }
+        return transitions;
     }
 
     /** Returns the zone with an IANA name. One without transitions is a fixed offset. */

@@ -14,6 +14,7 @@ import dev.carpool.sql.SqlCompiler;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.schema.SchemaParser;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -48,6 +49,30 @@ final class ZoneDependenciesTest {
         // This is the definition in release 77df4f52.
         assertThat(hasOtherZoneRules(json.replaceAll("Iana/|[~@]\\p{XDigit}{12}", "")))
                 .isEqualTo(dependsOnRules);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            date_trunc('day', sold_at)                                 | Europe/Berlin    | true
+            sold_at::date                                              | America/New_York | true
+            sold_at AT TIME ZONE 'Asia/Tokyo'                          | UTC              | true
+            date_trunc('day', sold_at, 'Asia/Tokyo') + interval '1 d'  | Europe/London    | true
+            date_trunc('day', sold_at)                                 | Europe/Amsterdam | false
+            sold_at AT TIME ZONE 'Europe/Amsterdam'                    | Europe/Berlin    | false
+            """)
+    void earlierReleasesDefinitionIsUpgradedOnlyIfTheJdkHasTheSameOffsets(
+            String key, String timeZone, boolean isUpgraded) {
+        AggregateDefinition current = compileQuery(
+                        "SELECT count(*) FROM sales WHERE (%s)::text > '2'".formatted(key), timeZone)
+                .fragments()
+                .getFirst()
+                .definition();
+        AggregateDefinition earlier = Json.fromText(
+                Json.toText(current).replaceAll("Iana/|[~@]\\p{XDigit}{12}", ""), AggregateDefinition.class);
+
+        assertThat(earlier).isNotEqualTo(current);
+        assertThat(StoredAggregates.upgradeZones(earlier))
+                .isEqualTo(Optional.of(current).filter(_ -> isUpgraded));
     }
 
     @ParameterizedTest
