@@ -73,6 +73,12 @@ final class BenchCommand implements Callable<Integer> {
             description = "Sampled queries, or encodings of the central copy, that run at once.")
     private int concurrency = 8;
 
+    @Option(
+            names = "--keep-cluster",
+            description =
+                    "Imports the data once for all baselines, and keeps the stopped cluster for the next command.")
+    private boolean keepsCluster;
+
     @Option(names = "--timeout", paramLabel = "SECONDS", description = "Each query's timeout, in real time.")
     private int timeoutSeconds = 1800;
 
@@ -112,7 +118,8 @@ final class BenchCommand implements Callable<Integer> {
                 new ReplayOptions(speed, 1, 0, 0, Duration.ofSeconds(timeoutSeconds), workloadSpec.seed()),
                 check.toCheckerOptions(false),
                 sampleSize,
-                concurrency);
+                concurrency,
+                keepsCluster);
         List<BaselineResult> results = Comparison.runBaselines(
                 baselines.stream().distinct().toList(),
                 spec,
@@ -128,6 +135,7 @@ final class BenchCommand implements Callable<Integer> {
         Map<String, String> allSettings = new HashMap<>(settings);
         allSettings.putAll(baselineSettings);
         LocalCluster cluster = new LocalCluster(clusterDirectory, System.err::println);
+        cluster.resetTransfers();
         cluster.configure(new LocalClusterOptions(
                 dataDirectory.resolve(DataGenerator.SCHEMA_FILE_NAME), dataDirectory, 1, null, null, allSettings));
         RunningCluster running = new RunningCluster(cluster);

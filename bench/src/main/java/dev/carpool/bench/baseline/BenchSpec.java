@@ -15,6 +15,7 @@ import java.util.List;
  * @param trace in time order
  * @param sampleSize the queries that a stateless baseline runs after its pilot; 0 replays the whole trace
  * @param concurrency the sampled queries or the encodings that run at once
+ * @param keepsCluster whether all Carpool baselines use one cluster, which stays in the directory
  */
 public record BenchSpec(
         Path directory,
@@ -25,7 +26,8 @@ public record BenchSpec(
         ReplayOptions replay,
         HistoryChecker.Options check,
         int sampleSize,
-        int concurrency) {
+        int concurrency,
+        boolean keepsCluster) {
     /** The default of snapshot.interval_ms, at which deltas are counted. */
     static final long SNAPSHOT_INTERVAL_MS = 10_000;
 

@@ -5,6 +5,7 @@ import dev.carpool.bench.baseline.BaselineResult.AnswerCounts;
 import dev.carpool.bench.baseline.StratifiedSample.Unit;
 import dev.carpool.bench.check.CheckResult;
 import dev.carpool.bench.check.HistoryChecker;
+import dev.carpool.bench.history.HistoryEvent;
 import dev.carpool.bench.replay.ClusterEndpoints;
 import dev.carpool.bench.replay.ReplayOptions;
 import dev.carpool.bench.replay.ReplayReport;
@@ -15,6 +16,7 @@ import dev.carpool.core.ErrorCode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -25,9 +27,10 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Measures the baselines that are Carpool clusters, from the sites' byte ledgers. Each run has a new cluster. */
+/** Measures the baselines that are Carpool clusters, from the sites' byte ledgers. Each run starts with empty hubs. */
 final class CarpoolBaselines {
     private static final long IDLE_PING_INTERVAL_MS = 45_000;
+    private static final long MISS_HALF_LIFE_S = 3600;
     /** Sampled windows are this far apart, plus the time to submit them, so that each stays one window. */
     private static final long WINDOW_SPACING_MS = 2 * TraceWindows.GAP_MS;
 
@@ -83,6 +86,7 @@ final class CarpoolBaselines {
         settings.put("snapshot.interval_ms", scaleInterval(BenchSpec.SNAPSHOT_INTERVAL_MS));
         settings.put("rpc.site_link.idle_ping_interval_ms", scaleInterval(IDLE_PING_INTERVAL_MS));
         settings.put("window.max_ms", scaleInterval(TraceWindows.MAX_LENGTH_MS));
+        settings.put("retention.miss_half_life_s", scaleInterval(MISS_HALF_LIFE_S));
         return runCluster(
                 settings,
                 (endpoints, historyFile) -> List.of(new Replayer(endpoints, spec.chain(), spec.replay(), progress)
@@ -209,8 +213,11 @@ final class CarpoolBaselines {
     }
 
     private Run runCluster(Map<String, String> settings, Replays replays) throws IOException, InterruptedException {
-        Path runDirectory = Files.createTempDirectory(spec.directory(), "cluster");
+        Path runDirectory = spec.keepsCluster()
+                ? Files.createDirectories(spec.directory().resolve("kept"))
+                : Files.createTempDirectory(spec.directory(), "cluster");
         Path historyFile = runDirectory.resolve("history.jsonl");
+        removeQueries(historyFile);
         Map<String, String> allSettings = new HashMap<>(settings);
         // A refused query would lower the byte count, and a compressed clock overloads the cluster in bursts.
         allSettings.put(
@@ -233,10 +240,12 @@ final class CarpoolBaselines {
         CheckResult check = HistoryChecker.checkHistory(historyFile, spec.dataDirectory(), spec.check());
         progress.accept(check.toText());
         int queryCount = reports.stream().mapToInt(ReplayReport::queryCount).sum();
-        if (check.violations().isEmpty() && check.answerCount() == queryCount) {
+        if (!check.violations().isEmpty() || check.answerCount() != queryCount) {
+            Path copy = Files.createTempFile(runDirectory, "failed-", ".jsonl");
+            Files.copy(historyFile, copy, StandardCopyOption.REPLACE_EXISTING);
+            progress.accept("The history is %s, and the logs are beside it".formatted(copy));
+        } else if (!spec.keepsCluster()) {
             Directories.deleteRecursively(runDirectory);
-        } else {
-            progress.accept("The history and the logs are in " + runDirectory);
         }
         return new Run(
                 reports,
@@ -248,9 +257,24 @@ final class CarpoolBaselines {
                         check.violations().size()));
     }
 
-    private String scaleInterval(long traceIntervalMs) {
+    /** The oracle needs the commits of a kept cluster's earlier runs, but their queries have been checked. */
+    private static void removeQueries(Path historyFile) throws IOException {
+        if (Files.exists(historyFile)) {
+            List<HistoryEvent> events = new ArrayList<>();
+            HistoryEvent.FILE_FORMAT.read(historyFile, event -> {
+                if (event instanceof HistoryEvent.RunStart
+                        || event instanceof HistoryEvent.Write
+                        || event instanceof HistoryEvent.Commit) {
+                    events.add(event);
+                }
+            });
+            HistoryEvent.FILE_FORMAT.write(historyFile, events);
+        }
+    }
+
+    private String scaleInterval(long traceInterval) {
         return Long.toString(
-                Math.max(1, Math.round(traceIntervalMs / spec.replay().speed())));
+                Math.max(1, Math.round(traceInterval / spec.replay().speed())));
     }
 
     private static double getUnattributedBytes(ReplayReport report) {

@@ -5,7 +5,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
 
-/** Starts an empty Carpool cluster on the benchmark's data. */
+/** Starts a Carpool cluster on the benchmark's data, with empty hubs and ledgers. The directory may have an earlier one. */
 @FunctionalInterface
 public interface ClusterLauncher {
     /** A running cluster. */

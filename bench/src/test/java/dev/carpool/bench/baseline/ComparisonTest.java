@@ -53,7 +53,8 @@ class ComparisonTest {
                 new ReplayOptions(1, 50, 0, 0, Duration.ofMinutes(1), 1),
                 new HistoryChecker.Options(1, 0, false),
                 1,
-                2);
+                2,
+                false);
         ClusterLauncher launcher = (_, settings) -> {
             throw new AssertionError("Unexpected cluster with " + settings);
         };

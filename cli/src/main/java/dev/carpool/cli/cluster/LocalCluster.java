@@ -1,5 +1,6 @@
 package dev.carpool.cli.cluster;
 
+import dev.carpool.bench.Directories;
 import dev.carpool.cli.cluster.ClusterFile.Node;
 import dev.carpool.cli.cluster.ProgressWait.Pending;
 import dev.carpool.cli.wan.LinkProfile;
@@ -122,6 +123,29 @@ public final class LocalCluster {
         }
         directory.write(spec, catalog, TopologyBuilder.build(spec), wan.getDialedHosts(spec));
         JsonFiles.write(specFile, spec);
+    }
+
+    /**
+     * Deletes what a stopped cluster's hubs have received, its sites' byte ledgers and its settings, so that a benchmark
+     * can start again without an import. It does nothing if the directory has no cluster.
+     */
+    public void resetTransfers() throws IOException {
+        if (!Files.exists(directory.getSpecFile())) {
+            return;
+        }
+        ClusterSpec.require(findProcesses().isEmpty(), "Stop the cluster with cluster down first");
+        for (Node node : readClusterFile().nodes()) {
+            Path data = directory.getNodeDirectory(node.name()).resolve("data");
+            for (String name : node.siteId() == null ? List.of("retained", "reference") : List.of("ledger")) {
+                if (Files.exists(data.resolve(name))) {
+                    Directories.deleteRecursively(data.resolve(name));
+                }
+            }
+        }
+        ClusterSpec spec = directory.readSpec();
+        Map<String, String> settings = new TreeMap<>(spec.settings());
+        settings.keySet().removeIf(key -> !key.matches(FIXED_SETTINGS));
+        JsonFiles.write(directory.getSpecFile(), spec.with(directory.getSchemaFile(), settings));
     }
 
     /** Starts every stopped node, and returns when all are healthy and the leader reaches every hub and site. */

@@ -14,6 +14,8 @@ public final class HubStoreSettings {
     public static final Setting<Long> RETENTION_BUDGET_MIB =
             GROUP.define("retention.budget_mib", ofMebibytes(0), "32768");
     public static final Setting<Duration> RETENTION_HISTORY = GROUP.define("retention.history_s", ofSeconds(0), "3600");
+    public static final Setting<Duration> RETENTION_MISS_HALF_LIFE =
+            GROUP.define("retention.miss_half_life_s", ofSeconds(1), "3600");
     public static final Setting<Integer> RETENTION_REPAIR_MBIT =
             GROUP.define("retention.repair_mbit", ofInteger(1), "1000");
     public static final Setting<Duration> RETENTION_SUBSCRIPTION_TIMEOUT =

@@ -31,7 +31,7 @@ public final class SiteSettings {
             GROUP.define("site.idempotency_key_count", ofInteger(0), "100000");
     public static final Setting<Duration> LEDGER_RETENTION = GROUP.define("ledger.retention_s", ofSeconds(0), "10800");
     public static final Setting<String> TRANSFER_COMPRESSION =
-            GROUP.define("transfer.compression", ofChoice("compact", "fast"), "compact");
+            GROUP.define("transfer.compression", ofChoice("auto", "compact", "fast"), "auto");
     public static final Setting<Long> TRANSFER_MAX_MIB = GROUP.define("transfer.max_mib", ofMebibytes(0, 1024), "512");
     public static final Setting<Long> TRANSFER_SPOOL_MIB = GROUP.define("transfer.spool_mib", ofMebibytes(0), "4096");
     public static final Setting<Duration> TRANSFER_SPOOL_EXPIRY =

@@ -151,7 +151,7 @@ public final class SiteMaintenance {
         }
         boolean isTrimDue = clock.hasElapsed(trimmedNanos, TRIM_INTERVAL);
         if (isTrimDue) {
-            site.misses.advanceTime(Duration.ofNanos(clock.getNanos() - trimmedNanos));
+            site.misses.advanceTime(Duration.ofNanos(clock.getNanos() - trimmedNanos), settings.missHalfLife());
             trimmedNanos = clock.getNanos();
             removeObsoleteAggregates(site.getState());
             site.getState().aggregates().releaseUnheldVersions(held);

@@ -14,6 +14,7 @@ import java.time.Duration;
  * @param budgetBytes the limit on the retained bytes
  * @param history how long a site's change log is kept
  * @param subscriptionTimeout how long a column that only aggregates need stays in the change log after its last use
+ * @param missHalfLife the time after which a miss counts half
  * @param segmentRowCount the size of a column segment, unless a single date has more rows
  */
 record StoreSettings(
@@ -22,6 +23,7 @@ record StoreSettings(
         long budgetBytes,
         Duration history,
         Duration subscriptionTimeout,
+        Duration missHalfLife,
         int segmentRowCount) {
     private static final int SEGMENT_ROW_COUNT = 200_000;
 
@@ -49,6 +51,7 @@ record StoreSettings(
                 settings.get(HubStoreSettings.RETENTION_BUDGET_MIB) << 20,
                 settings.get(HubStoreSettings.RETENTION_HISTORY),
                 settings.get(HubStoreSettings.RETENTION_SUBSCRIPTION_TIMEOUT),
+                settings.get(HubStoreSettings.RETENTION_MISS_HALF_LIFE),
                 SEGMENT_ROW_COUNT);
     }
 }

@@ -46,7 +46,7 @@ final class TestingHub implements AutoCloseable {
     static final StoreSettings COLUMNS = createSettings(Materialization.ALWAYS, Long.MAX_VALUE, Duration.ofHours(1));
     static final StoreSettings ADAPTIVE = createSettings(Materialization.ADAPTIVE, Long.MAX_VALUE, Duration.ofHours(1));
     static final StoreSettings NOT_RETAINING =
-            new StoreSettings(false, Materialization.NEVER, 0, Duration.ZERO, Duration.ZERO, 1);
+            new StoreSettings(false, Materialization.NEVER, 0, Duration.ZERO, Duration.ZERO, Duration.ofHours(1), 1);
 
     /** Less than a segment, so that a copy takes several pages. */
     static final int PAGE_BYTES = 300;
@@ -101,7 +101,7 @@ final class TestingHub implements AutoCloseable {
     }
 
     static StoreSettings createSettings(Materialization materialization, long budgetBytes, Duration timeout) {
-        return new StoreSettings(true, materialization, budgetBytes, timeout, timeout, 100);
+        return new StoreSettings(true, materialization, budgetBytes, timeout, timeout, Duration.ofHours(1), 100);
     }
 
     SharedAggregateLease acquire(Slice sharedAggregate, List<Slice> fragments, long version) {

@@ -130,7 +130,7 @@ final class PayloadProducer {
                 dictionaries,
                 new SiteScanner.Options(
                         config.siteId(),
-                        Compression.forTransfers(config.settings()),
+                        chooseCompression(config),
                         config.getSiteSetting(SiteSettings.SITE_THREAD_COUNT),
                         Runtime.getRuntime().maxMemory() * 3 / 8,
                         memoryGuard));
@@ -380,6 +380,16 @@ final class PayloadProducer {
     private Result spoolBytes(byte[] bytes) {
         Object uniqueKey = new Object();
         return new Result(uniqueKey, spool.write(uniqueKey, output -> output.accept(bytes)));
+    }
+
+    private static Compression chooseCompression(NodeConfig config) {
+        return Compression.forTransfers(
+                config.settings(),
+                config.topology().withLinkLimits(config.settings()).sites().stream()
+                        .filter(site -> site.siteId() == config.siteId())
+                        .mapToDouble(SiteLink::getUsableMbit)
+                        .sum(),
+                config.getSiteSetting(SiteSettings.SITE_THREAD_COUNT));
     }
 
     private static long getOmittedAgeMs(ClosedVersion closed) {

@@ -10,12 +10,18 @@ public enum Compression {
     /** Prediction and arithmetic coding, for site links. */
     COMPACT;
 
+    /** The link's rate for each of a site's threads above which it is no thin link, and sending takes no time beside encoding. */
+    private static final double MAX_COMPACT_MBIT_PER_THREAD = 1000;
+
     /**
-     * Returns the compression of the aggregate rows that sites send. FAST is off by default since it sends up to three times the
-     * bytes. It encodes about five times faster, so turn it on when cold waits matter more than bytes and sites have
-     * little CPU. See journal/chunk-codec.md.
+     * Returns the compression of the aggregate rows that a site sends. FAST encodes about five times faster, and sends up
+     * to three times the bytes. See journal/chunk-codec.md.
      */
-    public static Compression forTransfers(Settings settings) {
-        return valueOf(settings.get(SiteSettings.TRANSFER_COMPRESSION));
+    public static Compression forTransfers(Settings settings, double linkMbit, int threadCount) {
+        String name = settings.get(SiteSettings.TRANSFER_COMPRESSION);
+        if (name.equals("AUTO")) {
+            return linkMbit > MAX_COMPACT_MBIT_PER_THREAD * threadCount ? FAST : COMPACT;
+        }
+        return valueOf(name);
     }
 }

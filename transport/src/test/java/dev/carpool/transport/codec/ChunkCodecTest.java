@@ -95,10 +95,12 @@ class ChunkCodecTest {
 
     @Test
     void settingSelectsTheCompressionOfTransfers() {
-        assertThat(Compression.forTransfers(Settings.EMPTY)).isEqualTo(Compression.COMPACT);
-        assertThat(Compression.forTransfers(new Settings(Map.of("transfer.compression", "fast"))))
+        assertThat(Compression.forTransfers(Settings.EMPTY, 1000, 1)).isEqualTo(Compression.COMPACT);
+        assertThat(Compression.forTransfers(Settings.EMPTY, 10_000, 2)).isEqualTo(Compression.FAST);
+        assertThat(Compression.forTransfers(Settings.EMPTY, 10_000, 16)).isEqualTo(Compression.COMPACT);
+        assertThat(Compression.forTransfers(new Settings(Map.of("transfer.compression", "fast")), 20, 2))
                 .isEqualTo(Compression.FAST);
-        assertThatThrownBy(() -> Compression.forTransfers(new Settings(Map.of("transfer.compression", "zip"))))
+        assertThatThrownBy(() -> Compression.forTransfers(new Settings(Map.of("transfer.compression", "zip")), 20, 2))
                 .isInstanceOfSatisfying(
                         CarpoolException.class,
                         error -> assertThat(error.getCode()).isEqualTo(ErrorCode.CONFIG_FILE_ERROR));

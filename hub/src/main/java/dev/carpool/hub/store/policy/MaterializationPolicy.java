@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.DoubleFunction;
 import java.util.function.LongPredicate;
 import java.util.function.ToLongFunction;
 
@@ -38,13 +39,19 @@ public final class MaterializationPolicy {
 
     private static final double NARROW_LIMIT = 1.03;
 
+    /** The limit for columns of a large table that save waits, but no bytes. */
+    private static final double WAIT_LIMIT = 1.0 / 3;
+
+    /** A table above this size at the mean site is large, and its waits never make all of it due. */
+    private static final long MAX_SMALL_TABLE_BYTES = 128 << 20;
+
     /** Copying starts at this share of C, which leaves a margin for the error of its estimate. */
     private static final double BREAK_EVEN_SHARE = 0.8;
 
     /** The predicted bytes of future misses for each byte of recent ones. */
     private static final double PREDICTION_FACTOR = 3;
 
-    /** Long transfers compress better, so steps with this share of a sufficient gain join one that starts. */
+    /** Each gap between copied dates costs bytes, so steps with this share of a sufficient gain join one that starts. */
     private static final double JOINING_SHARE = 0.5;
 
     /** While the limit holds steps back, a batch has this share of the table's earlier copies, so there are few. */
@@ -71,7 +78,22 @@ public final class MaterializationPolicy {
     private volatile long copyBytes;
 
     /** The missing columns of one table, at the sites that take part. */
-    private record TableDemand(List<PolicySite> sites, TableTotal total, ColumnRanking ranking, long missingBytes) {}
+    private record TableDemand(List<PolicySite> sites, TableTotal total, ColumnRanking ranking, long missingBytes) {
+        long sumCopiedBytes() {
+            return sum(
+                    sites,
+                    account -> account.copiedBytes().getOrDefault(total.range().table(), 0L));
+        }
+
+        boolean isLarge() {
+            return sumCopiedBytes() + missingBytes > MAX_SMALL_TABLE_BYTES * sites.size();
+        }
+
+        /** Returns whether the recent misses have cost more than all that is missing of a table that is not large. */
+        boolean isSmall() {
+            return !isLarge() && total.cost().getTotalBytes() >= (double) missingBytes;
+        }
+    }
 
     /** {@code hasDiskSpace} tests the transferred size of more columns. */
     public MaterializationPolicy(int segmentRowCount, LongPredicate hasDiskSpace) {
@@ -106,19 +128,23 @@ public final class MaterializationPolicy {
         }
         boolean isBroad = isDemandBroad(sites);
         double unsharedBytes = (double) (missedBytes + sum(sites, LinkAccount::savedBytes));
-        long budgetBytes = (long) ((isBroad || isCopyDue ? BROAD_LIMIT : NARROW_LIMIT) * unsharedBytes)
-                - missedBytes
-                - copiedBytes;
+        long spentBytes = missedBytes + copiedBytes;
         long selectedBytes = 0;
         for (TableDemand table : tables) {
-            // A table is small if its recent misses have cost more than all that is missing of it.
-            boolean isSmall = isBroad && table.total().cost().getTotalBytes() >= (double) table.missingBytes();
-            List<Step> steps = table.ranking().rankSteps(isSmall);
             long earlierBytes = selectedBytes;
+            DoubleFunction<LongPredicate> fitsLimit =
+                    limit -> bytes -> (double) (spentBytes + earlierBytes + bytes) <= limit * unsharedBytes
+                            && hasDiskSpace.test(earlierBytes + bytes);
+            boolean isSmall = isBroad && table.isSmall();
+            List<Step> steps = table.ranking().rankSteps(isSmall);
             List<Step> batch = selectBatch(
                     table,
                     isCopyDue || isSmall ? steps : selectPredictedSteps(steps),
-                    bytes -> earlierBytes + bytes <= budgetBytes && hasDiskSpace.test(earlierBytes + bytes));
+                    fitsLimit.apply(isBroad || isCopyDue ? BROAD_LIMIT : NARROW_LIMIT));
+            if (batch.isEmpty() && isBroad && table.isLarge()) {
+                batch = selectBatch(
+                        table, selectPredictedSteps(table.ranking().rankSteps(true)), fitsLimit.apply(WAIT_LIMIT));
+            }
             selectedBytes += batch.stream().mapToLong(Step::byteCount).sum();
             scheduleSteps(table.sites(), batch);
         }
@@ -187,11 +213,7 @@ public final class MaterializationPolicy {
         while (count < steps.size() && fits.test(byteCount + steps.get(count).byteCount())) {
             byteCount += steps.get(count++).byteCount();
         }
-        long earlierBytes = sum(
-                table.sites(),
-                account ->
-                        account.copiedBytes().getOrDefault(table.total().range().table(), 0L));
-        return count == steps.size() || (double) byteCount >= MIN_BATCH_SHARE * (double) earlierBytes
+        return count == steps.size() || (double) byteCount >= MIN_BATCH_SHARE * (double) table.sumCopiedBytes()
                 ? steps.subList(0, count)
                 : List.of();
     }

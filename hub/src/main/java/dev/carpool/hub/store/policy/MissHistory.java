@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 
 /** The recent misses of one site, by the columns that would have avoided them. It is thread-safe. */
 public final class MissHistory {
-    private static final Duration HALF_LIFE = Duration.ofHours(1);
+
     private static final int MAX_RANGE_COUNT = 2048;
 
     /** A miss also costs a wait, a scan and a dependence on the site, which are valued at these bytes. */
@@ -95,8 +95,8 @@ public final class MissHistory {
     }
 
     /** Lets the misses age. */
-    public synchronized void advanceTime(Duration elapsed) {
-        double factor = Math.pow(0.5, (double) elapsed.toNanos() / (double) HALF_LIFE.toNanos());
+    public synchronized void advanceTime(Duration elapsed, Duration halfLife) {
+        double factor = Math.pow(0.5, (double) elapsed.toMillis() / (double) halfLife.toMillis());
         costsByRange.replaceAll((_, cost) -> cost.multiply(factor));
         totalsByTable.replaceAll(
                 (_, total) -> new TableTotal(total.range(), total.cost().multiply(factor)));

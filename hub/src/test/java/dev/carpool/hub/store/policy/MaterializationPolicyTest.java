@@ -80,7 +80,7 @@ class MaterializationPolicyTest {
     void largeSitesCopyOnlyWhatRepaysItsBytes() {
         sites = createSites(3_000_000, 3_000_000);
         for (int step = 0; step < 100; step++) {
-            readVersion(sites, 40, 100, 1_000);
+            readVersion(sites, 40, 100, 4);
         }
         assertThat(getSpentBytes()).isEqualTo(getMissedBytes());
 
@@ -92,6 +92,20 @@ class MaterializationPolicyTest {
         assertThat(sites)
                 .allMatch(site ->
                         site.getHeldDates(TABLE, ALL_COLUMNS).intersect(DATES).equals(IntRanges.of(399)));
+    }
+
+    @Test
+    void largeSitesSpendAThirdOfTheUnsharedBytesOnTheColumnsOfFrequentReads() {
+        sites = createSites(300_000, 300_000);
+        for (int step = 0; step < 100; step++) {
+            readVersion(sites, 40, 100, 600);
+            assertThat(getSpentBytes()).isLessThanOrEqualTo(unsharedBytes / 3);
+        }
+
+        TestingSite site = sites.getFirst();
+        assertThat(site.getHeldDates(TABLE, AMOUNTS).containsAll(DATES)).isTrue();
+        assertThat(site.getHeldDates(TABLE, ALL_COLUMNS).contains(399)).isTrue();
+        assertThat(site.getHeldDates(TABLE, ALL_COLUMNS).contains(0)).isFalse();
     }
 
     @Test
@@ -115,7 +129,7 @@ class MaterializationPolicyTest {
 
         assertThat(sites.getFirst().getHeldDates(TABLE, ALL_COLUMNS).containsAll(DATES))
                 .isTrue();
-        assertThat(sites.getLast().heldDates).isEmpty();
+        assertThat(sites.getLast().getHeldDates(TABLE, AMOUNTS).contains(0)).isFalse();
     }
 
     @Test
