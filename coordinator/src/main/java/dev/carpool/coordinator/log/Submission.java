@@ -122,10 +122,15 @@ public record Submission(
 
     /** Returns the query's weight at admission: 1 for an ordinary query, more for one whose text needs more memory. */
     public int getSlotCount() {
+        return 1 + (int) (getLength() / CHARACTERS_PER_SLOT);
+    }
+
+    /** Returns the characters of the statement, its views and its parameters. */
+    public long getLength() {
         long length = sql.length() + context.namespace().getLength();
         for (QueryContext.Parameter parameter : context.parameters()) {
             length += 32 + (parameter.text() == null ? 0 : parameter.text().length());
         }
-        return 1 + (int) (length / CHARACTERS_PER_SLOT);
+        return length;
     }
 }

@@ -1,5 +1,7 @@
 package dev.carpool.coordinator.query;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.carpool.coordinator.log.Submission;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.CatalogSnapshot;
@@ -10,12 +12,16 @@ import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.QueryContext;
 import dev.carpool.sql.QueryDescription;
 import dev.carpool.sql.SqlCompiler;
+import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /** Runs the compiler on one platform thread per core, fairly by user. Admission and the connection limit bound its queue. */
 final class CompilerPool implements AutoCloseable {
     private static final long STACK_BYTES = 16 << 20;
+    private static final Duration ADMITTED_EXPIRY = Duration.ofSeconds(10);
+    private static final long MAX_ADMITTED_CHARACTERS = Runtime.getRuntime().maxMemory() / 256;
 
     /** Descriptions take their turns as one user, whose name no other has. */
     private static final Share DESCRIPTION_SHARE = Share.forUser("", Share.DEFAULT_WEIGHT);
@@ -25,10 +31,28 @@ final class CompilerPool implements AutoCloseable {
             Thread.ofPlatform().daemon().stackSize(STACK_BYTES).name("compiler-", 0));
     private volatile Current current;
 
-    /** Each catalog has its own compiler, and so its own cache. */
-    private record Current(CatalogSnapshot catalog, SqlCompiler compiler, SqlCompiler compilerWithoutDateKeys) {
+    /**
+     * Each catalog has its own compiler, and so its own cache.
+     *
+     * @param admitted keeps a query from its admission until its start. A full cache of the compiler prefers frequent
+     *     texts, and would drop it within milliseconds.
+     */
+    private record Current(
+            CatalogSnapshot catalog,
+            SqlCompiler compiler,
+            SqlCompiler compilerWithoutDateKeys,
+            Cache<Submission, CompiledQuery> admitted) {
         Current(CatalogSnapshot catalog) {
-            this(catalog, new SqlCompiler(catalog), new SqlCompiler(catalog.withoutDateKeys()));
+            this(
+                    catalog,
+                    new SqlCompiler(catalog),
+                    new SqlCompiler(catalog.withoutDateKeys()),
+                    Caffeine.newBuilder()
+                            .executor(Runnable::run)
+                            .expireAfterWrite(ADMITTED_EXPIRY)
+                            .maximumWeight(MAX_ADMITTED_CHARACTERS)
+                            .weigher(CompilerPool::countCharacters)
+                            .build());
         }
     }
 
@@ -43,12 +67,21 @@ final class CompilerPool implements AutoCloseable {
 
     /** A cached query does not wait in the queue. */
     CompletableFuture<CompiledQuery> compile(Submission submission) {
-        return current.compiler
-                .findCached(submission.sql(), submission.context())
+        return Optional.ofNullable(current.admitted.asMap().remove(submission))
+                .or(() -> current.compiler.findCached(submission.sql(), submission.context()))
                 .map(CompletableFuture::completedFuture)
                 .orElseGet(() -> CompletableFuture.supplyAsync(
                         () -> current.compiler.compile(submission.sql(), submission.context()),
                         getExecutor(submission.getShare())));
+    }
+
+    /** Like {@link #compile}, and keeps the result for the next call with that submission. */
+    CompletableFuture<CompiledQuery> compileForAdmission(Submission submission) {
+        Current used = current;
+        return compile(submission).thenApply(compiled -> {
+            used.admitted.put(submission, compiled);
+            return compiled;
+        });
     }
 
     CompletableFuture<CompiledQuery> compileWithoutDateKeys(Submission submission) {
@@ -68,6 +101,10 @@ final class CompilerPool implements AutoCloseable {
     @Override
     public void close() {
         executor.close();
+    }
+
+    private static int countCharacters(Submission submission, CompiledQuery compiled) {
+        return Math.clamp(submission.getLength() + compiled.residualSql().length(), 0, Integer.MAX_VALUE);
     }
 
     private Executor getExecutor(Share share) {

@@ -169,7 +169,7 @@ final class QuerySubmitter {
                 .withLimits(UserLimits.parse(user.settings()));
         admission.reserveSlots(submission);
         try {
-            CompiledQuery compiled = CarpoolException.joinOrThrow(compiler.compile(submission));
+            CompiledQuery compiled = CarpoolException.joinOrThrow(compiler.compileForAdmission(submission));
             admission.admitCompiledQuery(submission, compiled);
             CarpoolException.joinOrThrow(log.append(new Command.Submit(submission, log.getMinQueryId())));
         } finally {
