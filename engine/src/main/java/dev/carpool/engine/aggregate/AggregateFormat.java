@@ -157,12 +157,14 @@ public final class AggregateFormat {
         return layout.convertBlock(periodRows, periodNames);
     }
 
-    /** Returns the sum of some pieces, with one row for each key. */
+    /** Returns the sum of some pieces, with one row for each key. A site's rows of a date are adjacent, so reads can skip them. */
     public ColumnBlock mergePieces(List<Revision.Piece> pieces) {
         Aggregation merge = aggregator
                 .plan(Rollup.fromOwnAggregateRows(definition), layout, null)
                 .start();
         pieces.forEach(piece -> merge.add(piece.rows(), piece.dates()));
-        return layout.convertBlock(merge.finishBlock(1), layout.getNames());
+        ColumnBlock merged = layout.convertBlock(merge.finishBlock(1), layout.getNames());
+        int siteIndex = definition.keys().indexOf(AggregateRows.SITE);
+        return (siteIndex < 0 || periodLength == WHOLE) ? merged : merged.clusterRows(siteIndex);
     }
 }

@@ -95,6 +95,6 @@ public record Inputs(
                 sites.add(site);
             }
         });
-        return table.context().caches().getShardRows(table.getSchema(), sites);
+        return table.context().caches().getShardRows(table.context().aggregator(), table.getSchema(), sites);
     }
 }

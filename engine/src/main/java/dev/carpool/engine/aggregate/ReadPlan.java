@@ -33,8 +33,8 @@ import java.util.stream.Stream;
  * read from rows. The regions are disjoint.
  */
 public record ReadPlan(List<AggregateRead> reads, List<Region> remainder) {
-    /** The cost of rejecting another site's row, relative to aggregating a row. */
-    private static final double REJECTED_ROW_COST = 0.25;
+    /** The cost of skipping another site's row, relative to aggregating a row. */
+    private static final double REJECTED_ROW_COST = 0.02;
 
     /** An aggregate is not read if that costs a greater share of the scan of the rows. */
     private static final double MAX_COST_RATIO = 0.8;

@@ -11,6 +11,8 @@ import dev.carpool.engine.scan.GatheredBlock;
 import dev.carpool.engine.table.ColumnSegment;
 import dev.carpool.engine.table.SiteSnapshot;
 import dev.carpool.engine.table.TableReplica;
+import dev.carpool.storage.columnar.BlockLayout;
+import dev.carpool.storage.columnar.ColumnAggregator;
 import dev.carpool.storage.columnar.DateRuns;
 import dev.carpool.storage.columnar.UnsupportedAggregationException;
 import dev.carpool.storage.columnar.ValueSet;
@@ -50,6 +52,7 @@ public final class ShardRows {
 
     private final long id = NEXT_ID.incrementAndGet();
     private final ComputeCaches caches;
+    private final ColumnAggregator aggregator;
     private final Map<Object, Object> selectionLocks = new ConcurrentHashMap<>();
 
     @GuardedBy("this")
@@ -82,7 +85,8 @@ public final class ShardRows {
 
     private record SelectionKey(long rowsId, Object selection) {}
 
-    public ShardRows(ComputeCaches caches, TableSchema table, List<SiteSnapshot> sites) {
+    public ShardRows(ComputeCaches caches, ColumnAggregator aggregator, TableSchema table, List<SiteSnapshot> sites) {
+        this.aggregator = aggregator;
         this.caches = caches;
         this.table = table;
         this.sites = sites;
@@ -300,11 +304,13 @@ public final class ShardRows {
     private GatheredBlock findKeys(List<ChangedKeys> keys, IntRanges selectedDates, Predicate<StoredBlock> filter) {
         Map<Column, ValueSet> values =
                 keys.stream().collect(Collectors.toMap(ChangedKeys::column, ChangedKeys::toValueSet));
+        BlockLayout layout = aggregator.createLayout(List.copyOf(values.keySet()), null, column -> column);
         return selectRows(
                 selectedDates,
                 stored -> values.entrySet().stream()
                         .filter(entry -> filter.test(stored) && stored.columns().contains(entry.getKey()))
-                        .map(entry -> stored.block().findRows(entry.getKey().name(), entry.getValue()))
+                        .map(entry -> stored.block()
+                                .findRows(layout.getForm(entry.getKey().name()), entry.getValue()))
                         .reduce((first, second) -> IntStream.concat(Arrays.stream(first), Arrays.stream(second))
                                 .sorted()
                                 .distinct()

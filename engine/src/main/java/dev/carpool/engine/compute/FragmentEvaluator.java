@@ -247,7 +247,7 @@ public final class FragmentEvaluator implements AutoCloseable {
                             use.countedKey(),
                             tasks,
                             sizes,
-                            maxAggregationBytes / 4)
+                            maxAggregationBytes)
                     .findChunks(use.isSoleInput());
         } catch (UnsupportedAggregationException e) {
             LOG.debug("A distinct count reads aggregate rows: {}", e.getMessage());

@@ -21,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,26 +45,26 @@ final class GroupedValueScan {
     private final int valueIndex;
     private final RequestTasks tasks;
     private final TaskSizes sizes;
-    private final long maxBytes;
+    private final long maxAggregationBytes;
+    private final AtomicLong collectedBytes = new AtomicLong();
     private final List<SiteScan> sites = new ArrayList<>();
 
     /** {@code rowPlan} yields the fragment's aggregate rows. */
     private record SiteScan(AggregationPlan rowPlan, ScanSource source, SiteBlocks blocks) {}
 
-    /** {@code maxBytes} is the size at which a task passes its hashed values on. */
     GroupedValueScan(
             ComputeContext context,
             Request request,
             int valueIndex,
             RequestTasks tasks,
             TaskSizes sizes,
-            long maxBytes) {
+            long maxAggregationBytes) {
         this.context = context;
         this.request = request;
         this.valueIndex = valueIndex;
         this.tasks = tasks;
         this.sizes = sizes;
-        this.maxBytes = Math.min(maxBytes, sizes.maxFlushBytes());
+        this.maxAggregationBytes = maxAggregationBytes;
     }
 
     /**
@@ -115,14 +116,22 @@ final class GroupedValueScan {
                     plan -> context.aggregator().planValueSets(plan, valueIndex).startValueSets());
             listSplits(site).forEach(split -> addSplit(aggregation, split));
         }
-        return aggregations.values().stream().map(Aggregation::finishValueSets).toList();
+        List<ValueSets> parts =
+                aggregations.values().stream().map(Aggregation::finishValueSets).toList();
+        long byteCount = collectedBytes.addAndGet(
+                parts.stream().mapToLong(ValueSets::getByteCount).sum());
+        if (byteCount > maxAggregationBytes) {
+            throw new UnsupportedAggregationException(
+                    "The sets of codes exceed the memory limit: byteCount=" + byteCount);
+        }
+        return parts;
     }
 
     private byte[] encodeSets(List<ValueSets> parts, boolean isSoleInput) {
         List<SqlType> groupTypes = new ArrayList<>(
                 request.fragment().keys().stream().map(Expression::type).toList());
         groupTypes.remove(valueIndex);
-        ValueSets union = ValueSets.unite(groupTypes, parts);
+        ValueSets.Union union = new ValueSets.Union(groupTypes, parts);
         return tasks.accountChunk(
                 (isSoleInput && union.getGroupCount() <= MAX_COUNTED_GROUPS)
                         ? GroupedValues.encodeCounts(union.toCounts())
@@ -183,7 +192,7 @@ final class GroupedValueScan {
                                         .planGroupedValues(plan, valueIndex)
                                         .startGroupedValues()),
                         split);
-                flushValues(aggregations, maxBytes, chunks);
+                flushValues(aggregations, Math.min(maxAggregationBytes / 4, sizes.maxFlushBytes()), chunks);
             }
             flushValues(aggregations, MAX_SHARED_BYTES, chunks);
         }

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A block whose columns are loaded one at a time, into a cache. Blocks with equal ids have the same rows in the same order. */
 public final class CachedBlock implements Block {
+    /** Decoding and searching this share of a column costs as much as searching all of it in the cache. */
+    private static final double MAX_INDEXED_SHARE = 0.15;
+
     final Object id;
 
     private final int siteId;
@@ -133,6 +136,20 @@ public final class CachedBlock implements Block {
         return stored == null
                 ? Block.super.findRows(name, values)
                 : stored.block().findRows(name, values);
+    }
+
+    @Override
+    public int @Nullable [] findFewRows(String name, ValueSet values) {
+        return stored == null ? null : stored.block().findIndexedRows(name, values, MAX_INDEXED_SHARE);
+    }
+
+    /** Like {@link #findRows(String, ValueSet)}, but it scans a cached form of the column for values that are not rare. */
+    public int[] findRows(ColumnForm form, ValueSet values) {
+        if (stored == null || !isDecoded(form)) {
+            return findRows(form.name(), values);
+        }
+        int[] rows = findFewRows(form.name(), values);
+        return rows != null ? rows : getColumn(form).findRows(values, getRowCount());
     }
 
     @Override

@@ -128,13 +128,13 @@ public final class ComputeCaches implements ColumnAggregator.CacheFactory {
     }
 
     /** Returns one instance for equal snapshots of a table, so that their users share its selections. */
-    public ShardRows getShardRows(TableSchema table, List<SiteSnapshot> sites) {
+    public ShardRows getShardRows(ColumnAggregator aggregator, TableSchema table, List<SiteSnapshot> sites) {
         List<Object> key = new ArrayList<>(List.of(table));
         for (SiteSnapshot site : sites) {
             key.add(List.of(
                     ShardRows.SiteVersion.of(site), site.headVersion(), site.getTable(table.name()), site.merges()));
         }
-        return shardRows.get(key, _ -> new ShardRows(this, table, sites));
+        return shardRows.get(key, _ -> new ShardRows(this, aggregator, table, sites));
     }
 
     public void clear() {

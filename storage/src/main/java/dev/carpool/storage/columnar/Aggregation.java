@@ -29,7 +29,7 @@ public final class Aggregation extends BlockScan {
     private final boolean collectsValues;
 
     /** Null unless it collects the values as the codes of an input. Its groups have the numbers of the accumulators. */
-    private final @Nullable CodeBitmaps codeBitmaps;
+    private final @Nullable CodeSets codeSets;
 
     private long constantTuples;
 
@@ -37,18 +37,21 @@ public final class Aggregation extends BlockScan {
     private long constantKey = -1;
 
     Aggregation(
-            AggregationPlan plan,
-            Predicate<String> isClustered,
-            boolean collectsValues,
-            @Nullable CodeBitmaps codeBitmaps) {
+            AggregationPlan plan, Predicate<String> isClustered, boolean collectsValues, @Nullable CodeSets codeSets) {
         // Hashing a rejected row costs more than removing it from the selection.
         super(plan, plan.hashesKeys() ? 1 : 0.5);
         this.collectsValues = collectsValues;
-        this.codeBitmaps = codeBitmaps;
+        this.codeSets = codeSets;
         hasDateKey = plan.findDateKey() >= 0;
 
         accumulators = new Accumulators(plan.steps.terms(), isClustered);
-        groups = new GroupTable(plan.steps, accumulators, accumulators.hasDistinctSets() ? 0 : plan.maxBytes / 8);
+        groups = new GroupTable(
+                plan.steps,
+                accumulators,
+                accumulators.hasDistinctSets() ? 0 : plan.maxBytes / 8,
+                plan.steps.numberKeys().size() == 1
+                        && plan.steps.numberKeys().getFirst() instanceof RowFunction.Input(int inputIndex)
+                        && isClustered.test(plan.steps.inputs().get(inputIndex).name()));
     }
 
     /** Adds a block's rows with one of the dates. DuckDB evaluates expressions on the values that are new to them. */
@@ -64,7 +67,7 @@ public final class Aggregation extends BlockScan {
 
     /** Estimates the heap that the groups occupy. */
     public long getByteCount() {
-        return groups.getByteCount() + accumulators.getByteCount();
+        return groups.getByteCount() + accumulators.getByteCount() + (codeSets == null ? 0 : codeSets.getByteCount());
     }
 
     /** Returns the aggregate rows so far. */
@@ -101,9 +104,7 @@ public final class Aggregation extends BlockScan {
         return new ValueSets(
                 readGroupKeys(),
                 Objects.requireNonNull(plan.steps.inputs().getLast().dictionary()),
-                IntStream.range(1, accumulators.getGroupCount())
-                        .mapToObj(Objects.requireNonNull(codeBitmaps)::copyBitmap)
-                        .toList());
+                Objects.requireNonNull(codeSets));
     }
 
     /** An aggregation that collects values numbers its groups from 1, and each has a row. */
@@ -136,18 +137,18 @@ public final class Aggregation extends BlockScan {
     /** If all rows are of one group, it reads only the stored codes, of which a run of rows has one. */
     @Override
     boolean addRange(int start, int end, long[] codes, long[] keys) {
-        if (codeBitmaps == null || constantKey < 0 || !variableParts.isEmpty()) {
+        if (codeSets == null || constantKey < 0 || !variableParts.isEmpty()) {
             return false;
         }
         keys[0] = constantKey;
         groups.findGroups(keys, 1);
-        PackedColumn column = reserveBitmaps(codeBitmaps);
+        PackedColumn column = reserveSets(codeSets);
         int group = (int) keys[0] / accumulators.getStride();
         int endIndex = column.getIndex(end - 1) + 1;
         for (int index = column.getIndex(start); index < endIndex; index += codes.length) {
             int count = Math.min(codes.length, endIndex - index);
             column.widen(index, count, codes);
-            codeBitmaps.addCodes(group, codes, count);
+            codeSets.addCodes(group, codes, count);
         }
         return true;
     }
@@ -172,34 +173,34 @@ public final class Aggregation extends BlockScan {
             }
         }
         groups.findGroups(keys, count);
-        if (codeBitmaps != null) {
-            reserveBitmaps(codeBitmaps);
+        if (codeSets != null) {
+            reserveSets(codeSets);
             accumulators.toGroupNumbers(keys, count);
             cursor.read(plan.getValueInput(), codes);
-            codeBitmaps.addCodes(keys, codes, count);
+            codeSets.addCodes(keys, codes, count);
         } else if (collectsValues) {
             accumulators.addDistinctValues(cursor, 0, 1, keys);
         } else {
-            accumulators.addRows(cursor, runSelection, siteId, keys, isOneGroup ? findMaximum(keys, count) : 0);
+            accumulators.addRows(cursor, runSelection, siteId, keys, isOneGroup ? findOnlyPosition(keys, count) : 0);
         }
     }
 
     /** Returns the column of the codes. */
-    private PackedColumn reserveBitmaps(CodeBitmaps bitmaps) {
+    private PackedColumn reserveSets(CodeSets sets) {
         PackedColumn column = cursor.columns[plan.getValueInput()];
-        bitmaps.reserve(
+        sets.reserve(
                 accumulators.getGroupCount(),
-                Objects.requireNonNull(column.dictionary).size(),
-                plan.maxBytes / 4);
+                Objects.requireNonNull(column.dictionary).size());
         return column;
     }
 
-    private static int findMaximum(long[] positions, int count) {
-        long maximum = 0;
+    /** Returns the one position other than 0 that some rows have, or 0. */
+    private static int findOnlyPosition(long[] positions, int count) {
+        long bits = 0;
         for (int row = 0; row < count; row++) {
-            maximum = Math.max(maximum, positions[row]);
+            bits |= positions[row];
         }
-        return (int) maximum;
+        return (int) bits;
     }
 
     private void startNumberKeys(long[] keys) {

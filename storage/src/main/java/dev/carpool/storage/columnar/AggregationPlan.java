@@ -89,7 +89,7 @@ public final class AggregationPlan {
 
     /** Starts to collect the values of a result of {@link ColumnAggregator#planValueSets}. */
     public Aggregation startValueSets() {
-        return new Aggregation(this, _ -> false, true, new CodeBitmaps());
+        return new Aggregation(this, _ -> false, true, new CodeSets());
     }
 
     /** Returns whether a key or a filter varies within a site and a date. */
@@ -116,7 +116,7 @@ public final class AggregationPlan {
         Stream.of(projection.toBatch()).filter(last -> last.rowCount() > 0).forEach(output);
     }
 
-    /** Aggregates one block. It counts the distinct values of a clustered column without a hash table. */
+    /** Aggregates one block. It groups by a clustered column, and counts its distinct values, without a hash table. */
     public Aggregation aggregateBlock(Block block, IntRanges dates) {
         Aggregation aggregation = new Aggregation(
                 this,

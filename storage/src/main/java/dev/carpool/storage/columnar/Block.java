@@ -36,6 +36,11 @@ public interface Block {
                 .findRows(values, getRowCount());
     }
 
+    /** Like {@link #findRows}, but may return null if a scan of {@link #getColumn} is cheaper. */
+    default int @Nullable [] findFewRows(String name, ValueSet values) {
+        return findRows(name, values);
+    }
+
     /**
      * Returns the rows in which a column has one of some keys. The result decodes only those rows of its columns.
      *

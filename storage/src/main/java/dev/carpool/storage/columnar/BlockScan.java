@@ -4,6 +4,7 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.DateRanges;
 import dev.carpool.storage.columnar.AggregationPlan.KeyPart;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,9 @@ abstract class BlockScan {
     int @Nullable [] selectedRows;
 
     private final double maxNarrowingPassRate;
+
+    /** A filter whose operand has long runs in the current block, and that is therefore not evaluated for each row. */
+    private @Nullable PartScan skippingScan;
 
     /** The state of a key part. */
     static final class PartScan {
@@ -168,6 +172,16 @@ abstract class BlockScan {
         }
         verifyNoOverflow(isSafe);
         variableParts.sort((first, second) -> Double.compare(first.passRate, second.passRate));
+        skippingScan = null;
+        for (PartScan scan : variableParts) {
+            if (skippingScan == null
+                    && scan.isFiltering
+                    && scan.part.codes() instanceof RowFunction.Input(int inputIndex)
+                    && cursor.columns[inputIndex].getLongRunEnds().length > 0) {
+                skippingScan = scan;
+                scan.isFiltering = false;
+            }
+        }
     }
 
     /** Resolves the site and the date once, and scans the rows in vectors. */
@@ -185,11 +199,32 @@ abstract class BlockScan {
         long[] codes = ScanCursor.borrowVector();
         long[] keys = ScanCursor.borrowVector();
         startRange(constantTuples, keys);
-        if (!addRange(start, end, codes, keys)) {
+        if (skippingScan != null) {
+            scanAcceptedRuns(skippingScan, start, end, codes, keys);
+        } else if (!addRange(start, end, codes, keys)) {
             scanVectors(start, end, codes, keys);
         }
         ScanCursor.returnVector(keys);
         ScanCursor.returnVector(codes);
+    }
+
+    /** Leaves out the runs that one filter rejects, such as the other sites of a materialized aggregate. */
+    private void scanAcceptedRuns(PartScan scan, int start, int end, long[] codes, long[] keys) {
+        PackedColumn column = cursor.columns[((RowFunction.Input) scan.part.codes()).inputIndex()];
+        int[] runEnds = column.getLongRunEnds();
+        int found = Arrays.binarySearch(runEnds, start);
+        int acceptedStart = start;
+        for (int run = found >= 0 ? found + 1 : -found - 1, row = start; row < end; row = runEnds[run++]) {
+            if (scan.entries[(int) column.get(row)] < 0) {
+                if (acceptedStart < row) {
+                    scanVectors(acceptedStart, row, codes, keys);
+                }
+                acceptedStart = runEnds[run];
+            }
+        }
+        if (acceptedStart < end) {
+            scanVectors(acceptedStart, end, codes, keys);
+        }
     }
 
     private void scanVectors(int start, int end, long[] codes, long[] keys) {

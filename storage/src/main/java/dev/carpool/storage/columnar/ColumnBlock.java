@@ -167,6 +167,23 @@ public final class ColumnBlock implements Block, Sized {
         return hashes;
     }
 
+    /** Returns the rows in an order in which those with equal values of a column are adjacent within each date. */
+    public ColumnBlock clusterRows(int columnIndex) {
+        long[] dates = new long[getRowCount()];
+        for (int run = 0; run < dateRuns.getRunCount(); run++) {
+            Arrays.fill(dates, dateRuns.getStart(run), dateRuns.getStart(run + 1), run);
+        }
+        long[] values = new long[getRowCount()];
+        columns.get(columnIndex).readRange(0, values.length, values);
+        int[] order = RowOrder.sortRows(
+                RowOrder.sortRows(IntStream.range(0, values.length).toArray(), values), dates);
+        return new ColumnBlock(
+                siteId,
+                dateRuns,
+                names,
+                columns.stream().map(column -> column.selectRows(order)).toList());
+    }
+
     ColumnBlock selectRows(int[] rows) {
         return new ColumnBlock(
                 siteId,

@@ -48,11 +48,6 @@ final class GroupBitmaps {
         valueCount = newValueCount;
     }
 
-    /** Returns 1 if the value did not occur in the group yet, and otherwise 0. */
-    long addGroup(int value, int group) {
-        return (~addWord(value, group >>> 6, 1L << group) >>> group) & 1;
-    }
-
     /** Sets some bits of a word, and returns its previous bits. */
     long addWord(int value, int wordIndex, long bits) {
         int position = wordIndex < stride ? value * stride + wordIndex : findHashedPosition(value, wordIndex);

@@ -7,6 +7,7 @@ import dev.carpool.transport.codec.multiset.LongIndex;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /** Numbers the distinct rows of some columns from 0. It is not thread-safe. */
 public final class GroupDictionary {
@@ -42,12 +43,12 @@ public final class GroupDictionary {
         return groups;
     }
 
-    /** Returns one row for each of the groups. */
-    ColumnBatch decodeGroups(int[] groups) {
-        long[] prefixes = Arrays.stream(groups).asLongStream().toArray();
+    /** Returns one row for each group. */
+    ColumnBatch decodeAll() {
+        long[] prefixes = LongStream.range(0, size).toArray();
         List<ColumnVector> columns = new ArrayList<>();
         for (int column = dictionaries.size() - 1; column >= 0; column--) {
-            long[] codes = new long[groups.length];
+            long[] codes = new long[size];
             for (int row = 0; row < codes.length; row++) {
                 long pair = column == 0 ? prefixes[row] : pairs.get(column - 1).getValue((int) prefixes[row]);
                 codes[row] = (int) pair;
@@ -55,6 +56,6 @@ public final class GroupDictionary {
             }
             columns.addFirst(dictionaries.get(column).decode(codes));
         }
-        return new ColumnBatch(groups.length, columns);
+        return new ColumnBatch(size, columns);
     }
 }

@@ -25,6 +25,7 @@ final class GroupTable {
     private static final int MAX_DENSE_TUPLES_PER_NUMBER = 16;
 
     private final boolean hasNumberKeys;
+    private final boolean isSequential;
 
     private final List<KeyPart> parts;
     private final Accumulators accumulators;
@@ -41,11 +42,19 @@ final class GroupTable {
     /** The position of each small key that the hash table has, or 0. Only a table whose groups keep their numbers has any. */
     private int[] cachedPositions = {};
 
+    /** For a sequential table, the latest group with each combination of the parts' tuples. */
+    private int[] recentGroups = {};
+
     private long rowCount;
     private int expectedOuterCount;
 
-    /** With a maxDenseBytes of 0, a group never changes its number. */
-    GroupTable(AggregationPlan.Steps steps, Accumulators accumulators, long maxDenseBytes) {
+    /**
+     * @param maxDenseBytes with 0, a group never changes its number
+     * @param isSequential whether there is one number key, whose equal values are adjacent among the rows of each outer index's
+     *     site and date tuples, and the tuples of the parts do not grow after the first row
+     */
+    GroupTable(AggregationPlan.Steps steps, Accumulators accumulators, long maxDenseBytes, boolean isSequential) {
+        this.isSequential = isSequential;
         this.parts = steps.parts();
         this.accumulators = accumulators;
         hasNumberKeys = !steps.numberKeys().isEmpty();
@@ -87,7 +96,11 @@ final class GroupTable {
      * @param constantTuples the result of {@link #addConstantTuple}
      */
     void startKeys(long constantTuples, long[][] numberKeys, int count, long[] keys) {
-        outerIndex.addAll(constantTuples, numberKeys, count, keys);
+        if (isSequential) {
+            outerIndex.appendAll(constantTuples, numberKeys[0], count, keys);
+        } else {
+            outerIndex.addAll(constantTuples, numberKeys, count, keys);
+        }
         long weight = weights[parts.size()];
         verifyKeyRange((double) weight * outerIndex.size());
         for (int index = 0; index < count; index++) {
@@ -111,6 +124,8 @@ final class GroupTable {
             for (int row = 0; row < count; row++) {
                 keys[row] = ((keys[row] + 1) & ~(keys[row] >> 63)) * stride;
             }
+        } else if (isSequential && weights[parts.size()] <= MAX_CACHED_KEY_COUNT) {
+            findRecentGroups(index, keys, count);
         } else if (!findCachedPositions(keys, count)) {
             for (int row = 0; row < count; row++) {
                 keys[row] |= keys[row] >> 63;
@@ -158,6 +173,31 @@ final class GroupTable {
             columns.add(values);
         }
         return columns;
+    }
+
+    /** The rows of an outer index are adjacent, so a key that has a group has the latest one with its low digits. */
+    private void findRecentGroups(TupleIndex index, long[] keys, int count) {
+        long weight = weights[parts.size()];
+        recentGroups = recentGroups.length == weight ? recentGroups : new int[(int) weight];
+        long stride = accumulators.getStride();
+        long outerKey = 0;
+        for (int row = 0; row < count; row++) {
+            long key = keys[row];
+            int group = 0;
+            if (key >= 0) {
+                if (Long.compareUnsigned(key - outerKey, weight) >= 0) {
+                    outerKey = Long.compareUnsigned(key - outerKey, 2 * weight) < 0
+                            ? outerKey + weight
+                            : key - key % weight;
+                }
+                group = recentGroups[(int) (key - outerKey)];
+                if (index.getValue(group, 0) != key) {
+                    group = index.appendValue(key);
+                    recentGroups[(int) (key - outerKey)] = group;
+                }
+            }
+            keys[row] = group * stride;
+        }
     }
 
     /** Replaces the keys by their positions if all of those are cached. Returns whether they were. */
@@ -230,7 +270,7 @@ final class GroupTable {
         double groupCount = (double) getOuterCapacity() * (double) candidateWeights[parts.size()] * margin;
         double valueCount = groupCount * accumulators.getStride();
         return valueCount < maxDenseValueCount
-                && !(hasNumberKeys && candidateWeights[parts.size()] > MAX_DENSE_TUPLES_PER_NUMBER)
+                && !(hasNumberKeys && candidateWeights[parts.size()] > (isSequential ? 1 : MAX_DENSE_TUPLES_PER_NUMBER))
                 && (groupCount <= MIN_DENSE_GROUPS
                         || valueCount <= (double) (DENSE_VALUES_PER_ROW * rowCount)
                         || candidateWeights[parts.size()] == 1);
@@ -249,6 +289,7 @@ final class GroupTable {
         }
         weights = newWeights;
         cachedPositions = new int[0];
+        recentGroups = new int[0];
         hashTable = isDense ? null : createHashTable();
         long[] oldValues = accumulators.removeValues();
         long[] vector = ScanCursor.borrowVector();

@@ -5,16 +5,13 @@ import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.ColumnVector;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /** Unites the distinct integers of equal groups from any sites, dates and hubs. It is not thread-safe. */
 public final class GroupedValueUnion {
     private final GroupDictionary groups;
     private final TupleIndex values = new TupleIndex(1);
-    private final GroupBitmaps bitmaps = new GroupBitmaps();
-    private long[] counts = {};
+    private final CodeSets sets = new CodeSets();
 
     public GroupedValueUnion(List<SqlType> groupTypes) {
         groups = new GroupDictionary(groupTypes);
@@ -39,51 +36,37 @@ public final class GroupedValueUnion {
             return;
         }
         ColumnBatch rows = ChunkCodec.decode(chunk);
-        int[] rowGroups = addGroups(new ColumnBatch(
+        int[] rowGroups = groups.encodeRows(new ColumnBatch(
                 rows.rowCount(), groupIndexes.stream().map(rows.columns()::get).toList()));
         ColumnVector.Longs column = (ColumnVector.Longs) rows.columns().get(valueIndex);
         int[] indexes = indexValues(column.getValues());
         for (int row = 0; row < indexes.length; row++) {
             if (!column.isNull(row)) {
-                counts[rowGroups[row]] += bitmaps.addGroup(indexes[row], rowGroups[row]);
+                sets.addCode(rowGroups[row], indexes[row]);
             }
         }
     }
 
     public void addValues(GroupedValues other) {
-        int[] newGroups = addGroups(other.groups());
+        int[] newGroups = groups.encodeRows(other.groups());
         int[] indexes = indexValues(other.getColumn(0));
-        long[] groupCounts = counts;
-        other.forEachBit(
-                (row, group) -> groupCounts[newGroups[group]] += bitmaps.addGroup(indexes[row], newGroups[group]));
+        other.forEachBit((row, group) -> sets.addCode(newGroups[group], indexes[row]));
     }
 
     public GroupedValues toValues() {
-        GroupedValues.WordWriter writer = new GroupedValues.WordWriter(values.size());
-        bitmaps.forEachWord((value, wordIndex, bits) -> writer.addWord(values.getValue(value, 0), wordIndex, bits));
-        return new GroupedValues(decodeGroups(), writer.toBatch());
+        return new GroupedValues(groups.decodeAll(), sets.toWords(index -> values.getValue(index, 0), -1));
     }
 
     /** Returns one row for each group, with the number of its values as the last column. */
     public ColumnBatch toCounts() {
-        List<ColumnVector> columns = new ArrayList<>(decodeGroups().columns());
-        columns.add(ColumnVector.Longs.of(Arrays.copyOf(counts, groups.getSize())));
+        List<ColumnVector> columns = new ArrayList<>(groups.decodeAll().columns());
+        columns.add(ColumnVector.Longs.of(sets.countCodes(-1)));
         return new ColumnBatch(groups.getSize(), columns);
-    }
-
-    private ColumnBatch decodeGroups() {
-        return groups.decodeGroups(IntStream.range(0, groups.getSize()).toArray());
-    }
-
-    private int[] addGroups(ColumnBatch keys) {
-        int[] numbers = groups.encodeRows(keys);
-        counts = groups.getSize() <= counts.length ? counts : Arrays.copyOf(counts, 2 * groups.getSize());
-        return numbers;
     }
 
     private int[] indexValues(long[] numbers) {
         int[] indexes = values.addColumns(List.of(numbers), numbers.length);
-        bitmaps.reserve(values.size(), groups.getSize());
+        sets.reserve(groups.getSize(), values.size());
         return indexes;
     }
 }

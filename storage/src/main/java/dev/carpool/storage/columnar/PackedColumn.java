@@ -20,6 +20,7 @@ public final class PackedColumn implements Sized {
 
     private static final int OVERHEAD_BYTES = 96;
     private static final int RANGE_SIZE = 1024;
+    private static final int MIN_LONG_RUN_ROWS = 24;
 
     /** The {@link ValueBounds} of the integers. */
     final long minimum;
@@ -35,6 +36,9 @@ public final class PackedColumn implements Sized {
     final int size;
     private final int width;
     private final long base;
+
+    /** Null until {@link #getLongRunEnds} is called. */
+    private volatile int @Nullable [] longRunEnds;
 
     /** A source of integers. */
     public interface RangeReader {
@@ -267,6 +271,30 @@ public final class PackedColumn implements Sized {
     /** Returns a bound on the absolute values. */
     double getMagnitude() {
         return maximum == NULL ? 0 : Math.max(Math.abs((double) minimum), Math.abs((double) maximum));
+    }
+
+    /** Returns the row after each run of equal integers, or nothing unless they are long and stored for each row. */
+    int[] getLongRunEnds() {
+        int[] ends = longRunEnds;
+        if (ends == null) {
+            ends = runs == null ? findLongRunEnds() : new int[0];
+            longRunEnds = ends;
+        }
+        return ends;
+    }
+
+    private int[] findLongRunEnds() {
+        IntStream.Builder ends = IntStream.builder();
+        int runCount = 0;
+        for (int row = 1; row < size && width > 0; row++) {
+            if (get(row) != get(row - 1)) {
+                ends.add(row);
+                if (++runCount > MIN_LONG_RUN_ROWS + row / MIN_LONG_RUN_ROWS) {
+                    return new int[0];
+                }
+            }
+        }
+        return ends.add(size).build().toArray();
     }
 
     /** Returns the index of a row's stored integer. */

@@ -46,8 +46,8 @@ final class RowSelector {
         for (Restriction restriction : restrictions) {
             ValueBounds bounds = block.findBounds(restriction.name());
             if (bounds != null && restriction.estimateShare(bounds) * ROWS_PER_FOUND_ROW <= 1) {
-                int[] rows = block.findRows(restriction.name(), restriction.values());
-                if (rows.length <= block.getRowCount() / ROWS_PER_FOUND_ROW) {
+                int[] rows = block.findFewRows(restriction.name(), restriction.values());
+                if (rows != null && rows.length <= block.getRowCount() / ROWS_PER_FOUND_ROW) {
                     return selectRows(block, rows);
                 }
             }

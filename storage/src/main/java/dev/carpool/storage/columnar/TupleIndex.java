@@ -19,6 +19,7 @@ final class TupleIndex {
     private static final long AMBIGUOUS_HASH = 1L << Integer.SIZE;
 
     private static final int TABLE_OVERHEAD_BYTES = 80;
+    private static final int SMALL_VALUE_COUNT = 1 << 15;
 
     private final int width;
     private final List<HashTable> tables = new ArrayList<>();
@@ -35,16 +36,15 @@ final class TupleIndex {
     private int size;
 
     private static final class HashTable {
-        final long prefix;
-
         /** Each slot holds the high half of a hash and an index plus 1, or 0 if it is empty. The hash's high bits select the slot. */
         long[] slots = {};
 
         int size;
 
-        HashTable(long prefix) {
-            this.prefix = prefix;
-        }
+        long lookupCount;
+
+        /** For each small single value, its index plus 1, or 0 if that is not known. It is empty until there are many lookups. */
+        int[] smallIndexes = {};
     }
 
     TupleIndex(int vectorCount) {
@@ -56,7 +56,7 @@ final class TupleIndex {
     }
 
     long getPrefix(int index) {
-        return tables.get(width == 0 ? index : index < tableIndexes.length ? tableIndexes[index] : 0).prefix;
+        return prefixes.getValue(width == 0 ? index : index < tableIndexes.length ? tableIndexes[index] : 0);
     }
 
     long getValue(int index, int vectorIndex) {
@@ -69,16 +69,118 @@ final class TupleIndex {
 
     /** Writes the index of each row's tuple, and adds the new tuples. A run of equal tuples is hashed once. */
     void addAll(long prefix, long[][] vectors, int count, long[] indexes) {
-        int tableIndex = prefixes.add(prefix);
-        if (tableIndex == tables.size()) {
-            tables.add(new HashTable(prefix));
-            tableBytes += TABLE_OVERHEAD_BYTES;
-        }
+        int tableIndex = addPrefix(prefix);
         if (width == 0) {
             size = tables.size();
             Arrays.fill(indexes, 0, count, tableIndex);
             return;
         }
+        HashTable table = tables.get(tableIndex);
+        if (width == 1 && isSmall(vectors[0][0]) && isSmall(vectors[0][count - 1])) {
+            table.lookupCount += count;
+            if (table.lookupCount > SMALL_VALUE_COUNT) {
+                addSmallValues(tableIndex, vectors[0], count, indexes);
+                return;
+            }
+        }
+        hashAll(tableIndex, vectors, count, indexes);
+    }
+
+    /**
+     * Like {@link #addAll}, without a hash table, for single values that repeat only in adjacent rows of a prefix. An
+     * instance must not use both methods.
+     */
+    void appendAll(long prefix, long[] values, int count, long[] indexes) {
+        int tableIndex = addPrefix(prefix);
+        int previousSize = size;
+        reserveTuples(count);
+        long[] target = tuples;
+        int last = size - 1;
+        if (last < 0 || getPrefix(last) != prefix) {
+            target[++last] = values[0];
+        }
+        long previous = target[last];
+        for (int row = 0; row < count; row++) {
+            last += (int) Flags.isNonZero(values[row] ^ previous);
+            previous = values[row];
+            target[last] = previous;
+            indexes[row] = last;
+        }
+        size = last + 1;
+        recordTable(tableIndex, previousSize);
+    }
+
+    /** Returns the index of a new single value of the first prefix, which {@link #addAll} will not find. */
+    int appendValue(long value) {
+        reserveTuples(1);
+        tuples[size] = value;
+        return size++;
+    }
+
+    private static boolean isSmall(long value) {
+        return Long.compareUnsigned(value, SMALL_VALUE_COUNT) < 0;
+    }
+
+    private int addPrefix(long prefix) {
+        int tableIndex = prefixes.add(prefix);
+        if (tableIndex == tables.size()) {
+            tables.add(new HashTable());
+            tableBytes += TABLE_OVERHEAD_BYTES;
+        }
+        return tableIndex;
+    }
+
+    private void reserveTuples(int addedCount) {
+        if ((size + addedCount) * width > tuples.length) {
+            tuples = Arrays.copyOf(tuples, Math.max(size + addedCount, 2 * size) * width);
+        }
+    }
+
+    /** Records the table of the tuples from an index on. */
+    private void recordTable(int tableIndex, int firstIndex) {
+        if (tableIndex > 0) {
+            tableIndexes =
+                    size <= tableIndexes.length ? tableIndexes : Arrays.copyOf(tableIndexes, tuples.length / width);
+            Arrays.fill(tableIndexes, firstIndex, size, tableIndex);
+        }
+    }
+
+    /** Hashes only the values that are large, or that it has not seen. */
+    private void addSmallValues(int tableIndex, long[] values, int count, long[] indexes) {
+        HashTable table = tables.get(tableIndex);
+        if (table.smallIndexes.length == 0) {
+            table.smallIndexes = new int[SMALL_VALUE_COUNT];
+            tableBytes += (long) Integer.BYTES * SMALL_VALUE_COUNT;
+        }
+        int[] smallIndexes = table.smallIndexes;
+        long[] missedRows = ScanCursor.borrowVector();
+        int missCount = 0;
+        for (int row = 0; row < count; row++) {
+            long isLarge = Flags.isNonZero(values[row] & -SMALL_VALUE_COUNT);
+            indexes[row] = (smallIndexes[(int) values[row] & (SMALL_VALUE_COUNT - 1)] - 1) | -isLarge;
+            missedRows[missCount] = row;
+            missCount += (int) (indexes[row] >>> 63);
+        }
+        if (missCount > 0) {
+            long[] missedValues = ScanCursor.borrowVector();
+            long[] found = ScanCursor.borrowVector();
+            for (int miss = 0; miss < missCount; miss++) {
+                missedValues[miss] = values[(int) missedRows[miss]];
+            }
+            hashAll(tableIndex, new long[][] {missedValues}, missCount, found);
+            for (int miss = 0; miss < missCount; miss++) {
+                indexes[(int) missedRows[miss]] = found[miss];
+                if (isSmall(missedValues[miss])) {
+                    smallIndexes[(int) missedValues[miss]] = (int) found[miss] + 1;
+                }
+            }
+            ScanCursor.returnVector(found);
+            ScanCursor.returnVector(missedValues);
+        }
+        ScanCursor.returnVector(missedRows);
+    }
+
+    private void hashAll(int tableIndex, long[][] vectors, int count, long[] indexes) {
         // Until the last loop, indexes holds a flag for each row that starts a run.
         Arrays.fill(indexes, 0, count, 0);
         indexes[0] = 1;
@@ -98,17 +200,11 @@ final class TupleIndex {
                 Math.max(
                         table.size + runCount,
                         (table.size == 0 && tableIndex > 0) ? tables.get(tableIndex - 1).size : 0));
-        if ((size + runCount) * width > tuples.length) {
-            tuples = Arrays.copyOf(tuples, Math.max(size + runCount, 2 * size) * width);
-        }
+        reserveTuples(runCount);
         int previousSize = size;
         addRows(table.slots, vectors, runs, runCount);
         table.size += size - previousSize;
-        if (tableIndex > 0) {
-            tableIndexes =
-                    size <= tableIndexes.length ? tableIndexes : Arrays.copyOf(tableIndexes, tuples.length / width);
-            Arrays.fill(tableIndexes, previousSize, size, tableIndex);
-        }
+        recordTable(tableIndex, previousSize);
         int run = -1;
         for (int row = 0; row < count; row++) {
             run += (int) indexes[row];

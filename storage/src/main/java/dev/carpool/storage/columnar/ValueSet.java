@@ -31,6 +31,11 @@ public final class ValueSet {
     /** A bit for each integer from the least to the greatest, once a scan has needed it. */
     private volatile @Nullable BitSet bitmap;
 
+    /** The blocks of a scan share their dictionary. */
+    private volatile @Nullable Codes lastCodes;
+
+    private record Codes(ValueDictionary dictionary, int codeCount, ValueSet codes) {}
+
     private ValueSet(long[] minima, long[] maxima, Set<String> texts, boolean isText) {
         this.minima = minima;
         this.maxima = maxima;
@@ -101,12 +106,21 @@ public final class ValueSet {
         if (dictionary == null) {
             return intersect(range(Math.max(bounds.minimum(), PackedColumn.NULL + 1), bounds.maximum()));
         }
-        ColumnVector entries =
-                dictionary.decode(LongStream.range(0, dictionary.size()).toArray());
-        return of(ColumnVector.Longs.of(IntStream.range(0, entries.size())
-                .filter(code -> contains(entries, code))
-                .asLongStream()
-                .toArray()));
+        Codes known = lastCodes;
+        int codeCount = dictionary.size();
+        if (known == null || !known.dictionary().equals(dictionary) || known.codeCount() != codeCount) {
+            ColumnVector entries =
+                    dictionary.decode(LongStream.range(0, codeCount).toArray());
+            known = new Codes(
+                    dictionary,
+                    codeCount,
+                    of(ColumnVector.Longs.of(IntStream.range(0, codeCount)
+                            .filter(code -> contains(entries, code))
+                            .asLongStream()
+                            .toArray())));
+            lastCodes = known;
+        }
+        return known.codes();
     }
 
     /** Returns the integers that are in both sets. */
@@ -135,6 +149,10 @@ public final class ValueSet {
             return;
         }
         long least = minima[0];
+        if (minima.length == 1 && least == maxima[0]) {
+            findEqual(values, count, least, output);
+            return;
+        }
         long span = maxima[minima.length - 1] - least;
         BitSet bits = (minima.length > 1 && Long.compareUnsigned(span, MAX_BITMAP_BITS) < 0) ? getBitmap() : null;
         boolean isMatch = false;
@@ -148,6 +166,14 @@ public final class ValueSet {
                 if (isMatch) {
                     output.accept(index);
                 }
+            }
+        }
+    }
+
+    private static void findEqual(long[] values, int count, long value, IntConsumer output) {
+        for (int index = 0; index < count; index++) {
+            if (values[index] == value) {
+                output.accept(index);
             }
         }
     }

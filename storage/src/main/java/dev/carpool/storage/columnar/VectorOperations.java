@@ -1,21 +1,13 @@
 package dev.carpool.storage.columnar;
 
-/** The loops of {@link RowFunction}s over the first count integers of vectors. The JIT compiler vectorizes them. */
+/** The loops of {@link RowFunction}s over the first count integers of vectors. The JIT compiler vectorizes a loop that has a method of its own. */
 final class VectorOperations {
     private VectorOperations() {}
 
     static void apply(RowFunction.UnaryOperator operator, long[] values, int count) {
         switch (operator) {
-            case IS_TRUE -> {
-                for (int index = 0; index < count; index++) {
-                    values[index] = Flags.isTrue(values[index]);
-                }
-            }
-            case IS_NOT_NULL -> {
-                for (int index = 0; index < count; index++) {
-                    values[index] = Flags.isNotNull(values[index]);
-                }
-            }
+            case IS_TRUE -> testTrue(values, count);
+            case IS_NOT_NULL -> testNotNull(values, count);
             case NULL_TO_ZERO -> PackedColumn.replace(values, count, PackedColumn.NULL, 0);
             case BOOLEAN_CODE -> PackedColumn.replace(values, count, PackedColumn.NULL, 2);
         }
@@ -23,51 +15,15 @@ final class VectorOperations {
 
     static void apply(RowFunction.Operator operator, long[] values, long[] operands, int count) {
         switch (operator) {
-            case AND -> {
-                for (int index = 0; index < count; index++) {
-                    values[index] = values[index] & operands[index];
-                }
-            }
-            case OR -> {
-                for (int index = 0; index < count; index++) {
-                    values[index] = values[index] | operands[index];
-                }
-            }
-            case ADD -> {
-                for (int index = 0; index < count; index++) {
-                    values[index] = values[index] + operands[index];
-                }
-            }
-            case SUBTRACT -> {
-                for (int index = 0; index < count; index++) {
-                    values[index] = values[index] - operands[index];
-                }
-            }
-            case MULTIPLY -> {
-                for (int index = 0; index < count; index++) {
-                    values[index] = values[index] * operands[index];
-                }
-            }
-            case EQUAL -> {
-                for (int index = 0; index < count; index++) {
-                    values[index] = 1 - Flags.isNonZero(values[index] ^ operands[index]);
-                }
-            }
-            case NOT_EQUAL -> {
-                for (int index = 0; index < count; index++) {
-                    values[index] = Flags.isNonZero(values[index] ^ operands[index]);
-                }
-            }
-            case LESS -> {
-                for (int index = 0; index < count; index++) {
-                    values[index] = Flags.isLess(values[index], operands[index]);
-                }
-            }
-            case LESS_OR_EQUAL -> {
-                for (int index = 0; index < count; index++) {
-                    values[index] = 1 - Flags.isLess(operands[index], values[index]);
-                }
-            }
+            case AND -> conjoin(values, operands, count);
+            case OR -> disjoin(values, operands, count);
+            case ADD -> add(values, operands, count);
+            case SUBTRACT -> subtract(values, operands, count);
+            case MULTIPLY -> multiply(values, operands, count);
+            case EQUAL -> testEqual(values, operands, count);
+            case NOT_EQUAL -> testNotEqual(values, operands, count);
+            case LESS -> testLess(values, operands, count);
+            case LESS_OR_EQUAL -> testLessOrEqual(values, operands, count);
         }
     }
 
@@ -94,6 +50,72 @@ final class VectorOperations {
     static void select(long[] flags, long[] replacements, long[] values, int count) {
         for (int index = 0; index < count; index++) {
             values[index] = Flags.select(flags[index], replacements[index], values[index]);
+        }
+    }
+
+    private static void testTrue(long[] values, int count) {
+        for (int index = 0; index < count; index++) {
+            values[index] = Flags.isTrue(values[index]);
+        }
+    }
+
+    private static void testNotNull(long[] values, int count) {
+        for (int index = 0; index < count; index++) {
+            values[index] = Flags.isNotNull(values[index]);
+        }
+    }
+
+    private static void conjoin(long[] values, long[] operands, int count) {
+        for (int index = 0; index < count; index++) {
+            values[index] = values[index] & operands[index];
+        }
+    }
+
+    private static void disjoin(long[] values, long[] operands, int count) {
+        for (int index = 0; index < count; index++) {
+            values[index] = values[index] | operands[index];
+        }
+    }
+
+    private static void add(long[] values, long[] operands, int count) {
+        for (int index = 0; index < count; index++) {
+            values[index] = values[index] + operands[index];
+        }
+    }
+
+    private static void subtract(long[] values, long[] operands, int count) {
+        for (int index = 0; index < count; index++) {
+            values[index] = values[index] - operands[index];
+        }
+    }
+
+    private static void multiply(long[] values, long[] operands, int count) {
+        for (int index = 0; index < count; index++) {
+            values[index] = values[index] * operands[index];
+        }
+    }
+
+    private static void testEqual(long[] values, long[] operands, int count) {
+        for (int index = 0; index < count; index++) {
+            values[index] = 1 - Flags.isNonZero(values[index] ^ operands[index]);
+        }
+    }
+
+    private static void testNotEqual(long[] values, long[] operands, int count) {
+        for (int index = 0; index < count; index++) {
+            values[index] = Flags.isNonZero(values[index] ^ operands[index]);
+        }
+    }
+
+    private static void testLess(long[] values, long[] operands, int count) {
+        for (int index = 0; index < count; index++) {
+            values[index] = Flags.isLess(values[index], operands[index]);
+        }
+    }
+
+    private static void testLessOrEqual(long[] values, long[] operands, int count) {
+        for (int index = 0; index < count; index++) {
+            values[index] = 1 - Flags.isLess(operands[index], values[index]);
         }
     }
 }

@@ -184,6 +184,14 @@ public final class Segment {
                         .findRows(values, name.equals(getClusterName()));
     }
 
+    /** Like {@link #findRows}, but returns null unless an index leads to them, and to at most maxShare of all rows. */
+    int @Nullable [] findIndexedRows(int blockIndex, String name, ValueSet values, double maxShare) {
+        return isVersion1()
+                ? null
+                : openColumn(header.blocks().get(blockIndex), getColumnIndex(name))
+                        .findIndexedRows(values, name.equals(getClusterName()), maxShare);
+    }
+
     /** Returns a new segment with the same rows of some columns, which must include the date column. */
     public Segment selectColumns(List<String> names) {
         SegmentWriter writer = new SegmentWriter(

@@ -49,4 +49,9 @@ public record SegmentBlock(int siteId, Segment segment, int blockIndex) implemen
     public int[] findRows(String name, ValueSet values) {
         return segment.findRows(blockIndex, name, values);
     }
+
+    /** Returns null unless an index finds the rows, and decodes at most maxShare of the column for that. */
+    public int @Nullable [] findIndexedRows(String name, ValueSet values, double maxShare) {
+        return segment.findIndexedRows(blockIndex, name, values, maxShare);
+    }
 }

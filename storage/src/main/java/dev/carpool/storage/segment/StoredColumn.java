@@ -59,16 +59,23 @@ final class StoredColumn {
      * @param isSorted whether the integers ascend within each date
      */
     int[] findRows(ValueSet values, boolean isSorted) {
-        ValueDictionary dictionary = readDictionary();
-        ValueSet keySet = values.toIntegers(dictionary, bounds);
+        int[] rows = findIndexedRows(values, isSorted, 1);
+        return rows != null ? rows : readColumn().findRows(values, dateRuns.getRowCount());
+    }
+
+    /** Like {@link #findRows}, but returns null if it would decode a greater share of the column than maxShare, or has no index. */
+    int @Nullable [] findIndexedRows(ValueSet values, boolean isSorted, double maxShare) {
+        ValueSet keySet = values.toIntegers(readDictionary(), bounds);
         int maxSearchCount = 1 + dateRuns.getRowCount() / ROWS_PER_SEARCH;
         if (isSorted && (long) keySet.getRangeCount() * dateRuns.getRunCount() <= maxSearchCount) {
             return searchDates(keySet);
         }
         long[] keys = indexOffset == 0 ? null : keySet.findNumbers(maxSearchCount);
-        return keys == null
-                ? readColumn(dictionary).findRows(values, dateRuns.getRowCount())
-                : scanZones(keySet, new KeyIndex(page, indexOffset, dateRuns.getRowCount()).findZones(keys));
+        BitSet zones = keys == null ? null : new KeyIndex(page, indexOffset, dateRuns.getRowCount()).findZones(keys);
+        return (zones == null
+                        || zones.cardinality() > maxShare * Math.ceilDiv(dateRuns.getRowCount(), KeyIndex.ZONE_ROWS))
+                ? null
+                : scanZones(keySet, zones);
     }
 
     private PackedColumn readColumn(@Nullable ValueDictionary dictionary) {
