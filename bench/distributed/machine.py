@@ -41,7 +41,8 @@ def find_pid(node_directory: Path) -> int | None:
 def generate_site(cluster: ClusterDriver, site_id: int, output_directory: Path) -> None:
     chain = json.loads((cluster.data_directory / "chain.json").read_text())["chain"]
     options = [f"{GENERATE_OPTIONS[key]}={value}" for key, value in chain.items()]
-    cluster.run_carpool("generate", "--directory", output_directory, "--site", site_id, *options)
+    # The nodes' JVM options would confine the generator to one core.
+    cluster.run_carpool("generate", "--directory", output_directory, "--site", site_id, *options, variables={"CARPOOL_JAVA_OPTIONS": ""})
 
 
 def start_nodes(arguments: argparse.Namespace) -> None:
