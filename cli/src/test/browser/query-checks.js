@@ -94,7 +94,7 @@ async function checkFailedDownloadIsReported(page) {
 }
 
 async function checkViewStatementsAndKeywords(page) {
-  const pendingRoute = new Promise((resolve) => page.route("**/v1/views", (route) => resolve(route), { times: 1 }));
+  const pendingRoute = new Promise((resolve) => page.route("**/v1/statements", (route) => resolve(route), { times: 1 }));
   await submitStatement(page, `/* a /* nested */ comment */ CREATE/**/VIEW days AS SELECT 1 AS "current_date"`);
   const route = await pendingRoute;
   assert.ok(await page.getByRole("button", { name: "Run" }).isDisabled());

@@ -130,8 +130,8 @@ public final class CoordinatorNode implements Node {
         AuditLog audit = components.push(new AuditLog(config, peers));
         QueryLog log = components.push(QueryLog.start(config, topology, history));
         TableFileService tableFiles = components.push(new TableFileService(config, log, peers, hubs.getHandlers()));
-        MembershipService membership =
-                components.push(new MembershipService(config, topology, log, peers, hubs, InstantSource.system()));
+        MembershipService membership = components.push(new MembershipService(
+                config, topology, log, peers, hubs, tableFiles::hasMajorityOfCopies, InstantSource.system()));
         components.push(new HubReachabilityCheck(log, membership, peers, hubProbe));
         UserService users = components.push(new UserService(config, topology, log, peers, hubs));
         RoleService roles = new RoleService(config, log, membership.getCatalogService(), users);

@@ -26,7 +26,7 @@ public final class Gateway {
         new StatusRoutes(services).addTo(routes);
         routes.addWithPrecondition(services.log()::checkNotRestored, () -> {
             new QueryRoutes(services, catalog).addTo(routes);
-            new TableRoutes(services.queries(), services.audit()).addTo(routes);
+            new TableRoutes(services.queries(), catalog, services.audit()).addTo(routes);
             new HistoryRoutes(services).addTo(routes);
             new UserRoutes(services.users(), services.audit()).addTo(routes);
         });

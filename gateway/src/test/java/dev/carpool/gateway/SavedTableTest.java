@@ -5,6 +5,7 @@ import static dev.carpool.gateway.TestingCoordinators.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.carpool.core.Json;
 import dev.carpool.core.query.SavedTable;
 import java.io.IOException;
 import java.io.StringReader;
@@ -15,6 +16,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -203,6 +205,37 @@ class SavedTableTest {
     }
 
     @Test
+    void httpRunsStatementsAsOneTransaction() {
+        String sql = "CREATE TABLE uploads (n int); COPY uploads FROM STDIN CSV";
+
+        assertThat(postStatements(Map.of("sql", sql, "data", "1\nx")).getErrorCode())
+                .isEqualTo("22P02");
+        assertThat(postStatements(Map.of("sql", sql)).getErrorCode()).isEqualTo("22023");
+        assertThat(postStatements(Map.of("sql", sql, "data", "1\n2"))
+                        .body()
+                        .get("command")
+                        .asText())
+                .isEqualTo("COPY 2");
+        assertThat(cluster.awaitQuery(1, cluster.submitQuery(1, Map.of("sql", "SELECT sum(n) FROM uploads")))
+                        .body()
+                        .at("/rows/0/0")
+                        .asText())
+                .isEqualTo("3");
+    }
+
+    @Test
+    void onlyAListOfValuesMayExceedTheLengthOfAQuery() throws SQLException {
+        String values = String.join(",", Collections.nCopies(10_000, "('" + "x".repeat(200) + "')"));
+        try (Connection ann = cluster.connect(0, "preferQueryMode=simple")) {
+            execute(ann, "CREATE TABLE seed (text text)");
+
+            assertThat(ann.createStatement().executeUpdate("/* dbt */ INSERT INTO seed VALUES " + values))
+                    .isEqualTo(10_000);
+            assertSqlState("54000", ann, "INSERT INTO seed SELECT * FROM (VALUES " + values + ") v");
+        }
+    }
+
+    @Test
     void rowsStayOutOfTheQueryLogAndUnusedFilesAreDeleted() throws SQLException, IOException {
         Set<String> earlierNames = listFileNames(0);
         try (Connection ann = cluster.connect(0, "")) {
@@ -276,6 +309,10 @@ class SavedTableTest {
                 .unwrap(PGConnection.class)
                 .getCopyAPI()
                 .copyIn("COPY " + tableName + " FROM STDIN", new StringReader((line + "\n").repeat(lineCount)));
+    }
+
+    private static TestingCoordinators.Response postStatements(Map<String, String> body) {
+        return cluster.send(0, "ann", "POST", "/v1/statements", Json.toText(body));
     }
 
     private static Path getFileDirectory(int index) {

@@ -95,7 +95,7 @@ SELECT finance."Mixed.Case"."Order", i.price FROM finance."Mixed.Case", finance.
 SELECT public."Mixed.Case"."Order" FROM finance."Mixed.Case"
 TABLE "finance.items"
 SET search_path = finance, public
-SELECT count(*), 'items'::regclass, 'public.items'::regclass, current_schemas(false) FROM pg_class WHERE relname = 'items' AND pg_table_is_visible(oid)
+SELECT count(*), 'items'::regclass, 'public.items'::regclass, current_schemas(false), current_schema(), current_setting('default_table_access_method') FROM pg_class WHERE relname = 'items' AND pg_table_is_visible(oid)
 SELECT count(*) FROM items
 CREATE VIEW doubled AS SELECT * FROM items
 CREATE TEMP TABLE items AS SELECT * FROM items LIMIT 1

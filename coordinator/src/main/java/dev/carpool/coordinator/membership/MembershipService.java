@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +44,7 @@ public final class MembershipService implements AutoCloseable {
     private final QueryLog log;
     private final TopologyPublisher publisher;
     private final ResultCopies resultCopies;
+    private final Predicate<Set<String>> holdsTableFiles;
     private final CatalogService catalog;
     private final HiddenDateConverter hiddenDates;
 
@@ -53,16 +55,19 @@ public final class MembershipService implements AutoCloseable {
     private CompletableFuture<?> pendingChange = CompletableFuture.completedFuture(true);
     private CompletableFuture<?> pendingVoterChange = CompletableFuture.completedFuture(true);
 
+    /** {@code holdsTableFiles} tells whether a majority of some coordinators hold each file of the saved tables. It may block. */
     public MembershipService(
             NodeConfig config,
             LiveTopology topology,
             QueryLog log,
             CoordinatorPeers peers,
             HubCaller hubs,
+            Predicate<Set<String>> holdsTableFiles,
             InstantSource clock) {
         this.config = config;
         this.topology = topology;
         this.log = log;
+        this.holdsTableFiles = holdsTableFiles;
         evidence = new RestoreEvidence(config.name(), topology);
         restores = new RestoreService(log, topology, evidence, clock);
         catalog = new CatalogService(LiveCatalog.from(config.catalog()), log, topology, hubs);
@@ -249,11 +254,21 @@ public final class MembershipService implements AutoCloseable {
                         current, planned, leaving, current.getSites().union(readySites)));
     }
 
+    /** A voter is removed only once the others hold the saved tables, since its disk is then given up. */
     private void changeVoters(Membership current, Set<String> voters) {
-        LOG.info("Changing the Raft configuration: voters={}", voters);
-        pendingVoterChange = log.setVoters(current.getConnectedTopology().coordinators().stream()
-                        .filter(node -> voters.contains(node.name()))
-                        .toList())
+        boolean isAddition = voters.containsAll(log.getVoters());
+        pendingVoterChange = CompletableFuture.supplyAsync(
+                        () -> isAddition || holdsTableFiles.test(voters), Thread::startVirtualThread)
+                .thenCompose(isSafe -> {
+                    if (!isSafe) {
+                        return CompletableFuture.completedFuture(false);
+                    }
+                    LOG.info("Changing the Raft configuration: voters={}", voters);
+                    return log.setVoters(current.getConnectedTopology().coordinators().stream()
+                                    .filter(node -> voters.contains(node.name()))
+                                    .toList())
+                            .thenApply(_ -> true);
+                })
                 .exceptionally(error -> {
                     LOG.warn("Cannot change the Raft configuration; retrying: {}", error.toString());
                     return null;

@@ -157,16 +157,21 @@ final class LeaderTerm implements AutoCloseable {
         Submission submission = query.submission();
         boolean hidesPlan =
                 submission.explainMode() != QueryScheduler.ExplainMode.NONE && GrantedViews.hasGrantedView(submission);
+        long tableVersion = submission.pinnedVersion() != 0
+                ? 0
+                : submission.context().namespace().getTableVersion();
+        // A query on saved tables alone does not move the cluster to a new version, which every hub would have to
+        // reach.
+        boolean needsSnapshot = tableVersion != 0
+                && (!compiled.fragments().isEmpty()
+                        || !compiled.referenceColumns().isEmpty()
+                        || compiled.residualSql().contains(CompiledQuery.SNAPSHOT_VERSION_TOKEN));
         CompletableFuture<QueryScheduler.Completion> execution = scheduler.execute(new ScheduledQuery(
                 query.queryId(),
                 submission.userName(),
                 hidesPlan ? GrantedViews.HIDDEN_PLAN : compiled,
                 hidesPlan ? QueryScheduler.ExplainMode.NONE : submission.explainMode(),
-                submission.pinnedVersion() != 0
-                        ? submission.minVersion()
-                        : Math.max(
-                                submission.minVersion(),
-                                submission.context().namespace().getTableVersion()),
+                Math.max(submission.minVersion(), needsSnapshot ? tableVersion : 0),
                 submission.pinnedVersion(),
                 submission
                         .exclusion()
@@ -183,7 +188,11 @@ final class LeaderTerm implements AutoCloseable {
             return createFinish(
                     query,
                     completion.membershipVersion(),
-                    new Outcome.Succeeded(completion.completedAtMs(), columns, completion.answer(), cost.get()));
+                    new Outcome.Succeeded(
+                            completion.completedAtMs(),
+                            columns,
+                            completion.answer().raiseVersion(tableVersion),
+                            cost.get()));
         });
     }
 

@@ -150,6 +150,17 @@ public interface QueryScheduler extends AutoCloseable {
             // Outcomes before version 3 of the query log have no excluded sites.
             excludedSites = Objects.requireNonNullElse(excludedSites, IntRanges.EMPTY);
         }
+
+        /** Returns this answer at a version of at least minVersion. It must be the same at both versions. */
+        public QueryOutcome raiseVersion(long minVersion) {
+            return new QueryOutcome(
+                    Math.max(snapshotVersion, minVersion),
+                    stalenessMs,
+                    laggingSites,
+                    excludedSites,
+                    result,
+                    siteLinkBytes);
+        }
     }
 
     /**

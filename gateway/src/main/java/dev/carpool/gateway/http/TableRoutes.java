@@ -1,35 +1,42 @@
 package dev.carpool.gateway.http;
 
 import dev.carpool.coordinator.access.Requester;
-import dev.carpool.coordinator.access.ViewChange;
-import dev.carpool.coordinator.access.ViewCommitter;
 import dev.carpool.coordinator.access.VisibleSchema;
 import dev.carpool.coordinator.audit.AuditLog;
 import dev.carpool.coordinator.query.QueryService;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.Lists;
 import dev.carpool.core.catalog.ColumnSchema;
-import dev.carpool.gateway.session.AccessStatements;
+import dev.carpool.gateway.catalog.CatalogDatabase;
+import dev.carpool.gateway.session.Result;
+import dev.carpool.gateway.session.Session;
 import dev.carpool.gateway.session.SessionStatement;
+import dev.carpool.gateway.session.SessionStatement.CopyFrom;
+import dev.carpool.gateway.session.SessionStatement.TableStatement;
 import dev.carpool.gateway.session.SessionStatement.ViewStatement;
 import dev.carpool.gateway.session.StatementAudit;
 import dev.carpool.gateway.session.StatementParser;
-import dev.carpool.gateway.session.ViewCommands;
 import dev.carpool.sql.parser.Keywords;
 import dev.carpool.transport.http.Access;
 import dev.carpool.transport.http.HttpRequest;
 import dev.carpool.transport.http.HttpResponse;
 import dev.carpool.transport.http.Routes;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The {@code /v1/tables} and {@code /v1/views} resources. */
+/** The {@code /v1/tables} and {@code /v1/statements} resources. {@code /v1/views} is the earlier name of the latter. */
 public final class TableRoutes {
     private final QueryService service;
+    private final CatalogDatabase catalog;
     private final AuditLog auditLog;
 
     /** {@code kind} is "site table", "reference table", "saved table" or "view". The last two have an owner, and a view has a definition. */
@@ -44,16 +51,19 @@ public final class TableRoutes {
     /** {@code identifier} is the name as a query must spell it. */
     record Column(String name, String identifier, String type) {}
 
-    record ViewRequest(@Nullable String sql) {}
+    /** {@code data} is the input of COPY FROM STDIN. */
+    record StatementRequest(@Nullable String sql, @Nullable String data) {}
 
-    public TableRoutes(QueryService service, AuditLog auditLog) {
+    public TableRoutes(QueryService service, CatalogDatabase catalog, AuditLog auditLog) {
+        this.catalog = catalog;
         this.service = service;
         this.auditLog = auditLog;
     }
 
     public void addTo(Routes routes) {
         routes.add("GET", "/v1/tables", Access.QUERY, this::listTables)
-                .add("POST", "/v1/views", Access.QUERY, this::changeViews);
+                .add("POST", "/v1/statements", Access.QUERY, this::runStatements)
+                .add("POST", "/v1/views", Access.QUERY, this::runStatements);
     }
 
     private HttpResponse listTables(HttpRequest request) {
@@ -82,46 +92,34 @@ public final class TableRoutes {
                         .toList());
     }
 
-    private HttpResponse changeViews(HttpRequest request) {
-        List<SessionStatement> statements = StatementParser.parseAll(
-                Objects.toString(request.readJson(ViewRequest.class).sql(), ""));
-        if (statements.size() != 1
-                || !(statements.getFirst() instanceof ViewStatement
-                        || statements.getFirst() instanceof SessionStatement.ChangeAccess)) {
+    /** Runs the statements as one transaction of a new session, and returns the command tag of the last. */
+    private HttpResponse runStatements(HttpRequest request) {
+        StatementRequest body = request.readJson(StatementRequest.class);
+        List<SessionStatement> statements = StatementParser.parseAll(Objects.toString(body.sql(), ""));
+        if (!statements.stream()
+                .allMatch(statement -> statement instanceof ViewStatement
+                        || statement instanceof TableStatement
+                        || statement instanceof SessionStatement.ChangeAccess)) {
             throw new CarpoolException(
                     ErrorCode.FEATURE_NOT_SUPPORTED,
-                    "sql must be one CREATE VIEW, CREATE SCHEMA, CREATE ROLE, ALTER, COMMENT, DROP, GRANT or REVOKE statement");
+                    "sql must have only statements that change views, tables, schemas, roles or grants");
         }
+        if (statements.stream().filter(CopyFrom.class::isInstance).count() != (body.data() == null ? 0 : 1)) {
+            throw new CarpoolException(
+                    ErrorCode.INVALID_PARAMETER_VALUE, "data must be given if and only if sql has one COPY FROM STDIN");
+        }
+        Queue<ByteBuffer> data =
+                new ArrayDeque<>(List.of(StandardCharsets.UTF_8.encode(Objects.toString(body.data(), ""))));
         StatementAudit audit = new StatementAudit(auditLog, HistoryRoutes.getActor(request));
-        try {
-            Requester requester = Requester.of(request.getUser());
-            List<ViewChange> changes;
-            String tag;
-            if (statements.getFirst() instanceof ViewStatement statement) {
-                changes =
-                        ViewCommands.createChange(service, requester, "UTC", service.getNowMicros(), statement).stream()
-                                .toList();
-                tag = statement.tag();
-            } else {
-                service.synchronizeWithLeader();
-                AccessStatements.Parsed parsed = AccessStatements.parse(
-                        (SessionStatement.ChangeAccess) statements.getFirst(),
-                        service.getNamespaces().getRelations(requester));
-                changes = List.of(parsed.change());
-                tag = parsed.tag();
-            }
-            if (changes.stream().anyMatch(ViewChange::isTemporary)) {
-                throw new CarpoolException(
-                        ErrorCode.FEATURE_NOT_SUPPORTED, "a temporary view needs a PostgreSQL session");
-            }
-            ViewCommitter committer = service.getViewCommitter();
-            audit.recordViewChanges(
-                    changes,
-                    committer
-                            .commitChanges(
-                                    requester.withViewChanges(changes), committer.createStagedFiles(request.getUser()))
-                            .dependentNames());
-            return HttpResponse.json(200, Map.of("command", tag));
+        try (Session session = new Session(
+                service,
+                catalog,
+                new Session.Client(
+                        request.getUser(), 0, Map.of("timezone", "UTC"), () -> false, (_, _) -> data::poll, audit))) {
+            List<Result> results = Lists.map(statements, statement -> session.executeStatement(statement, List.of()));
+            session.commitImplicitTransaction();
+            return HttpResponse.json(
+                    200, Map.of("command", results.getLast().tag().apply(0L)));
         } catch (CarpoolException e) {
             audit.recordError(e);
             throw e;

@@ -1,5 +1,6 @@
 package dev.carpool.gateway.postgres;
 
+import dev.carpool.coordinator.query.QueryRequest;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.gateway.session.NamedObjects;
@@ -22,6 +23,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Semaphore;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +32,12 @@ import org.slf4j.LoggerFactory;
 /** The simple and extended query protocols, for one authenticated connection. */
 final class QueryProtocol {
     private static final Logger LOG = LoggerFactory.getLogger(QueryProtocol.class);
+
+    private static final Pattern INSERT_KEYWORD = Pattern.compile("(?i)insert\\s+into");
+
+    /** The tokens of the largest message can take 300 MiB. */
+    private static final Semaphore LARGE_INSERTS =
+            new Semaphore(Math.toIntExact(1 + (Runtime.getRuntime().maxMemory() >> 31)), true);
 
     private final MessageStream stream;
     private final Session session;
@@ -113,6 +122,11 @@ final class QueryProtocol {
         latestSql = sql;
         session.getStatements().remove("");
         session.getPortals().remove("");
+        if (sql.length() > QueryRequest.MAX_SQL_LENGTH) {
+            stream.write(new BackendMessage('C')
+                    .addString(executeLargeInsert(sql).tag().apply(0L)));
+            return;
+        }
         for (Iterator<SessionStatement> statements =
                         StatementParser.parseAll(sql).iterator();
                 statements.hasNext(); ) {
@@ -127,6 +141,21 @@ final class QueryProtocol {
             }
             sendResult(statement, result, result.fields(), new BitSet(), 0);
         }
+    }
+
+    private Result executeLargeInsert(String sql) {
+        if (!INSERT_KEYWORD.matcher(sql).find()) {
+            QueryRequest.checkSqlLength(sql);
+        }
+        Result result;
+        LARGE_INSERTS.acquireUninterruptibly();
+        try {
+            result = session.executeStatement(StatementParser.parseLargeInsert(sql), List.of());
+        } finally {
+            LARGE_INSERTS.release();
+        }
+        session.commitImplicitTransaction();
+        return result;
     }
 
     private void handleParse(FrontendMessage message) throws IOException {

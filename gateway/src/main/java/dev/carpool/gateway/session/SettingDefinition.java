@@ -74,6 +74,7 @@ record SettingDefinition(
             defineChoice("carpool.unavailable_sites", "wait", "wait|exclude"),
             defineChoice("carpool.min_version", "0", "\\d{1,18}"),
             new SettingDefinition("search_path", Requester.DEFAULT_SEARCH_PATH, false, Optional::of),
+            defineIgnored("default_table_access_method", "heap"),
             defineIgnored("default_transaction_read_only", "off"),
             defineIgnored("transaction_read_only", "off"),
             defineIgnored("default_transaction_deferrable", "off"),

@@ -15,6 +15,7 @@ import dev.carpool.gateway.session.SessionStatement.Empty;
 import dev.carpool.gateway.session.SessionStatement.End;
 import dev.carpool.gateway.session.SessionStatement.Execute;
 import dev.carpool.gateway.session.SessionStatement.Fetch;
+import dev.carpool.gateway.session.SessionStatement.Insert;
 import dev.carpool.gateway.session.SessionStatement.NoOperation;
 import dev.carpool.gateway.session.SessionStatement.Prepare;
 import dev.carpool.gateway.session.SessionStatement.Query;
@@ -46,6 +47,21 @@ public final class StatementParser {
     /** Returns at least one statement. */
     public static List<SessionStatement> parseAll(String sql) {
         QueryRequest.checkSqlLength(sql);
+        return parseStatements(sql);
+    }
+
+    /** Parses a text above {@link QueryRequest#MAX_SQL_LENGTH}, which must be one INSERT with a VALUES list, as bulk loaders send it. */
+    public static SessionStatement parseLargeInsert(String sql) {
+        List<SessionStatement> statements = parseStatements(sql);
+        if (statements.size() != 1
+                || !(statements.getFirst() instanceof Insert insert)
+                || insert.rows().isEmpty()) {
+            QueryRequest.checkSqlLength(sql);
+        }
+        return statements.getFirst();
+    }
+
+    private static List<SessionStatement> parseStatements(String sql) {
         List<Token> tokens = Lexer.tokenize(sql);
         List<SessionStatement> statements = new ArrayList<>();
         int start = 0;

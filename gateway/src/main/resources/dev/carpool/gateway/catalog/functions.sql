@@ -54,6 +54,7 @@ FROM pg_roles WHERE rolcanlogin;
 CREATE FUNCTION version() RETURN 'PostgreSQL 15.0 (Carpool), 64-bit';
 CREATE FUNCTION current_schemas(has_implicit) RETURN CASE WHEN has_implicit THEN ARRAY['pg_catalog'] ELSE '{}'::text[] END
     || (SELECT array_agg(name ORDER BY oid) FROM pg_object WHERE class = 'search_path');
+CREATE FUNCTION current_schema() RETURN (SELECT name FROM pg_object WHERE class = 'search_path' AND oid = 0);
 CREATE FUNCTION pg_client_encoding() RETURN 'UTF8';
 CREATE FUNCTION pg_encoding_to_char(encoding_id) RETURN 'UTF8';
 CREATE FUNCTION getdatabaseencoding() RETURN 'UTF8';

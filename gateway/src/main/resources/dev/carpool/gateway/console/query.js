@@ -86,7 +86,7 @@ async function loadSchema() {
 }
 
 /** @type {(sql: string) => boolean} */
-function isViewStatement(sql) {
+function isChangeStatement(sql) {
   let commentDepth = 0;
   let isLineComment = false;
   for (const [token] of sql.matchAll(/\/\*|\*\/|--|\w+|[\r\n]|\S/g)) {
@@ -97,7 +97,7 @@ function isViewStatement(sql) {
     } else if (token === "--") {
       isLineComment = true;
     } else if (token.trim() !== "") {
-      return /^(create|drop)$/i.test(token);
+      return /^(create|drop|alter|comment|insert|delete|truncate|grant|revoke)$/i.test(token);
     }
   }
   return false;
@@ -107,14 +107,14 @@ function isViewStatement(sql) {
 async function submitStatement(event) {
   event.preventDefault();
   const sql = editor.value;
-  if (!isViewStatement(sql)) {
+  if (!isChangeStatement(sql)) {
     return followQuery({ sql, idempotencyKey: createRandomId() });
   }
   storeRequest(null);
   runButton.disabled = true;
   output.replaceChildren(createNote("Submitting…"));
   try {
-    const { command } = await sendRequest("POST", "/v1/views", { body: { sql } });
+    const { command } = await sendRequest("POST", "/v1/statements", { body: { sql } });
     await loadSchema();
     output.replaceChildren(createNote(`${command} succeeded.`));
   } catch (error) {

@@ -13,7 +13,7 @@ function createTableEntry(table, isOpen, insertText) {
       "summary",
       {},
       table.name,
-      createElement("small", {}, table.owner ? `view of ${table.owner}` : table.kind),
+      createElement("small", {}, table.owner ? `${table.kind} of ${table.owner}` : table.kind),
     ),
     table.columns.map((column) =>
       createElement(
