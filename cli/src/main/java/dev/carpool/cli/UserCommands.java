@@ -74,6 +74,11 @@ abstract class UserCommands implements Callable<Integer> {
                         "A table that the user may read, or some of its columns. Without this option, all tables.")
         List<String> tableGrants = new ArrayList<>();
 
+        @Option(
+                names = "--no-tables",
+                description = "The user reads only the tables of --table, and what GRANT gives it.")
+        boolean hasNoTables;
+
         /** Returns the columns by table. Several grants on one table add up. */
         Map<String, Set<String>> mergeTableGrants() {
             Map<String, Set<String>> tables = new TreeMap<>();
@@ -94,7 +99,12 @@ abstract class UserCommands implements Callable<Integer> {
             }
             Map<String, Set<String>> tables = mergeTableGrants();
             List<String> pendingNodes = users.setUser(new ClusterSpec.Account(
-                    name, role, siteId == null ? 0 : siteId, settings, sites, tables.isEmpty() ? null : tables));
+                    name,
+                    role,
+                    siteId == null ? 0 : siteId,
+                    settings,
+                    sites,
+                    tables.isEmpty() && !hasNoTables ? null : tables));
             System.out.printf("The token and password of %s are in %s%n", name, users.getFile());
             return pendingNodes;
         }

@@ -148,6 +148,16 @@ class RolesTest {
     }
 
     @Test
+    void grantedViewCanReadAViewOfItsReader() throws Exception {
+        try (Connection middle = createLogin("middle", "");
+                Connection owner = connect("ann")) {
+            execute(owner, "CREATE VIEW first_item AS SELECT min(id) FROM items; GRANT SELECT ON first_item TO middle");
+            execute(middle, "CREATE VIEW returned AS TABLE first_item; GRANT SELECT ON returned TO ann");
+            assertThat(queryRows(owner, "TABLE returned")).containsExactly("1");
+        }
+    }
+
+    @Test
     void changeOfOwnerEndsTheGrantsOfAView() throws Exception {
         try (Connection reader = createLogin("grantee", "");
                 Connection owner = connect("ann")) {

@@ -1,5 +1,6 @@
 package dev.carpool.cli.cluster;
 
+import dev.carpool.core.config.Settings;
 import dev.carpool.core.config.SiteLink;
 import dev.carpool.core.config.TlsFiles;
 import dev.carpool.core.config.Topology;
@@ -7,7 +8,6 @@ import dev.carpool.transport.security.CertificateAuthority;
 import dev.carpool.transport.security.TlsContexts;
 import java.io.IOException;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -32,7 +32,10 @@ final class AddedCertificates {
             if (!currentNames.contains(name)) {
                 TlsFiles files = authority.loadOrIssue(
                         name,
-                        List.of(node.getValue()),
+                        CertificateNames.listNames(
+                                node.getValue(),
+                                Topology.getNames(requested.coordinators()).contains(name),
+                                new Settings(spec.settings())),
                         directory.getNodeDirectory(name).resolve("tls"));
                 minNotBeforeByName.put(
                         name,

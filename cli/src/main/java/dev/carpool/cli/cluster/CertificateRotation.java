@@ -1,6 +1,7 @@
 package dev.carpool.cli.cluster;
 
 import dev.carpool.core.DurableFiles;
+import dev.carpool.core.config.Settings;
 import dev.carpool.transport.security.CertificateAuthority;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -37,12 +38,18 @@ public final class CertificateRotation {
     public void runStep(Step step) throws IOException {
         List<ClusterFile.Node> nodes = directory.readClusterFile().nodes();
         try (var _ = directory.lockMembership()) {
+            Settings settings = new Settings(directory.readSpec().settings());
             String bundle = updateAuthority(step);
             CertificateAuthority issuer = CertificateAuthority.loadOrCreate(authority);
             for (ClusterFile.Node node : nodes) {
                 Path tlsDirectory = directory.getNodeDirectory(node.name()).resolve("tls");
                 issuer.loadOrIssue(
-                        node.name(), List.of(node.httpUrl().replaceAll("^https?://|:\\d+$", "")), tlsDirectory);
+                        node.name(),
+                        CertificateNames.listNames(
+                                node.httpUrl().replaceAll("^https?://|:\\d+$", ""),
+                                node.postgresUrl() != null,
+                                settings),
+                        tlsDirectory);
                 DurableFiles.replacePrivateFile(
                         tlsDirectory.resolve("ca.pem"), bundle.getBytes(StandardCharsets.UTF_8));
             }

@@ -252,7 +252,10 @@ public final class ClusterDirectory {
         void write(String name, Role role, String host, int port, @Nullable Site site, Topology topology)
                 throws IOException {
             Path nodeDirectory = getNodeDirectory(name);
-            TlsFiles tls = authority.loadOrIssue(name, List.of(host), nodeDirectory.resolve("tls"));
+            TlsFiles tls = authority.loadOrIssue(
+                    name,
+                    CertificateNames.listNames(host, role == Role.COORDINATOR, settings),
+                    nodeDirectory.resolve("tls"));
             Path caCopy = nodeDirectory.resolve("tls/ca.pem");
             // A running node reads its TLS files again when it dials a new peer, so current ones are not rewritten.
             if (!Files.exists(caCopy) || Files.mismatch(caCopy, tls.caFile()) >= 0) {

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.carpool.cli.cluster.ClusterSpec.Account;
 import dev.carpool.core.Json;
 import dev.carpool.transport.security.LiveUsers;
+import dev.carpool.transport.security.TlsContexts;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -37,7 +38,9 @@ class AccessIT {
     @BeforeAll
     static void startCluster(@TempDir Path directory) throws Exception {
         testing = new TestingCluster(directory);
-        testing.start(1, 1, 1, 2);
+        testing.writeSite(1, 1);
+        testing.writeSite(2, 2);
+        testing.start(1, 1, Map.of("snapshot.interval_ms", "200", "tls.coordinator_names", "localhost, 10.1.2.3"));
         users = new ClusterUsers(testing.clusterDirectory);
     }
 
@@ -160,6 +163,7 @@ class AccessIT {
                 rotation.runStep(step);
                 connect(operator, caFile).close();
                 assertThat(TestingCluster.queryLong(opened, SUM)).isEqualTo(3);
+                checkBalancerName(caFile);
             }
         }
         assertThatThrownBy(() -> connect(operator, oldCaFile)).hasMessageContaining("PKIX");
@@ -169,6 +173,15 @@ class AccessIT {
         testing.killNodeAndDeleteData("hub-1");
         testing.cluster.startNode("hub-1");
         assertThat(testing.querySum()).isEqualTo(3);
+    }
+
+    @Test
+    void certificateOfACoordinatorHasTheFurtherNames() throws Exception {
+        checkBalancerName(testing.clusterDirectory.resolve("authority/ca.pem"));
+        assertThat(TlsContexts.readCertificate(NodeFile.read(testing.clusterDirectory.getNodeFile("site-1"))
+                                .tls())
+                        .getSubjectAlternativeNames())
+                .containsExactly(List.of(2, "site-1"), List.of(7, "127.0.0.1"));
     }
 
     @Test
@@ -311,12 +324,21 @@ class AccessIT {
         return connect(user, testing.clusterDirectory.resolve("authority/ca.pem"));
     }
 
+    /** The coordinator's own address is 127.0.0.1, so only its further names have localhost. */
+    private static void checkBalancerName(Path caFile) throws IOException, SQLException {
+        connect(getEntry(UserFile.OPERATOR_NAME), caFile, "localhost").close();
+    }
+
     private static Connection connect(UserFile.Entry user, Path caFile) throws IOException, SQLException {
+        return connect(user, caFile, "127.0.0.1");
+    }
+
+    private static Connection connect(UserFile.Entry user, Path caFile, String host) throws IOException, SQLException {
         URI url = URI.create(Objects.requireNonNull(
                 testing.cluster.readClusterFile().getNode("coordinator-1").postgresUrl()));
         return DriverManager.getConnection(
                 "jdbc:postgresql://%s:%d/carpool?sslmode=verify-full&sslrootcert=%s"
-                        .formatted(url.getHost(), url.getPort(), caFile.toUri().getRawPath()),
+                        .formatted(host, url.getPort(), caFile.toUri().getRawPath()),
                 user.account().name(),
                 user.password());
     }

@@ -35,6 +35,7 @@ final class RelationAccess {
     private final Map<String, Schema> schemas;
     private final Catalog catalog;
     private final Map<Read, Optional<Rights>> rightsByRead = new HashMap<>();
+    private final Map<String, Rights> ownersByName = new HashMap<>();
     private final Set<Read> addedReads = new HashSet<>();
     private final Map<String, View> usedViews = new HashMap<>();
     private final Map<Rights, Use> usesByRights = new HashMap<>();
@@ -221,7 +222,7 @@ final class RelationAccess {
                 || rights.getRoleName().equals(view.ownerName())) {
             return Optional.empty();
         }
-        Rights owner = reader.getDirectory().getRights(view.ownerName());
+        Rights owner = ownersByName.computeIfAbsent(view.ownerName(), reader.getDirectory()::getRights);
         // A role that reads the same rows by itself needs no barrier, and can see the plan.
         boolean readsSameRows = keepsRights(rights, view)
                 && view.streamInputViewNames().findAny().isEmpty()
@@ -230,7 +231,7 @@ final class RelationAccess {
                         .flatMap(name -> catalog.findDeclaredTable(name).stream())
                         .allMatch(table -> table.isReference()
                                 || rights.getTableSites(table).equals(owner.getTableSites(table)));
-        return Optional.of(owner).filter(_ -> !readsSameRows && canReadInputs(owner, view));
+        return Optional.of(owner).filter(_ -> !readsSameRows && !owner.equals(reader) && canReadInputs(owner, view));
     }
 
     private boolean canReadInputs(Rights rights, View view) {

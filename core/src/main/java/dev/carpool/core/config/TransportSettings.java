@@ -4,6 +4,7 @@ import static dev.carpool.core.config.SettingType.ofInteger;
 import static dev.carpool.core.config.SettingType.ofMillis;
 
 import java.time.Duration;
+import java.util.List;
 
 /** Declares the settings of RPC connections and HTTP servers. */
 public final class TransportSettings {
@@ -24,5 +25,23 @@ public final class TransportSettings {
             new SettingType<>("none, 0.1 or more, or a schedule", LinkLimit::parse),
             "none");
 
+    /** The further names in the coordinators' certificates, under which clients reach them through a load balancer. */
+    public static final Setting<List<String>> TLS_COORDINATOR_NAMES = GROUP.define(
+            "tls.coordinator_names",
+            new SettingType<>("host names or addresses with commas between", TransportSettings::parseHostNames),
+            "none",
+            _ -> List.of());
+
     private TransportSettings() {}
+
+    private static List<String> parseHostNames(String text) {
+        List<String> names =
+                text.isBlank() ? List.of() : SettingType.NAMES.parser().apply(text);
+        if (!names.stream()
+                .allMatch(name -> name.matches(
+                        "(\\*\\.)?[A-Za-z0-9-]+(\\.[A-Za-z0-9-]+)*|[\\p{XDigit}.]*(:[\\p{XDigit}.]*){2,7}"))) {
+            throw new IllegalArgumentException(text);
+        }
+        return names;
+    }
 }

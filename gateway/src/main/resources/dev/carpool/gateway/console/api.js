@@ -49,6 +49,18 @@ export async function signIn(token) {
 }
 
 /**
+ * Exchanges a role's own or LDAP password for a session.
+ * @param {string} name
+ * @param {string} password
+ * @returns {Promise<void>}
+ */
+export async function signInWithPassword(name, password) {
+  const credentials = btoa(String.fromCodePoint(...new TextEncoder().encode(`${name}:${password}`)));
+  const { token } = await sendRequest("POST", "/v1/logins", { token: credentials, scheme: "Basic" });
+  startSession(token, await sendRequest("GET", "/v1/users/me", { token }));
+}
+
+/**
  * @param {number} durationMs
  * @returns {Promise<void>}
  */
@@ -61,13 +73,13 @@ export function sleep(durationMs) {
  * request has a timeout.
  * @param {string} method
  * @param {string} path
- * @param {{body?: object, timeoutMs?: number, token?: string}} [options]
+ * @param {{body?: object, timeoutMs?: number, token?: string, scheme?: string}} [options]
  * @returns {Promise<any>}
  */
 export async function sendRequest(
   method,
   path,
-  { body, timeoutMs = DEFAULT_TIMEOUT_MS, token = getSession()?.token } = {},
+  { body, timeoutMs = DEFAULT_TIMEOUT_MS, token = getSession()?.token, scheme = "Bearer" } = {},
 ) {
   let response, json;
   try {
@@ -77,7 +89,7 @@ export async function sendRequest(
       cache: "no-store",
       // A sign-out must arrive even if its user closes the tab at once.
       keepalive: method === "DELETE",
-      headers: { Authorization: `Bearer ${encodeURI(token)}`, "Content-Type": "application/json" },
+      headers: { Authorization: `${scheme} ${encodeURI(token)}`, "Content-Type": "application/json" },
       body: body && JSON.stringify(body),
     });
     json = await response.json();
@@ -94,7 +106,7 @@ export async function sendRequest(
   }
   if (path === STATUS_PATH) {
     setServerTime(json.time_ms);
-  } else if (!isServerTimeKnown()) {
+  } else if (!isServerTimeKnown() && scheme === "Bearer") {
     await sendRequest("GET", STATUS_PATH, { token, timeoutMs });
   }
   return json;

@@ -1,6 +1,6 @@
 // Sign-in, and the choice of a page from the URL's fragment, such as #windows/123.
 
-import { isOperator, sendRequest, signIn } from "./api.js";
+import { isOperator, sendRequest, signIn, signInWithPassword } from "./api.js";
 import { createButton, createElement, createErrorAlert, createNote } from "./dom.js";
 import { showAudit, showHistory } from "./history.js";
 import { showQuery } from "./query.js";
@@ -27,12 +27,13 @@ let pageController = new AbortController();
 
 /** @param {HTMLElement} container */
 function showSignIn(container) {
+  const name = createElement("input", { autocomplete: "username" });
   const input = createElement("input", { type: "password", required: "", autocomplete: "current-password" });
   const message = createElement("div");
   const submit = async (event) => {
     event.preventDefault();
     try {
-      await signIn(input.value.trim());
+      await (name.value ? signInWithPassword(name.value.trim(), input.value) : signIn(input.value.trim()));
       showPage();
     } catch (error) {
       message.replaceChildren(createErrorAlert(error));
@@ -43,7 +44,8 @@ function showSignIn(container) {
       "form",
       { class: "sign-in", submit },
       createElement("h1", {}, "Sign in"),
-      createElement("label", {}, "Token", input),
+      createElement("label", {}, "Token or password", input),
+      createElement("label", {}, "User name, for a password", name),
       createElement("button", { class: "primary" }, "Sign in"),
       message,
       createNote("Your operator has your token. The operator's own is in cluster.json."),
