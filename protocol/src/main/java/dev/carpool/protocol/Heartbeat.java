@@ -16,7 +16,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param announcedVersion the version that queries will use next, or 0. The hub advances {@code sites} to it.
  * @param copyOrderRevision that of the order which the leader expects the hub to have stored
+ * @param padding bytes whose only effect is the time that they take on the link
  */
+@SuppressWarnings("ArrayRecordComponent") // The RPC layer sends byte[] components without compressing them.
 public record Heartbeat(
         long term,
         List<Long> openWindowIds,
@@ -24,7 +26,8 @@ public record Heartbeat(
         long announcedVersion,
         IntRanges sites,
         Control control,
-        CopyOrder.Revision copyOrderRevision) {
+        CopyOrder.Revision copyOrderRevision,
+        byte[] padding) {
     /** The code with which a hub refuses a deposed leader's heartbeat. That says nothing about the hub's health. */
     public static final ErrorCode NEWER_LEADER_CODE = ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE;
     /** After a longer time without a heartbeat, a site may have returned and failed again. */
@@ -67,6 +70,22 @@ public record Heartbeat(
      * @param inventoryTag differs from the tag of the last {@link GetInventory.Reply} once the inventory has changed
      */
     public record StoreReport(IntRanges filledSites, List<Integer> temporaryShardIds, long inventoryTag) {}
+
+    public Heartbeat(
+            long term,
+            List<Long> openWindowIds,
+            long nextWindowId,
+            long announcedVersion,
+            IntRanges sites,
+            Control control,
+            CopyOrder.Revision copyOrderRevision) {
+        this(term, openWindowIds, nextWindowId, announcedVersion, sites, control, copyOrderRevision, new byte[0]);
+    }
+
+    public Heartbeat withPadding(byte[] bytes) {
+        return new Heartbeat(
+                term, openWindowIds, nextWindowId, announcedVersion, sites, control, copyOrderRevision, bytes);
+    }
 
     /** Throws {@link #NEWER_LEADER_CODE} if the hub has seen a later term than this heartbeat's. */
     public void checkTerm(long hubTerm) {

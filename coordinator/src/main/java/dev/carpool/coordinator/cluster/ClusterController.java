@@ -90,8 +90,11 @@ final class ClusterController {
         liveness.updateLiveHubs();
         repairer.updateReplicas(loop.getNanos());
         publishSnapshot();
-        round.requestsByHub.forEach((name, request) ->
-                hubs.findHub(name).filter(hub -> !hub.isAwaitingReply).ifPresent(hub -> sendHeartbeat(hub, request)));
+        HubState probedHub =
+                BandwidthProbes.findDueHub(hubs.getHubs(), loop.getNanos()).orElse(null);
+        round.requestsByHub.forEach((name, request) -> hubs.findHub(name)
+                .filter(hub -> !hub.isAwaitingReply)
+                .ifPresent(hub -> sendHeartbeat(hub, request, hub.equals(probedHub) || hub.wasProbeSlow)));
     }
 
     /** Treats the removed hubs as failed. */
@@ -106,11 +109,14 @@ final class ClusterController {
         publishSnapshot();
     }
 
-    private void sendHeartbeat(HubState hub, Heartbeat request) {
+    private void sendHeartbeat(HubState hub, Heartbeat request, boolean isProbe) {
         hub.isAwaitingReply = true;
         long sentAtNanos = loop.getNanos();
-        EventLoop.Timer overdue = loop.schedule(SlowHubDetector.SLOW_ROUND_TRIP, () -> {
-            slowHubs.observePending(hub.name, loop.getNanos() - sentAtNanos, loop.getNanos());
+        hub.probedAtNanos = isProbe ? sentAtNanos : hub.probedAtNanos;
+        hub.wasProbeSlow = false;
+        long slowStartNanos = isProbe ? BandwidthProbes.getSlowStartNanos(hub) : 0;
+        EventLoop.Timer overdue = loop.schedule(SlowHubDetector.SLOW_ROUND_TRIP.plusNanos(slowStartNanos), () -> {
+            slowHubs.observePending(hub.name, loop.getNanos() - sentAtNanos - slowStartNanos, loop.getNanos());
             if (isLiveAndSlow(hub)) {
                 liveness.updateLiveHubs();
             }
@@ -122,10 +128,11 @@ final class ClusterController {
         calls.send(
                 hub.name,
                 HubMethods.HEARTBEAT,
-                request,
+                isProbe ? request.withPadding(BandwidthProbes.PADDING) : request,
                 hubTimeout,
                 reply -> {
                     endCall.run();
+                    recordRoundTrip(hub, reply, loop.getNanos() - sentAtNanos, isProbe);
                     handleReply(hub, reply, sentAtNanos);
                 },
                 failure -> {
@@ -134,12 +141,18 @@ final class ClusterController {
                 });
     }
 
+    private void recordRoundTrip(HubState hub, Heartbeat.Reply reply, long roundTripNanos, boolean isProbe) {
+        // The garbage collections and the run queue of a busy hub delay a heartbeat before it is timed.
+        long excusedNanos = reply.isBusy()
+                ? roundTripNanos
+                : reply.handlingNanos() + (isProbe ? BandwidthProbes.getSlowStartNanos(hub) : 0);
+        slowHubs.addRoundTrip(hub.name, roundTripNanos, excusedNanos, loop.getNanos());
+        hub.wasProbeSlow = isProbe && roundTripNanos - excusedNanos >= SlowHubDetector.SLOW_ROUND_TRIP.toNanos();
+        hub.minRoundTripNanos = hub.hasReplied ? Math.min(hub.minRoundTripNanos, roundTripNanos) : roundTripNanos;
+    }
+
     private void handleReply(HubState hub, Heartbeat.Reply reply, long sentAtNanos) {
         long nowNanos = loop.getNanos();
-        // A busy hub's garbage collections and run queue delay a heartbeat before it is timed.
-        long roundTripNanos = nowNanos - sentAtNanos;
-        slowHubs.addRoundTrip(
-                hub.name, roundTripNanos, reply.isBusy() ? roundTripNanos : reply.handlingNanos(), nowNanos);
         boolean affectsLiveness = !hub.isResponsive
                 || hub.isDiskStalled != reply.isDiskStalled()
                 || !hub.unreachableHubs.equals(reply.unreachableHubs())

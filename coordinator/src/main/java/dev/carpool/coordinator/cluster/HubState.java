@@ -18,6 +18,15 @@ final class HubState {
     boolean isExcluded;
     boolean hasFailed;
     boolean isDiskStalled;
+
+    /** When its last padded heartbeat was sent, and whether that was slow. */
+    long probedAtNanos;
+
+    boolean wasProbeSlow;
+
+    /** The shortest round trip of a heartbeat. */
+    long minRoundTripNanos;
+
     List<String> unreachableHubs = List.of();
     IntRanges connectedSites = IntRanges.EMPTY;
     IntRanges probedSites = IntRanges.EMPTY;
@@ -29,6 +38,7 @@ final class HubState {
 
     HubState(String name, long nowNanos) {
         this.name = name;
+        probedAtNanos = nowNanos;
         responsivenessChangedAtNanos = nowNanos;
     }
 

@@ -31,6 +31,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -119,7 +120,10 @@ final class DispatchedWindow implements Attempt.Execution {
             this.attempt = attempt;
             this.plan = plan;
             sites = attempt.getSites();
-            mergeHub = plan.mergeHub();
+            mergeHub = attempt.members.stream()
+                    .flatMap(query -> Stream.ofNullable(query.quarantineHub))
+                    .findFirst()
+                    .orElse(plan.mergeHub());
         }
     }
 

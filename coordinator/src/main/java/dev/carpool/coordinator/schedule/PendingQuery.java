@@ -8,6 +8,7 @@ import dev.carpool.core.fairness.Share;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A query from its submission until its outcome, across attempts. Only the event loop changes it. */
 final class PendingQuery {
@@ -19,6 +20,10 @@ final class PendingQuery {
 
     /** In their order. {@link PoisonQueryDetector} maintains them. */
     final List<PoisonQueryDetector.Loss> hubLosses = new ArrayList<>();
+
+    /** The hub that must merge it, because it has lost that one before. */
+    @Nullable
+    String quarantineHub;
 
     /** The sites that the latest attempt was known to need. */
     volatile IntRanges requiredSites = IntRanges.EMPTY;

@@ -10,9 +10,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -27,6 +30,9 @@ import java.util.function.Consumer;
  *
  * <p>A restarted hub reports why it had ended. Two faults of hubs that ran nothing else identify a query. An external cause
  * does not count, but only {@link #MAX_EXCUSED_LOSS_COUNT} times, since some native crashes leave no trace either.
+ *
+ * <p>A query that has lost two merge hubs is merged at one of them, so that it ends no further one. A statement that has been identified
+ * by two faults fails at once for an hour, since a dashboard would repeat it.
  */
 final class PoisonQueryDetector {
     static final int MAX_RUNNING_SUSPECTS = 32;
@@ -36,6 +42,10 @@ final class PoisonQueryDetector {
     /** A lost hub that has not replied for this long has ended. */
     private static final Duration RETURN_TIMEOUT = Duration.ofSeconds(15);
 
+    private static final Duration REFUSAL_DURATION = Duration.ofHours(1);
+    private static final int MAX_REFUSED_COUNT = 100;
+
+    private final SequencedMap<CompiledQuery, Long> identifiedAtNanosByStatement = new LinkedHashMap<>();
     private final EventLoop loop;
     private final ClusterState cluster;
     private final Set<PendingQuery> waiting = new LinkedHashSet<>();
@@ -46,8 +56,10 @@ final class PoisonQueryDetector {
      *
      * @param wasSoleSuspect whether the query was a suspect already, and no other was running
      * @param wasAlone whether the hub ran no other query
+     * @param wasMerging whether the hub merged the query or evaluated its filters
      */
-    record Loss(String hub, long processId, long atNanos, boolean wasSoleSuspect, boolean wasAlone) {}
+    record Loss(
+            String hub, long processId, long atNanos, boolean wasSoleSuspect, boolean wasAlone, boolean wasMerging) {}
 
     PoisonQueryDetector(EventLoop loop, ClusterState cluster) {
         this.loop = loop;
@@ -79,10 +91,11 @@ final class PoisonQueryDetector {
                         ? isMerged
                         : cluster.hasRepliedAfter(hub, losses.getLast().atNanos())) {
                     boolean isSoleSuspect = hasSoleSuspect && running.contains(query) && isSuspect(query);
-                    query.hubLosses.add(
-                            new Loss(hub, cluster.getProcessId(hub), loop.getNanos(), isSoleSuspect, isAlone));
+                    query.hubLosses.add(new Loss(
+                            hub, cluster.getProcessId(hub), loop.getNanos(), isSoleSuspect, isAlone, isMerged));
                     hasNewSuspect |= isSuspect(query);
                 }
+                hasNewSuspect |= isMerged && isQuarantined(query);
             }
             if (hasNewSuspect) {
                 suspected.add(attempt);
@@ -94,7 +107,7 @@ final class PoisonQueryDetector {
     /** Returns whether a query that is about to run is a suspect. It then waits for {@link #releaseQueries}. */
     boolean holdIfSuspect(PendingQuery query) {
         running.remove(query);
-        return isSuspect(query) && waiting.add(query);
+        return (isSuspect(query) || isQuarantined(query) || isRefused(query)) && waiting.add(query);
     }
 
     void removeQuery(PendingQuery query) {
@@ -106,14 +119,24 @@ final class PoisonQueryDetector {
     void releaseQueries(Consumer<PendingQuery> onAdmitted, BiConsumer<PendingQuery, CarpoolException> onIdentified) {
         boolean isFull = false;
         for (PendingQuery query : List.copyOf(waiting)) {
-            if (isAwaitingExitCause(query)) {
+            if (isAwaitingExitCause(query) || (!isIdentified(query) && isAwaitingLostHub(query))) {
                 continue;
             }
-            if (isIdentified(query)) {
+            if (isRefused(query)) {
                 waiting.remove(query);
+                onIdentified.accept(
+                        query,
+                        new CarpoolException(
+                                ErrorCode.PROGRAM_LIMIT_EXCEEDED,
+                                "The statement is refused, because it has ended several hubs within the last hour"));
+            } else if (isIdentified(query)) {
+                waiting.remove(query);
+                refuseRepetitions(query);
                 onIdentified.accept(query, createError(query));
             } else if (!isSuspect(query) || (!isFull && canRun(query))) {
                 waiting.remove(query);
+                query.quarantineHub =
+                        isQuarantined(query) ? findQuarantineHub(query).orElse(null) : null;
                 if (isSuspect(query)) {
                     running.add(query);
                 }
@@ -122,6 +145,45 @@ final class PoisonQueryDetector {
                 isFull = true;
             }
         }
+    }
+
+    private Optional<String> findQuarantineHub(PendingQuery query) {
+        return query.hubLosses.reversed().stream()
+                .filter(Loss::wasMerging)
+                .map(Loss::hub)
+                .filter(hub -> cluster.isLive(hub)
+                        && cluster.hasRepliedAfter(
+                                hub, query.hubLosses.getLast().atNanos()))
+                .findFirst();
+    }
+
+    /** No cause is excused here. Only losses of merge hubs count, so the loss of a zone delays few queries. */
+    private static boolean isQuarantined(PendingQuery query) {
+        return query.hubLosses.stream().filter(Loss::wasMerging).count() >= SUSPECT_LOSS_COUNT;
+    }
+
+    private boolean isAwaitingLostHub(PendingQuery query) {
+        return isQuarantined(query)
+                && findQuarantineHub(query).isEmpty()
+                && loop.getNanos() - query.hubLosses.getLast().atNanos() <= RETURN_TIMEOUT.toNanos();
+    }
+
+    private void refuseRepetitions(PendingQuery query) {
+        if (query.hubLosses.stream()
+                        .filter(loss -> hasCause(loss, ExitCause.FAULT))
+                        .count()
+                >= SUSPECT_LOSS_COUNT) {
+            identifiedAtNanosByStatement.putLast(query.request.compiled(), loop.getNanos());
+            if (identifiedAtNanosByStatement.size() > MAX_REFUSED_COUNT) {
+                identifiedAtNanosByStatement.pollFirstEntry();
+            }
+        }
+    }
+
+    private boolean isRefused(PendingQuery query) {
+        identifiedAtNanosByStatement.values().removeIf(nanos -> loop.getNanos() - nanos > REFUSAL_DURATION.toNanos());
+        return !identifiedAtNanosByStatement.isEmpty()
+                && identifiedAtNanosByStatement.containsKey(query.request.compiled());
     }
 
     private boolean canRun(PendingQuery query) {

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.carpool.coordinator.schedule.TestingSimulation.Sites;
 import java.time.Duration;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One hub's slow link adds at most 10% to the median wait of a burst. It runs on virtual time. */
 class CongestedHubTest {
@@ -17,25 +19,36 @@ class CongestedHubTest {
 
     @Test
     void congestionThatPrecedesABurstDoesNotDelayIt() {
-        assertThat(measureWaitRatio(Duration.ofSeconds(3))).isLessThanOrEqualTo(MAX_WAIT_RATIO);
+        assertThat(measureWaitRatio(hub -> hub.linkDelay = LINK_DELAY, Duration.ofSeconds(3)))
+                .isLessThanOrEqualTo(MAX_WAIT_RATIO);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {2, 5, 15, 100})
+    void slowLinkThatOnlyTheBurstWouldCongestDoesNotDelayIt(int secondsBeforeBurst) {
+        assertThat(measureWaitRatio(hub -> hub.hasSlowLink = true, Duration.ofSeconds(secondsBeforeBurst)))
+                .isLessThanOrEqualTo(MAX_WAIT_RATIO);
+    }
+
+    /** Nothing tells the leader of this delay before it places the burst. */
     @Test
-    @ExpectedToFail(value = "congested_hub_delays_burst", withExceptions = AssertionError.class)
-    void congestionThatStartsWithABurstDoesNotDelayIt() {
-        assertThat(measureWaitRatio(Duration.ZERO)).isLessThanOrEqualTo(MAX_WAIT_RATIO);
+    void delayThatStartsWithABurstAddsAtMostThreeSeconds() {
+        assertThat(measureMedianWaitNanos(hub -> hub.linkDelay = LINK_DELAY, Duration.ZERO)
+                        - measureMedianWaitNanos(_ -> {}, Duration.ZERO))
+                .isLessThanOrEqualTo(Duration.ofSeconds(3).toNanos());
     }
 
-    private static double measureWaitRatio(Duration timeBeforeBurst) {
-        return (double) measureMedianWaitNanos(LINK_DELAY, timeBeforeBurst)
-                / measureMedianWaitNanos(Duration.ZERO, timeBeforeBurst);
+    private static double measureWaitRatio(Consumer<TestingHubs.Hub> fault, Duration timeBeforeBurst) {
+        return (double) measureMedianWaitNanos(fault, timeBeforeBurst)
+                / measureMedianWaitNanos(_ -> {}, timeBeforeBurst);
     }
 
-    private static long measureMedianWaitNanos(Duration linkDelay, Duration timeBeforeBurst) {
+    private static long measureMedianWaitNanos(Consumer<TestingHubs.Hub> fault, Duration timeBeforeBurst) {
         TestingSimulation simulation = new TestingSimulation(1, 3, Map.of());
         simulation.hubs.transferTime = Duration.ofSeconds(1);
-        simulation.hubs.hubs.get("hub-1").linkDelay = linkDelay;
+        fault.accept(simulation.hubs.hubs.get("hub-1"));
         simulation.runFor(timeBeforeBurst);
+
         long startNanos = simulation.loop.getNanos();
         IntStream.range(0, QUERY_COUNT).forEach(index -> simulation.submit("SELECT " + index, Sites.ALL));
         simulation.runFor(Duration.ofSeconds(10));

@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -90,6 +91,7 @@ class PoisonQueryDetectorTest {
 
         assertIdentified(fatal);
         assertThat(simulation.hubs.fatalCrashCount).isBetween(3, 6);
+        assertThat(simulation.hubs.fatallyEndedHubs).hasSize(2);
         assertThat(simulation.submissions.stream().skip(1))
                 .allSatisfy(submission -> assertThat(submission.outcome).isCompleted());
     }
@@ -114,12 +116,37 @@ class PoisonQueryDetectorTest {
 
     @Test
     @ExpectedToFail(value = "fatal_query_ends_several_hubs", withExceptions = AssertionError.class)
-    void fatalQueryEndsOnlyOneHub() {
+    void fatalScanEndsAtMostTwoHubs() {
         TestingSimulation simulation = new TestingSimulation(1, 3, Map.of());
-        simulation.submit(TestingHubs.FATAL_SQL, Sites.ALL);
+        simulation.submit(TestingHubs.FATAL_SCAN_SQL, Sites.ALL);
         simulation.runFor(Duration.ofSeconds(30));
 
-        assertThat(simulation.hubs.fatalCrashCount).isEqualTo(1);
+        assertThat(simulation.hubs.fatallyEndedHubs).hasSizeLessThanOrEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @EnumSource(ExitCause.class)
+    void fatalResidualEndsOnlyTwoOfManyHubs(ExitCause reportedCause) {
+        TestingSimulation simulation = new TestingSimulation(1, 8, Map.of());
+        simulation.hubs.fatalExitCause = reportedCause;
+        Submission fatal = simulation.submit(TestingHubs.FATAL_SQL, Sites.ALL);
+        simulation.runFor(Duration.ofMinutes(1));
+
+        assertIdentified(fatal);
+        assertThat(simulation.hubs.fatallyEndedHubs).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {TestingHubs.FATAL_SQL, TestingHubs.FATAL_SCAN_SQL})
+    void repetitionsOfAFatalStatementEndNoHubForAnHour(String sql) {
+        TestingSimulation simulation = new TestingSimulation(1, 3, Map.of());
+        for (int minute = 0; minute < 10; minute++) {
+            simulation.submit(sql, Sites.ALL);
+            simulation.runFor(Duration.ofMinutes(1));
+        }
+
+        assertThat(simulation.submissions).allSatisfy(PoisonQueryDetectorTest::assertIdentified);
+        assertThat(simulation.hubs.fatalCrashCount).isEqualTo(2);
     }
 
     @Test

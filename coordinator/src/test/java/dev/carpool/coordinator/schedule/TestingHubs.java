@@ -70,6 +70,9 @@ final class TestingHubs implements HubCaller {
     /** The residual that ends the process of its merge hub, which restarts 2 s later. */
     static final String FATAL_SQL = "SELECT fatal()";
 
+    /** The residual of a query whose fragments end the process of every hub. */
+    static final String FATAL_SCAN_SQL = "SELECT fatal_scan()";
+
     /** The residual that fails likewise if a key query has restricted its fragment. */
     static final String FAILING_IF_RESTRICTED_SQL = "SELECT 1 / (count(*) - 1)";
 
@@ -130,6 +133,7 @@ final class TestingHubs implements HubCaller {
     int announcementCount;
     int resolutionCount;
     int fatalCrashCount;
+    final Set<String> fatallyEndedHubs = new HashSet<>();
     ExitCause fatalExitCause = ExitCause.FAULT;
     int recoveryCount;
     int probeCount;
@@ -250,6 +254,8 @@ final class TestingHubs implements HubCaller {
         boolean hasAnnouncedStop;
         /** The time that the hub's link adds to each message. */
         Duration linkDelay = Duration.ZERO;
+        /** Whether its link takes a second for each 125,000 bytes, which also delays its queries by half a second. */
+        boolean hasSlowLink;
         /** Whether the hub reports that delay as its own handling time. */
         boolean isBusy;
 
@@ -344,13 +350,18 @@ final class TestingHubs implements HubCaller {
                 future.complete((R) value);
             }
         });
-        transmit(hub, future, () -> {
+        Runnable send = () -> transmit(hub, future, () -> {
             try {
                 handleRequest(name, request, reply);
             } catch (CarpoolException e) {
                 future.completeExceptionally(e);
             }
         });
+        if (hub.hasSlowLink && request instanceof Heartbeat heartbeat) {
+            loop.schedule(Duration.ofMillis(heartbeat.padding().length / 125), send);
+        } else {
+            send.run();
+        }
         return future;
     }
 
@@ -543,7 +554,12 @@ final class TestingHubs implements HubCaller {
                 .windows
                 .computeIfAbsent(
                         tasks.windowId(),
-                        _ -> new HubWindow(tasks, loop.getNanos(), transferTime.plus(hubs.get(name).linkDelay)));
+                        _ -> new HubWindow(
+                                tasks,
+                                loop.getNanos(),
+                                transferTime
+                                        .plus(hubs.get(name).linkDelay)
+                                        .plusMillis(hubs.get(name).hasSlowLink ? 500 : 0)));
         for (FragmentGroup group : FragmentGroupCodec.decode(tasks.fragmentGroups())) {
             for (FragmentGroup.Task task : group.tasks()) {
                 window.groupsByFragment.put(task.fragmentIndex(), group);
@@ -636,11 +652,14 @@ final class TestingHubs implements HubCaller {
         }
         try {
             HubWindow window = getWindow(hubs.get(name), request.term(), request.windowId());
-            if (request.residualSql().equals(FATAL_SQL)) {
+            if (request.residualSql().equals(FATAL_SQL) || request.residualSql().equals(FATAL_SCAN_SQL)) {
                 fatalCrashCount++;
-                crashHub(name);
-                hubs.get(name).previousExit = fatalExitCause;
-                loop.schedule(Duration.ofSeconds(2), () -> recoverHub(name));
+                for (String ended : request.residualSql().equals(FATAL_SQL) ? Set.of(name) : hubs.keySet()) {
+                    fatallyEndedHubs.add(ended);
+                    crashHub(ended);
+                    hubs.get(ended).previousExit = fatalExitCause;
+                    loop.schedule(Duration.ofSeconds(2), () -> recoverHub(ended));
+                }
                 return;
             }
             List<String> holders = Stream.concat(
