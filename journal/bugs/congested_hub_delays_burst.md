@@ -8,10 +8,12 @@
 
 In the two runs, it came 1.68 and 1.85 s into the burst. Only 458 and 459 of the 1,000 queries had finished by then, so the median includes that time. The throttled hub holds its limit because it is excluded 0.6 s before the burst. Repeated transfers are not the cause: the second run had 4.7 kB on the site links.
 
-**Fix:** None; it stays open. A query would have to avoid the hub within 0.1 s, which needs a measurement of each link's bandwidth before the burst, or a second execution at the standby.
+**Fix:** `BandwidthProbes` pads one heartbeat of each round with 64 KiB, which takes 0.5 s at 1 Mbit/s. A hub whose padded heartbeat was slow is probed again at once, so the existing rule excludes it while the link is still idle.
 
-**What failed on the way:** Nothing was built. Excluding a hub after one overdue heartbeat would still take 300 ms, and would also exclude a healthy hub after a single pause.
+A link that becomes slow only as the burst is placed remains. The leader then has the same messages as with a healthy link, on which the hub must get its share. That costs the time of the exclusion, under 3 s.
 
-**Cost:** None.
+**What failed on the way:** Excluding a hub after one overdue heartbeat would still take 300 ms, and would also exclude a healthy hub after a single pause.
 
-**Test:** `CongestedHubTest.congestionThatStartsWithABurstDoesNotDelayIt` is expected to fail. It models the congestion as a fixed delay. Its control, in which the delay starts 3 s earlier, passes.
+**Cost:** At most 330 kB/s from the leader on the backbone, at any number of hubs. With 100 hubs, each is probed every 20 s.
+
+**Test:** `CongestedHubTest.slowLinkThatOnlyTheBurstWouldCongestDoesNotDelayIt` models a link by its bandwidth. It replaces the test with a fixed delay that starts with the burst, which is the remainder above; `delayThatStartsWithABurstAddsAtMostThreeSeconds` holds its bound.

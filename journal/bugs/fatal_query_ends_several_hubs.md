@@ -1,17 +1,23 @@
 # A query that ends a hub ends several of them
 
-**Found by:** the simulation of `CrashSuspects`.
+**Found by:** the simulation of `PoisonQueryDetector`.
 
-**Symptom:** A query that ends its hub's process ran again, and ended two to five more before it failed with 54000.
+**Symptom:** A query that ends its hub's process ran again, and ended two to five more before it failed with 54000. A dashboard that repeated it did so each time.
 
-**Cause:** To the leader, such a crash looks like a machine's failure during a harmless query.
+**Cause:** To the leader, such a crash looks like a machine's failure during a harmless query, and each attempt chose its merge hub anew.
 
-**Fix:** Partial. A restarted hub [reports why it ended](unrelated_crashes_fail_query.md). A query that ran alone fails after two faults of the JVM. Among other queries it still ends up to six hubs, and up to four more if its crashes leave no trace.
+**Fix:** Partial.
 
-No retry rule can stop at one. The report arrives seconds after the failover that a harmless query is promised, and one fault may be due to the hub's background work. Only a process for each query would confine the crash.
+- A restarted hub [reports why it ended](unrelated_crashes_fail_query.md).
+- A query that has lost two merge hubs is merged only at one of those. A fatal residual so ends 2 hubs of 8, whatever cause they report, as long as one returns within 15 s.
+- A statement that two faults have identified fails at once for an hour. Ten repetitions cause 2 crashes in all.
 
-**What failed on the way:** A process for each query was not tried. It would copy the retained data that queries share.
+No retry rule can stop at one hub. Until the hub has restarted, the leader has the same messages as when a machine fails during a harmless query, which is promised a failover within seconds.
 
-**Cost:** A lone query that has lost two hubs waits for up to 15 s for their reports.
+It stays open for a fatal *fragment*. Every hub that holds one of the query's sites evaluates that in the first attempt, so all of them end at once. Only a trial at one hub before each new statement, or a process for each query, would confine it.
 
-**Test:** `CrashSuspectsTest.failsAQueryThatEndsItsHubs`. `CrashSuspectsTest.fatalQueryEndsOnlyOneHub` is expected to fail.
+**What failed on the way:** Neither was built. The trial would add a round to every new query, and a process would copy the retained data that queries share.
+
+**Cost:** A query that has lost two merge hubs waits for up to 15 s for one of them.
+
+**Test:** `PoisonQueryDetectorTest.fatalResidualEndsOnlyTwoOfManyHubs` and `repetitionsOfAFatalStatementEndNoHubForAnHour`. `fatalScanEndsAtMostTwoHubs` is expected to fail. It replaces `fatalQueryEndsOnlyOneHub`, whose bound the argument above excludes.

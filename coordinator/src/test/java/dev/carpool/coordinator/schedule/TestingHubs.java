@@ -11,6 +11,7 @@ import dev.carpool.core.aggregate.HeldColumns;
 import dev.carpool.core.config.Shard;
 import dev.carpool.core.config.Topology;
 import dev.carpool.core.expression.Expression;
+import dev.carpool.core.fairness.Cost;
 import dev.carpool.core.query.WindowPlan;
 import dev.carpool.core.statistics.TableStatistics;
 import dev.carpool.protocol.AwaitOutcomes;
@@ -19,6 +20,7 @@ import dev.carpool.protocol.ClockReading;
 import dev.carpool.protocol.Confirmation;
 import dev.carpool.protocol.CopyOrder;
 import dev.carpool.protocol.CopyReport;
+import dev.carpool.protocol.CostReport;
 import dev.carpool.protocol.ExitCause;
 import dev.carpool.protocol.Failure;
 import dev.carpool.protocol.FragmentGroup;
@@ -132,6 +134,9 @@ final class TestingHubs implements HubCaller {
 
     int announcementCount;
     int resolutionCount;
+    /** What each hub reports for each open fragment in each heartbeat. */
+    Cost fragmentCostPerHeartbeat = Cost.ZERO;
+
     int fatalCrashCount;
     final Set<String> fatallyEndedHubs = new HashSet<>();
     ExitCause fatalExitCause = ExitCause.FAULT;
@@ -452,7 +457,7 @@ final class TestingHubs implements HubCaller {
                                         .map(Shard::id)
                                         .toList(),
                                 getInventoryTag()),
-                        List.of(),
+                        reportCosts(hub),
                         heartbeat.control().needsLinkReport()
                                 ? new LinkReport(
                                         Map.of(),
@@ -711,6 +716,18 @@ final class TestingHubs implements HubCaller {
         } catch (CarpoolException e) {
             run.reply.complete(new RunQuery.Failed(Failure.from(e)));
         }
+    }
+
+    private List<CostReport> reportCosts(Hub hub) {
+        return hub.windows.values().stream()
+                .filter(_ -> !fragmentCostPerHeartbeat.equals(Cost.ZERO))
+                .map(window -> new CostReport(
+                        window.request.windowId(),
+                        Map.of(),
+                        window.fragments.keySet().stream()
+                                .collect(Collectors.toMap(index -> index, _ -> fragmentCostPerHeartbeat)),
+                        Map.of()))
+                .toList();
     }
 
     private RunQuery.Reply computeAnswer(RunQuery run, HubWindow mergeWindow, List<String> holders) {

@@ -26,6 +26,8 @@ import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expression.Lookup;
 import dev.carpool.core.expression.Expressions;
+import dev.carpool.core.fairness.Cost;
+import dev.carpool.core.fairness.UserLimits;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.ResultColumn;
 import dev.carpool.core.query.SiteExclusion;
@@ -42,6 +44,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -79,6 +82,8 @@ final class TestingSimulation {
 
     /** The user of the next submissions. */
     String userName = "analyst";
+
+    UserLimits limits = UserLimits.DEFAULT;
 
     /** The exclusion of the next submissions. */
     SiteExclusion exclusion = SiteExclusion.NONE;
@@ -178,7 +183,9 @@ final class TestingSimulation {
                 pinnedVersion,
                 exclusion,
                 TIMEOUT,
-                REQUESTED_TIMEOUT));
+                REQUESTED_TIMEOUT,
+                limits,
+                new AtomicReference<>(Cost.ZERO)));
         submissions.add(submission);
         execute(submission);
         return submission;
