@@ -38,3 +38,8 @@ At first every read after a write made the leader choose a new version, so a scr
 - The fast path for literals read `-0` as a negative float zero, where PostgreSQL has an integer zero. The comparison with PostgreSQL found it.
 - SQLAlchemy 2.1 could reflect no table, since it reads `default_table_access_method`. Only the real pandas showed that.
 - dbt decides from `pg_depend` which views a `DROP ... CASCADE` has removed, and sends a seed as one `INSERT` of 10,000 rows, above the limit on a statement's length. Both come from reading its macros: dbt itself could not be installed.
+- A removed coordinator's disk is given up, and its successor votes as soon as it has the log, before it has the files. Replacing the coordinators one by one could have lost a table. A voter is now removed only once a majority of the others hold each file.
+
+## Speed
+
+docs/performance.md has the timings. `COPY FROM` runs on its session's one thread at about 0.9 million rows a second; the general date parser and the number pattern took half of that time until they got fast paths. pandas' default `to_sql` of 20,000 rows of eight columns takes 5 s with psycopg2 and 13 s with psycopg, which sends one statement a row, and 200,000 rows take 4 s with a `COPY` method.
