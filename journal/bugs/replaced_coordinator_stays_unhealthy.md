@@ -12,4 +12,4 @@
 
 **Cost:** Up to 200 ms for such a snapshot. Ratis resets its field a few statements after the load, which no callback reports, so the follower looks for `reload` in the stack of that thread. The test fails if Ratis renames it.
 
-**Test:** `RaftTransportTest.snapshotThatArrivesDuringTheLoadOfAnotherIsLoadedToo` fails without the fix.
+**Test:** `RaftTransportTest.snapshotThatArrivesDuringTheLoadOfAnotherIsLoadedToo` pauses the load inside the state machine, and after its last callback. The first fix fails the second case.

@@ -49,7 +49,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Connects a {@link QueryTable} to Ratis: applies committed entries, and writes and loads snapshots. */
-final class RatisStateMachine extends BaseStateMachine {
+class RatisStateMachine extends BaseStateMachine {
     private static final Logger LOG = LoggerFactory.getLogger(RatisStateMachine.class);
 
     private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage() {

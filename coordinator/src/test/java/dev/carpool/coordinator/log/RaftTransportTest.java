@@ -1,5 +1,9 @@
 package dev.carpool.coordinator.log;
 
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -46,16 +50,24 @@ import org.junit.jupiter.api.io.TempDir;
 class RaftTransportTest {
     private final CompletableFuture<Boolean> loadStarted = new CompletableFuture<>();
     private final CompletableFuture<Boolean> loadMayEnd = new CompletableFuture<>();
+    private volatile boolean pausesAfterLastCallback;
     private final RatisStateMachine stateMachine = new RatisStateMachine(
             new QueryTable(),
             new IgnoringListener() {
                 @Override
                 public void onSnapshotRestored() {
-                    loadStarted.complete(true);
-                    loadMayEnd.join();
+                    if (!pausesAfterLastCallback) {
+                        pauseLoad();
+                    }
                 }
             },
-            1000);
+            1000) {
+        @Override
+        public void reinitialize() throws IOException {
+            super.reinitialize();
+            pauseLoad();
+        }
+    };
 
     @TempDir
     Path directory;
@@ -99,7 +111,9 @@ class RaftTransportTest {
         waitUntilConnected();
     }
 
+    /** A follower that has lost a reload never closes. */
     @AfterEach
+    @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void stopNodes() throws IOException {
         leaderPeers.close();
         follower.close();
@@ -143,10 +157,12 @@ class RaftTransportTest {
         send(createRequest(2, -1));
     }
 
-    @Test
-    void snapshotThatArrivesDuringTheLoadOfAnotherIsLoadedToo() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void snapshotThatArrivesDuringTheLoadOfAnotherIsLoadedToo(boolean isAfterLastCallback) throws Exception {
+        pausesAfterLastCallback = isAfterLastCallback;
         assertThat(trySendSnapshot(10)).isTrue();
-        loadStarted.join();
+        assertThat(loadStarted).succeedsWithin(Duration.ofMinutes(1));
 
         boolean isInstalled = trySendSnapshot(20);
         loadMayEnd.complete(true);
@@ -158,6 +174,11 @@ class RaftTransportTest {
             Thread.sleep(Duration.ofMillis(50));
         }
         assertThat(stateMachine.getLastAppliedTermIndex().getIndex()).isEqualTo(20);
+    }
+
+    private void pauseLoad() {
+        loadStarted.complete(true);
+        loadMayEnd.orTimeout(1, TimeUnit.MINUTES).join();
     }
 
     /** Returns whether the follower has installed a snapshot of an empty table. */
