@@ -52,6 +52,25 @@ class CoordinatorFailureTest {
     }
 
     @Test
+    void isolatedCoordinatorEndsWaitsAndSubmissionsBeforeTheirTimeouts() throws IOException {
+        try (TestingCoordinators cluster = new TestingCoordinators(directory, 3, Map.of())) {
+            int leader = cluster.getLeaderIndex(0);
+            cluster.scheduler.isHolding = true;
+            String queryId = cluster.submitQuery(leader, Map.of("sql", "SELECT 1"));
+            cluster.stopNode((leader + 1) % 3);
+            cluster.stopNode((leader + 2) % 3);
+
+            assertThat(List.of(
+                            cluster.awaitQuery(leader, queryId),
+                            cluster.send(leader, "ann", "POST", "/v1/queries", "{\"sql\": \"SELECT 2\"}")))
+                    .allSatisfy(response -> {
+                        assertThat(response.status()).isEqualTo(503);
+                        assertThat(response.body().at("/error/message").asText()).contains("is reachable from this one");
+                    });
+        }
+    }
+
+    @Test
     void leaderThatReachesNoHubStepsDown() throws IOException {
         try (TestingCoordinators cluster = new TestingCoordinators(directory, 3, Map.of())) {
             int leader = cluster.getLeaderIndex(0);

@@ -48,9 +48,13 @@ public final class QueryLog implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(QueryLog.class);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
+    /** After this long without a leader and a majority, submissions fail, so that their clients try another coordinator. */
+    private static final Duration ISOLATION_TIMEOUT = Duration.ofSeconds(1);
+
     private final QueryTable table = new QueryTable();
     private final Map<Long, Watch> watchesByQueryId = new ConcurrentHashMap<>();
     private final NavigableMap<Long, CompletableFuture<Boolean>> waitersByIndex = new TreeMap<>();
+    private final Map<Object, CompletableFuture<Long>> pendingSubmissions = new ConcurrentHashMap<>();
     private final Semaphore entrySignal = new Semaphore(0);
     /** The time after which an append reports an unknown outcome. It spans several elections. */
     private final Duration appendTimeout;
@@ -72,6 +76,8 @@ public final class QueryLog implements AutoCloseable {
 
     /** Set while this replica is known to be restored or lost, until it has caught up. */
     private volatile boolean isRestored;
+
+    private volatile boolean hasIsolationTimedOut;
 
     private long appliedIndex = -1;
 
@@ -174,6 +180,11 @@ public final class QueryLog implements AutoCloseable {
 
     private CompletableFuture<?> submitCommand(CommandBatcher target, Command command) {
         CompletableFuture<Long> index = target.append(command);
+        if (command instanceof Command.Submit) {
+            Object key = new Object();
+            pendingSubmissions.put(key, index);
+            var _ = index.whenComplete((_, _) -> pendingSubmissions.remove(key));
+        }
         return index.thenCompose(this::awaitApplied)
                 .orTimeout(appendTimeout.toNanos() * CpuStarvation.getFactor(), TimeUnit.NANOSECONDS)
                 .exceptionally(error -> {
@@ -308,6 +319,13 @@ public final class QueryLog implements AutoCloseable {
         return raft.findLeader();
     }
 
+    /** Returns CANNOT_CONNECT_NOW if this node has reached neither a leader nor a majority for {@link #ISOLATION_TIMEOUT}. */
+    public Optional<CarpoolException> findIsolationError() {
+        return hasIsolationTimedOut && raft.isIsolated()
+                ? Optional.of(new CarpoolException(ErrorCode.CANNOT_CONNECT_NOW, "No majority of the coordinators is reachable from this one"))
+                : Optional.empty();
+    }
+
     /** Returns the term if this node leads and has applied all entries of earlier terms. */
     public OptionalLong findLeaderTerm() {
         return raft.findLeaderTerm();
@@ -410,8 +428,12 @@ public final class QueryLog implements AutoCloseable {
             raft.start();
             waitReason = null;
             catchUp(restore.isPresent() ? restore.get() : new Command.Barrier());
+            long connectedAtNanos = System.nanoTime();
             while (true) {
                 raft.observeProgress();
+                connectedAtNanos = raft.isIsolated() ? connectedAtNanos : System.nanoTime();
+                hasIsolationTimedOut = System.nanoTime() - connectedAtNanos > ISOLATION_TIMEOUT.toNanos() * CpuStarvation.getFactor();
+                findIsolationError().ifPresent(error -> pendingSubmissions.values().forEach(index -> index.completeExceptionally(error)));
                 Thread.sleep(POLL_INTERVAL);
             }
         } catch (InterruptedException e) {

@@ -194,6 +194,11 @@ final class RaftNode implements AutoCloseable {
         peers.getHandlers().registerAsync(READ_INDEX, (_, _) -> readIndexLocally());
     }
 
+    /** Returns whether this node knows no leader, and has no connection to a majority of the coordinators. */
+    boolean isIsolated() {
+        return findLeader().isEmpty() && 2 * peers.getDisconnectedNames().size() > peers.getPeerNames().size();
+    }
+
     /** Asks the peers for their positions, if the node still needs them, and returns why it must not start yet. */
     Optional<String> pollPeerReports() {
         if (running == null || !gate.hasEnoughPositions()) {

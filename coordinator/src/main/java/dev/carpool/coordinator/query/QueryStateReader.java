@@ -1,5 +1,7 @@
 package dev.carpool.coordinator.query;
 
+import java.util.Collections;
+import java.util.List;
 import dev.carpool.coordinator.access.RoleService;
 import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.coordinator.log.QueryRecord;
@@ -13,6 +15,8 @@ import java.util.function.Predicate;
 
 /** Reads and awaits the states of the queries that a user may see, from this replica of the query log. */
 final class QueryStateReader {
+    private static final Duration ISOLATION_CHECK_INTERVAL = Duration.ofSeconds(1);
+
     private final QueryLog log;
     private final CatalogService catalog;
     private final RoleService roles;
@@ -47,7 +51,7 @@ final class QueryStateReader {
             return query;
         }
         boolean hasFinished = log.findWatch(queryId)
-                .map(watch -> watch.awaitCompletion(maxWait))
+                .map(watch -> awaitCompletion(watch, maxWait))
                 .orElse(true);
         if (!hasFinished && log.findLeader().isEmpty()) {
             // A node that is cut off would report the query as active for ever. This waits for a leader, or throws.
@@ -63,5 +67,20 @@ final class QueryStateReader {
         }
         catalog.synchronizeWithLeader();
         return getQuery(user, queryId);
+    }
+
+    /** Returns false after maxWait. Throws CANNOT_CONNECT_NOW once this node is isolated, since it would learn of no outcome. */
+    private boolean awaitCompletion(QueryLog.Watch watch, Duration maxWait) {
+        Duration remaining = maxWait;
+        do {
+            if (watch.awaitCompletion(Collections.min(List.of(remaining, ISOLATION_CHECK_INTERVAL)))) {
+                return true;
+            }
+            log.findIsolationError().ifPresent(error -> {
+                throw error;
+            });
+            remaining = remaining.minus(ISOLATION_CHECK_INTERVAL);
+        } while (remaining.isPositive());
+        return false;
     }
 }
