@@ -13,7 +13,7 @@ from cluster import DEFAULT_LAUNCHER, Environment
 from hub_faults import run_hub_faults
 from link_faults import run_head_office_faults, run_long_outage_faults, run_offline_faults, run_slow_link_faults
 from membership_faults import run_membership_faults
-from peak_faults import run_rolling_outages, run_warm_hub_faults, run_zone_faults
+from peak_faults import run_rolling_outages, run_rolling_outages_on_aggregates, run_standby_takeover, run_warm_hub_faults, run_zone_faults, run_zone_faults_on_aggregates
 from replay import Case
 from restart_faults import run_coordinator_faults, run_disk_faults
 from retention_faults import run_retention_faults
@@ -25,7 +25,10 @@ SCENARIOS: dict[str, Callable[[Environment], Iterator[Case]]] = {
     "hub": run_hub_faults,
     "warm-hub": run_warm_hub_faults,
     "zone": run_zone_faults,
+    "zone-aggregates": run_zone_faults_on_aggregates,
+    "standby": run_standby_takeover,
     "rolling-outage": run_rolling_outages,
+    "rolling-outage-aggregates": run_rolling_outages_on_aggregates,
     "coordinator": run_coordinator_faults,
     "disk": run_disk_faults,
     "columns": partial(run_retention_faults, name="columns", materialization="always"),

@@ -3,7 +3,7 @@
 import itertools
 import math
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 
 from cluster import LINK_PROFILE, Cluster, Environment, start_cluster, wait_until
@@ -18,6 +18,11 @@ DURATION_S = 20
 WARM_UP_BURST_COUNT = 3
 MIN_UNFINISHED_COUNT = 100
 OFFLINE_TIMEOUT_S = 30
+ZONE_OPTIONS = ("--hubs=4", "--zones=2")
+AGGREGATES_ONLY = "retention.materialization=never"
+# Hubs materialize no aggregates of much smaller tables.
+STANDBY_LINES_PER_DAY = 2000
+SCANNED_ROWS_METRIC = "carpool_compute_scanned_rows_total"
 
 RECURRING_COUNT = 60
 REFRESH_INTERVAL_S = 10
@@ -31,10 +36,10 @@ DETECTION_S = 30
 MAX_EXTRA_AGE_S = 100
 
 
-def warm_up(cluster: Cluster) -> Iterator[Case]:
-    """Replays bursts of different queries, and waits until the hubs have stopped copying columns."""
-    for index in range(WARM_UP_BURST_COUNT):
-        with Replay(cluster, f"{cluster.directory.name}-warm-up-{index + 1}", DURATION_S, [BURST_TIME_S], burst_index=index) as replay:
+def warm_up(cluster: Cluster, burst_indexes: Iterable[int] = range(WARM_UP_BURST_COUNT)) -> Iterator[Case]:
+    """Replays bursts, and waits until the hubs have stopped copying columns."""
+    for number, index in enumerate(burst_indexes, 1):
+        with Replay(cluster, f"{cluster.directory.name}-warm-up-{number}", DURATION_S, [BURST_TIME_S], burst_index=index) as replay:
             pass
         replay.require_no_failure()
         replay.case.figures["p99_wait_s"] = round(get_p99_wait_s(replay.get_queries(BURST_PREFIX)), 2)
@@ -55,11 +60,16 @@ def wait_for_unfinished_queries(replay: Replay) -> None:
 @contextmanager
 def measure_bytes(cluster: Cluster) -> Iterator[dict[str, int]]:
     """Yields a dictionary that gets the bytes on site links, including those of the transfers that follow the block."""
-    start, bytes_before = time.time(), count_bytes(cluster)
+
+    def count_all_bytes() -> dict[str, int]:
+        transfer_bytes = sum(cluster.get_json(site, "/v1/bytes")["transfer_bytes_sent"] for site in cluster.get_names("site"))
+        return count_bytes(cluster) | {"transfer_bytes": transfer_bytes}
+
+    start, bytes_before = time.time(), count_all_bytes()
     byte_counts: dict[str, int] = {}
     yield byte_counts
     time.sleep(REFILL_S)
-    byte_counts |= {key: count - bytes_before[key] for key, count in count_bytes(cluster).items()}
+    byte_counts |= {key: count - bytes_before[key] for key, count in count_all_bytes().items()}
     byte_counts["repeated_column_bytes"] = sum(each.byte_count for each in read_column_transfers(cluster, start=start) if each.is_repeated)
 
 
@@ -107,37 +117,69 @@ def count_answerable_queries(cluster: Cluster, name: str, queries: Sequence[Quer
     return sum(bool(query.answer) for query in replay.get_queries("repeated"))
 
 
-def run_zone_faults(environment: Environment) -> Iterator[Case]:
+def fail_zones(cluster: Cluster, burst_indexes: Iterator[int]) -> Iterator[Case]:
     """The leader fails together with one zone's hubs. The earlier results are read while they are still down."""
-    with start_cluster(environment, "zone", options=("--hubs=4", "--zones=2")) as cluster:
+    yield from warm_up(cluster, itertools.islice(burst_indexes, WARM_UP_BURST_COUNT))
+    options = ["--timeout", OFFLINE_TIMEOUT_S]
+    for suffix, zone, fault in (("killed", "zone-1", kill_nodes), ("cut-off", "zone-2", cut_off_nodes)):
+        name = f"{cluster.directory.name}-{suffix}"
+        with cluster.shape_link(SITE_ID, CUT_LINK):
+            with measure_bytes(cluster) as control_counts:
+                with Replay(cluster, f"{name}-control", DETECTION_S, [DETECTION_S], options=options, burst_index=next(burst_indexes)) as control:
+                    pass
+            control.case.figures |= control_counts
+            control.case.figures["p99_wait_s"] = round(get_p99_wait_s([each for each in control.get_queries(BURST_PREFIX) if each.answer]), 2)
+            yield control.case
+            names = [cluster.get_leader(), *(node["name"] for node in cluster.get_nodes("hub") if node["zone"] == zone)]
+            with measure_bytes(cluster) as byte_counts, ExitStack() as outage:
+                with Replay(cluster, name, DURATION_S, [BURST_TIME_S], options=options, burst_index=next(burst_indexes)) as replay:
+                    wait_for_unfinished_queries(replay)
+                    outage.enter_context(fault(cluster, names))
+                coordinator = next(each for each in cluster.get_names("coordinator") if each not in names)
+                replay.require_same_outcomes(coordinator, control.get_queries())
+            save_transfers(cluster, name)
+            time.sleep(OUTAGE_S)
+            answerable_count = count_answerable_queries(cluster, f"{name}-repeated", replay.get_failed_queries())
+        case = replay.case
+        case.figures |= byte_counts
+        case.require_at_most("failures_that_succeed_with_the_zone", answerable_count, 0)
+        case.require_at_most("p99_wait_s", get_p99_wait_s([each for each in replay.get_queries(BURST_PREFIX) if each.answer]), 10)
+        case.require(not byte_counts["repeated_column_bytes"], "no column is sent again")
+        yield case
+
+
+def run_zone_faults(environment: Environment) -> Iterator[Case]:
+    """Each burst has new queries, which the hubs answer from columns."""
+    with start_cluster(environment, "zone", options=ZONE_OPTIONS) as cluster:
+        yield from fail_zones(cluster, itertools.count())
+
+
+def run_zone_faults_on_aggregates(environment: Environment) -> Iterator[Case]:
+    """The same burst recurs, and the hubs hold only its aggregates, as of large stores."""
+    with start_cluster(environment, "zone-aggregates", settings=[AGGREGATES_ONLY], options=ZONE_OPTIONS) as cluster:
+        yield from fail_zones(cluster, itertools.repeat(0))
+
+
+def count_scanned_rows(cluster: Cluster, hubs: Sequence[str]) -> int:
+    return int(sum(count for hub in hubs for name, count in cluster.read_metrics(hub).items() if name.startswith(SCANNED_ROWS_METRIC)))
+
+
+def run_standby_takeover(environment: Environment) -> Iterator[Case]:
+    """One of two hubs is killed between two bursts. Without that hub's materialized aggregates, the other would scan far more rows."""
+    with start_cluster(environment, "standby", STANDBY_LINES_PER_DAY, ["retention.materialization=always"], ["--hubs=2"]) as cluster:
         yield from warm_up(cluster)
-        options = ["--timeout", OFFLINE_TIMEOUT_S]
-        faults = {"zone-killed": ("zone-1", kill_nodes), "zone-cut-off": ("zone-2", cut_off_nodes)}
-        for index, (name, (zone, fault)) in enumerate(faults.items()):
-            burst_index = WARM_UP_BURST_COUNT + 2 * index
-            with cluster.shape_link(SITE_ID, CUT_LINK):
-                with measure_bytes(cluster) as control_counts:
-                    with Replay(cluster, f"{name}-control", DETECTION_S, [DETECTION_S], options=options, burst_index=burst_index) as control:
-                        pass
-                control.case.figures |= control_counts
-                control.case.figures["p99_wait_s"] = round(get_p99_wait_s([each for each in control.get_queries(BURST_PREFIX) if each.answer]), 2)
-                yield control.case
-                names = [cluster.get_leader(), *(node["name"] for node in cluster.get_nodes("hub") if node["zone"] == zone)]
-                with measure_bytes(cluster) as byte_counts, ExitStack() as outage:
-                    with Replay(cluster, name, DURATION_S, [BURST_TIME_S], options=options, burst_index=burst_index + 1) as replay:
-                        wait_for_unfinished_queries(replay)
-                        outage.enter_context(fault(cluster, names))
-                    coordinator = next(each for each in cluster.get_names("coordinator") if each not in names)
-                    replay.require_same_outcomes(coordinator, control.get_queries())
-                save_transfers(cluster, name)
-                time.sleep(OUTAGE_S)
-                answerable_count = count_answerable_queries(cluster, f"{name}-repeated", replay.get_failed_queries())
-            case = replay.case
-            case.figures |= byte_counts
-            case.require_at_most("failures_that_succeed_with_the_zone", answerable_count, 0)
-            case.require_at_most("p99_wait_s", get_p99_wait_s([each for each in replay.get_queries(BURST_PREFIX) if each.answer]), 10)
-            case.require(not byte_counts["repeated_column_bytes"], "no column is sent again")
-            yield case
+        hubs, row_counts = cluster.get_names("hub"), []
+        for index, name in enumerate(("standby-control", "standby-takeover"), WARM_UP_BURST_COUNT):
+            if row_counts:
+                cluster.kill(hubs.pop())
+            start_count = count_scanned_rows(cluster, hubs)
+            with Replay(cluster, name, DURATION_S, [BURST_TIME_S], burst_index=index) as replay:
+                pass
+            replay.require_no_failure()
+            row_counts.append(count_scanned_rows(cluster, hubs) - start_count)
+            replay.case.figures |= {"scanned_rows": row_counts[-1], "p99_wait_s": round(get_p99_wait_s(replay.get_queries(BURST_PREFIX)), 2)}
+            replay.case.require_at_most("scanned_row_ratio", row_counts[-1] / row_counts[0], 1.5)
+            yield replay.case
 
 
 def create_recurring_probes(cluster: Cluster, duration_s: int) -> list[Probe]:
@@ -195,9 +237,11 @@ def take_stores_offline_in_turn(cluster: Cluster, name: str) -> Case:
 
 
 def run_rolling_outages(environment: Environment) -> Iterator[Case]:
-    """The hubs hold mostly columns in the first case, and only aggregates, as of large stores, in the second."""
     with start_cluster(environment, "rolling-outage") as cluster:
         yield from warm_up(cluster)
         yield take_stores_offline_in_turn(cluster, "rolling-outage")
-    with start_cluster(environment, "rolling-outage-aggregates", settings=["retention.materialization=never"]) as cluster:
+
+
+def run_rolling_outages_on_aggregates(environment: Environment) -> Iterator[Case]:
+    with start_cluster(environment, "rolling-outage-aggregates", settings=[AGGREGATES_ONLY]) as cluster:
         yield take_stores_offline_in_turn(cluster, "rolling-outage-aggregates")
