@@ -65,7 +65,8 @@ class CoordinatorFailureTest {
                             cluster.send(leader, "ann", "POST", "/v1/queries", "{\"sql\": \"SELECT 2\"}")))
                     .allSatisfy(response -> {
                         assertThat(response.status()).isEqualTo(503);
-                        assertThat(response.body().at("/error/message").asText()).contains("is reachable from this one");
+                        assertThat(response.body().at("/error/message").asText())
+                                .contains("is reachable from this one");
                     });
         }
     }

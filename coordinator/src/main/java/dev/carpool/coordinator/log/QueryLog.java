@@ -322,7 +322,8 @@ public final class QueryLog implements AutoCloseable {
     /** Returns CANNOT_CONNECT_NOW if this node has reached neither a leader nor a majority for {@link #ISOLATION_TIMEOUT}. */
     public Optional<CarpoolException> findIsolationError() {
         return hasIsolationTimedOut && raft.isIsolated()
-                ? Optional.of(new CarpoolException(ErrorCode.CANNOT_CONNECT_NOW, "No majority of the coordinators is reachable from this one"))
+                ? Optional.of(new CarpoolException(
+                        ErrorCode.CANNOT_CONNECT_NOW, "No majority of the coordinators is reachable from this one"))
                 : Optional.empty();
     }
 
@@ -432,8 +433,11 @@ public final class QueryLog implements AutoCloseable {
             while (true) {
                 raft.observeProgress();
                 connectedAtNanos = raft.isIsolated() ? connectedAtNanos : System.nanoTime();
-                hasIsolationTimedOut = System.nanoTime() - connectedAtNanos > ISOLATION_TIMEOUT.toNanos() * CpuStarvation.getFactor();
-                findIsolationError().ifPresent(error -> pendingSubmissions.values().forEach(index -> index.completeExceptionally(error)));
+                hasIsolationTimedOut =
+                        System.nanoTime() - connectedAtNanos > ISOLATION_TIMEOUT.toNanos() * CpuStarvation.getFactor();
+                findIsolationError()
+                        .ifPresent(error ->
+                                pendingSubmissions.values().forEach(index -> index.completeExceptionally(error)));
                 Thread.sleep(POLL_INTERVAL);
             }
         } catch (InterruptedException e) {

@@ -196,7 +196,9 @@ final class RaftNode implements AutoCloseable {
 
     /** Returns whether this node knows no leader, and has no connection to a majority of the coordinators. */
     boolean isIsolated() {
-        return findLeader().isEmpty() && 2 * peers.getDisconnectedNames().size() > peers.getPeerNames().size();
+        return findLeader().isEmpty()
+                && 2 * peers.getDisconnectedNames().size()
+                        > peers.getPeerNames().size();
     }
 
     /** Asks the peers for their positions, if the node still needs them, and returns why it must not start yet. */

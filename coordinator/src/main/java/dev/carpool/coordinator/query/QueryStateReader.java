@@ -1,7 +1,5 @@
 package dev.carpool.coordinator.query;
 
-import java.util.Collections;
-import java.util.List;
 import dev.carpool.coordinator.access.RoleService;
 import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.coordinator.log.QueryRecord;
@@ -11,6 +9,8 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.config.User;
 import dev.carpool.core.config.User.UserRole;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.function.Predicate;
 
 /** Reads and awaits the states of the queries that a user may see, from this replica of the query log. */

@@ -1,6 +1,7 @@
 package dev.carpool.coordinator.schedule;
 
 import dev.carpool.coordinator.cluster.ClusterState;
+import dev.carpool.coordinator.cluster.SiteOutages;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.config.SiteLink;
 import dev.carpool.protocol.Failure;
@@ -55,6 +56,15 @@ final class OfflineVersions {
                 .min(Comparator.naturalOrder())
                 .map(readableVersion -> Failure.ofUnavailableSites(
                         IntRanges.from(headVersions.keySet().stream().mapToInt(Integer::intValue)), readableVersion));
+    }
+
+    /** Returns whether a site has stopped responding, but queries can neither exclude it nor take its last version yet. */
+    boolean isOutageStarting(long nowNanos) {
+        SiteOutages outages = cluster.getOutages();
+        IntRanges knownSites = outages.getUnavailableSites().subtract(outages.getReconnectingSites(nowNanos));
+        return headVersionsByHub.entrySet().stream()
+                .filter(report -> cluster.isLive(report.getKey()))
+                .anyMatch(report -> !report.getValue().keySet().stream().allMatch(knownSites::contains));
     }
 
     /** Returns the versions at which hubs keep all sites readable: those of the outages that are shorter than the sites' history. */

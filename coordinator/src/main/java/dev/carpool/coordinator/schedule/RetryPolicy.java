@@ -24,8 +24,11 @@ final class RetryPolicy {
 
     private static final int MAX_RERUN_COUNT = 2;
 
-    /** An older version up to this age gives an answer that is not stale, so the query does not wait for a newer one. */
-    private static final Duration RECENT_FALLBACK_AGE = Duration.ofSeconds(30);
+    /**
+     * An older version up to this age gives an answer that is not stale, so the query does not wait for a newer one. A site's last
+     * version is up to 17 s old when its outage is detected, so it is below this age for all of a brief outage.
+     */
+    private static final Duration RECENT_FALLBACK_AGE = Duration.ofSeconds(40);
 
     /** A site that has been unreachable for less than this may only be restarting. */
     private static final Duration BRIEF_OUTAGE = Duration.ofSeconds(20);

@@ -23,6 +23,7 @@ final class VersionAnnouncer {
     private final VersionSequence versions;
     private final ClusterState cluster;
     private final SliceResolver resolver;
+    private final OfflineVersions offlineVersions;
     private final boolean isEnabled;
     private ShardAssignment assignment;
     private long demandEndNanos;
@@ -33,7 +34,9 @@ final class VersionAnnouncer {
             SchedulerOptions options,
             VersionSequence versions,
             ClusterState cluster,
-            SliceResolver resolver) {
+            SliceResolver resolver,
+            OfflineVersions offlineVersions) {
+        this.offlineVersions = offlineVersions;
         this.loop = loop;
         this.versions = versions;
         this.cluster = cluster;
@@ -55,7 +58,10 @@ final class VersionAnnouncer {
             assignment = cluster.getShardAssignment();
             resolver.resolveAhead(version, () -> resolvedVersion = version);
         }
-        if (resolvedVersion == versions.getAnnouncedVersion() && cluster.haveAllReached(resolvedVersion)) {
+        versions.setOutageStarting(versions.isAnnouncing() && offlineVersions.isOutageStarting(loop.getNanos()));
+        if (resolvedVersion == versions.getAnnouncedVersion()
+                && !versions.isAwaitingOutage()
+                && cluster.haveAllReached(resolvedVersion)) {
             versions.useAnnouncedVersion();
         }
     }

@@ -15,6 +15,9 @@ final class VersionSequence {
     private static final int MAX_REMEMBERED_VERSIONS = 16_384;
     private static final Duration MAX_ANNOUNCEMENT_WAIT = Duration.ofSeconds(4);
 
+    /** A hub needs 5 s to detect a silent site, and queries exclude that a second later. */
+    private static final Duration MAX_OUTAGE_WAIT = Duration.ofSeconds(7);
+
     /** An announcement that takes up to this fraction of the interval does not make versions more frequent. */
     private static final int TOLERATED_DELAY_DIVISOR = 5;
 
@@ -27,6 +30,7 @@ final class VersionSequence {
     private long commitObservedAtNanos;
     private long announcedVersion;
     private long expiredVersion;
+    private boolean isOutageStarting;
 
     /** The time from the last completed announcement until queries moved to its version. */
     private long announcementNanos;
@@ -96,7 +100,9 @@ final class VersionSequence {
     long chooseVersion(long requestedVersion) {
         discardUnclosableVersions();
         long minVersion = Math.max(requestedVersion, expiredVersion + 1);
-        if (isAnnouncing() && (currentVersion < minVersion || getAgeNanos(announcedVersion) >= announcementWaitNanos)) {
+        if (isAnnouncing()
+                && (currentVersion < minVersion
+                        || (getAgeNanos(announcedVersion) >= announcementWaitNanos && !isAwaitingOutage()))) {
             useAnnouncedVersion();
         }
         boolean isMergeEnd = currentVersion == mergeEndVersion && currentVersion == requestedVersion;
@@ -130,6 +136,15 @@ final class VersionSequence {
     /** Returns the last announced version, or 0. */
     long getAnnouncedVersion() {
         return announcedVersion;
+    }
+
+    void setOutageStarting(boolean isStarting) {
+        isOutageStarting = isStarting;
+    }
+
+    /** Returns whether queries stay at the current version, since at the announced one they would wait for an outage's detection. */
+    boolean isAwaitingOutage() {
+        return isOutageStarting && isAnnouncing() && getAgeNanos(announcedVersion) < MAX_OUTAGE_WAIT.toNanos();
     }
 
     void useAnnouncedVersion() {
@@ -168,7 +183,7 @@ final class VersionSequence {
         }
     }
 
-    private boolean isAnnouncing() {
+    boolean isAnnouncing() {
         return announcedVersion > currentVersion;
     }
 

@@ -140,7 +140,7 @@ final class WindowScheduler implements QueryScheduler {
                 this::closeWindowIfDue);
         SliceResolver resolver =
                 new SliceResolver(loop, calls, cluster, versions, tracker::getMembership, dispatcher::recordHubLoss);
-        announcer = new VersionAnnouncer(loop, options, versions, cluster, resolver);
+        announcer = new VersionAnnouncer(loop, options, versions, cluster, resolver, offlineVersions);
         starter = new WindowStarter(
                 cluster, batcher, loads, tracker, executionRecovery, announcer, resolver, planners, dispatcher);
         loop.execute(() -> {

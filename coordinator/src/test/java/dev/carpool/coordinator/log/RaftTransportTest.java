@@ -1,9 +1,5 @@
 package dev.carpool.coordinator.log;
 
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -26,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
@@ -44,30 +41,34 @@ import org.apache.ratis.util.MD5FileUtil;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sends a leader's requests to a real follower on loopback. */
 class RaftTransportTest {
     private final CompletableFuture<Boolean> loadStarted = new CompletableFuture<>();
     private final CompletableFuture<Boolean> loadMayEnd = new CompletableFuture<>();
     private volatile boolean pausesAfterLastCallback;
-    private final RatisStateMachine stateMachine = new RatisStateMachine(
-            new QueryTable(),
-            new IgnoringListener() {
+    private final RatisStateMachine stateMachine =
+            new RatisStateMachine(
+                    new QueryTable(),
+                    new IgnoringListener() {
+                        @Override
+                        public void onSnapshotRestored() {
+                            if (!pausesAfterLastCallback) {
+                                pauseLoad();
+                            }
+                        }
+                    },
+                    1000) {
                 @Override
-                public void onSnapshotRestored() {
-                    if (!pausesAfterLastCallback) {
-                        pauseLoad();
-                    }
+                public void reinitialize() throws IOException {
+                    super.reinitialize();
+                    pauseLoad();
                 }
-            },
-            1000) {
-        @Override
-        public void reinitialize() throws IOException {
-            super.reinitialize();
-            pauseLoad();
-        }
-    };
+            };
 
     @TempDir
     Path directory;

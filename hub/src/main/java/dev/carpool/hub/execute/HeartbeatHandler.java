@@ -23,7 +23,6 @@ import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -99,6 +98,10 @@ final class HeartbeatHandler {
         ReceivedHeartbeat previous = lastHeartbeat;
         ReceivedHeartbeat current = new ReceivedHeartbeat(request, nowNanos, SYSTEM.getProcessCpuTime());
         lastHeartbeat = current;
+        IntRanges unavailableSites =
+                IntRanges.from(control.outageNanosBySite().keySet().stream().mapToInt(Integer::intValue));
+        IntRanges silentSites =
+                gateway.getSilentSites().intersect(request.sites().union(IntRanges.of(SiteLink.REFERENCE_SITE_ID)));
         return new Heartbeat.Reply(
                 gateway.getConnectedSites().subtract(store.getUnfilledSites()),
                 // A new leader must not take a version below those at which the hubs hold an offline site's data.
@@ -106,11 +109,10 @@ final class HeartbeatHandler {
                 gateway.getFutureCommitVersions(),
                 gateway.countRecoveries(),
                 ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()),
-                gateway.getSiteClockMicros(IntRanges.from(
-                        control.outageNanosBySite().keySet().stream().mapToInt(Integer::intValue))),
+                gateway.getSiteClockMicros(unavailableSites),
                 gateway.getSitesConfirmingClock(),
                 windows.readClock(),
-                getHeadVersions(control.outageNanosBySite().keySet()),
+                getHeadVersions(unavailableSites.union(silentSites)),
                 versions.getReachedVersion(),
                 peers.getUnreachableHubs(),
                 call.getElapsedNanos(),
@@ -137,9 +139,9 @@ final class HeartbeatHandler {
                         : null);
     }
 
-    private Map<Integer, Long> getHeadVersions(Set<Integer> siteIds) {
+    private Map<Integer, Long> getHeadVersions(IntRanges siteIds) {
         Map<Integer, Long> headVersions = new HashMap<>();
-        for (int siteId : siteIds) {
+        for (int siteId : siteIds.stream().toArray()) {
             long version =
                     siteId == SiteLink.REFERENCE_SITE_ID ? references.getHeadVersion() : store.getHeadVersion(siteId);
             if (version != 0) {

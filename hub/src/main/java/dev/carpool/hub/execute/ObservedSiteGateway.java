@@ -118,6 +118,11 @@ public final class ObservedSiteGateway implements SiteGateway {
     }
 
     @Override
+    public IntRanges getSilentSites() {
+        return delegate.getSilentSites();
+    }
+
+    @Override
     public IntRanges getSitesConfirmingClock() {
         return delegate.getSitesConfirmingClock();
     }

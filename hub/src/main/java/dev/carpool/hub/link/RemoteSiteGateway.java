@@ -82,6 +82,11 @@ final class RemoteSiteGateway implements SiteGateway {
     }
 
     @Override
+    public IntRanges getSilentSites() {
+        return sites.getSilentSites();
+    }
+
+    @Override
     public IntRanges getSitesConfirmingClock() {
         return sites.getClocks()
                 .selectSitesFrom(

@@ -44,6 +44,11 @@ final class SiteChannel {
         return session != null && !session.isUnresponsive();
     }
 
+    /** Returns whether the site has sent nothing for some seconds, and has not yet answered a probe. */
+    synchronized boolean isSilent() {
+        return session != null && session.isProbing();
+    }
+
     /** Cancelling the returned future withdraws the request. */
     CompletableFuture<Response> submit(PendingRequest pending) {
         synchronized (this) {

@@ -146,6 +146,12 @@ final class SiteConnections implements ConnectionListener {
         return channel != null && channel.isConnected();
     }
 
+    IntRanges getSilentSites() {
+        return IntRanges.from(channels.entrySet().stream()
+                .filter(entry -> entry.getValue().isSilent())
+                .mapToInt(Map.Entry::getKey));
+    }
+
     IntRanges getConnectedSites() {
         return IntRanges.from(
                 channels.keySet().stream().mapToInt(Integer::intValue).filter(this::isConnected));

@@ -188,6 +188,11 @@ public interface SiteGateway {
         return 0;
     }
 
+    /** Returns the sites that have not answered a probe yet, and may be about to count as disconnected. */
+    default IntRanges getSilentSites() {
+        return IntRanges.EMPTY;
+    }
+
     /** Returns the connected sites whose clock is at most query.max_clock_skew_s behind this hub's. */
     default IntRanges getSitesConfirmingClock() {
         return IntRanges.EMPTY;

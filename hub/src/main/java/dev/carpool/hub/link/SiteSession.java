@@ -191,6 +191,10 @@ final class SiteSession {
                 && clock.getNanos() - silentSinceNanos >= PROBE_REPLY_TIMEOUT.toNanos() * connection.getTimeoutFactor();
     }
 
+    boolean isProbing() {
+        return isProbing;
+    }
+
     /** Removes and returns the outstanding deltas, which cost little to repeat. Downloads keep their progress. */
     List<PendingRequest> drainDeltas() {
         List<PendingRequest> deltas = sentRequests.values().stream()

@@ -260,11 +260,13 @@ class TransferTest {
         assertThatThrownBy(cluster.getGateway(0).advance(1, version, version, Map.of(), List.of())::join)
                 .matches(error -> CarpoolException.from(error).getCode() == ErrorCode.CONNECTION_FAILURE);
         assertThat(cluster.getGateway(0).getConnectedSites()).isEqualTo(IntRanges.of(0));
+        assertThat(cluster.getGateway(0).getSilentSites()).isEqualTo(IntRanges.of(1));
 
         proxy.resume();
         assertThat(cluster.decodeRows(
                         AggregateRows.getColumns(LARGE), stalled.join().chunks()))
                 .hasSize(ROW_COUNT);
+        waitUntil(() -> cluster.getGateway(0).getSilentSites().isEmpty());
     }
 
     @Test
