@@ -61,6 +61,21 @@ class HiddenDateIT {
 
     @Test
     @Timeout(180)
+    void doesNotWaitForASiteThatIsOfflineForLongerThanTheHistory() throws Exception {
+        try (TestingCluster chain = new TestingCluster(directory)) {
+            configureWithoutHiddenDates(chain, Map.of("site.history_retention_s", "10"));
+            startNodes(chain, "coordinator-1", "hub-1", "site-0", "site-1", "site-2");
+
+            awaitConversion(chain);
+            chain.cluster.startNode("site-3");
+
+            assertThat(runQuery(chain, "SELECT sum(amount) FROM sales WHERE sold_at >= '2026-03-02 12:00'"))
+                    .hasToString("[[\"36\"]]");
+        }
+    }
+
+    @Test
+    @Timeout(180)
     void keepsTheRetainedDataOfAStalledSite() throws Exception {
         try (TestingPostgres server = startStore("sold_at timestamptz,");
                 TestingCluster chain = new TestingCluster(directory)) {

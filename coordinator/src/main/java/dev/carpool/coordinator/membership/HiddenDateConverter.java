@@ -1,5 +1,7 @@
 package dev.carpool.coordinator.membership;
 
+import java.util.HashMap;
+import java.util.Map;
 import dev.carpool.coordinator.log.Command;
 import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.core.IntRanges;
@@ -12,7 +14,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Commits the hidden dates that the catalog's tables lack, as after an upgrade. Hubs then drop what they hold of those tables, and
- * every read needs the timestamp, so it waits until each site can send them again. Only the membership thread calls it.
+ * every read needs the timestamp, so it waits until each site can send them again. It does not wait for a site that has been offline
+ * for longer than the other sites' history, since they have no version in common with it. Only the membership thread calls it.
  */
 final class HiddenDateConverter {
     private static final Logger LOG = LoggerFactory.getLogger(HiddenDateConverter.class);
@@ -23,17 +26,21 @@ final class HiddenDateConverter {
 
     private final QueryLog log;
     private final CatalogService catalog;
+    private final Duration siteHistory;
+    private final Map<Integer, Long> offlineSinceNanos = new HashMap<>();
     private CompletableFuture<?> pendingCommit = CompletableFuture.completedFuture(true);
     private long readySinceNanos = System.nanoTime();
     private IntRanges loggedSites = IntRanges.EMPTY;
 
-    HiddenDateConverter(QueryLog log, CatalogService catalog) {
+    HiddenDateConverter(QueryLog log, CatalogService catalog, Duration siteHistory) {
+        this.siteHistory = siteHistory;
         this.log = log;
         this.catalog = catalog;
     }
 
     /** {@code unreadySites} are those that are offline or stalled, or lack a table or column. */
-    void runStep(boolean isReconciledLeader, IntRanges unreadySites) {
+    void runStep(boolean isReconciledLeader, IntRanges unreadySites, IntRanges connectedSites) {
+        IntRanges expiredSites = trackOutages(unreadySites.subtract(connectedSites));
         CatalogSnapshot current = log.getTable().findCatalog().orElse(null);
         if (!isReconciledLeader || current == null || !pendingCommit.isDone()) {
             readySinceNanos = System.nanoTime();
@@ -43,7 +50,7 @@ final class HiddenDateConverter {
         if (change.steps().isEmpty()) {
             return;
         }
-        IntRanges awaitedSites = unreadySites.union(catalog.getUnreportedSites());
+        IntRanges awaitedSites = unreadySites.subtract(expiredSites).union(catalog.getUnreportedSites());
         if (isLostInRestore(current, change.catalog())) {
             commitChange(change);
         } else if (!awaitedSites.isEmpty()) {
@@ -60,6 +67,16 @@ final class HiddenDateConverter {
         } else if (System.nanoTime() - readySinceNanos >= READY_DURATION.toNanos()) {
             commitChange(change);
         }
+    }
+
+    /** Returns the sites that have been offline for longer than {@link #siteHistory}. A follower counts too, in case it becomes the leader. */
+    private IntRanges trackOutages(IntRanges offlineSites) {
+        long nowNanos = System.nanoTime();
+        offlineSinceNanos.keySet().removeIf(siteId -> !offlineSites.contains(siteId));
+        offlineSites.stream().forEach(siteId -> offlineSinceNanos.putIfAbsent(siteId, nowNanos));
+        return IntRanges.from(offlineSinceNanos.entrySet().stream()
+                .filter(entry -> Duration.ofNanos(nowNanos - entry.getValue()).compareTo(siteHistory) > 0)
+                .mapToInt(Map.Entry::getKey));
     }
 
     /** Returns whether a site has applied {@code converted} already, and so serves the tables only under their new names. */

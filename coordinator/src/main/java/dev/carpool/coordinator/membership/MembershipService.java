@@ -1,5 +1,6 @@
 package dev.carpool.coordinator.membership;
 
+import dev.carpool.core.config.SiteSettings;
 import dev.carpool.coordinator.CoordinatorPeers;
 import dev.carpool.coordinator.log.Command;
 import dev.carpool.coordinator.log.QueryLog;
@@ -71,7 +72,7 @@ public final class MembershipService implements AutoCloseable {
         evidence = new RestoreEvidence(config.name(), topology);
         restores = new RestoreService(log, topology, evidence, clock);
         catalog = new CatalogService(LiveCatalog.from(config.catalog()), log, topology, hubs);
-        hiddenDates = new HiddenDateConverter(log, catalog);
+        hiddenDates = new HiddenDateConverter(log, catalog, config.settings().get(SiteSettings.SITE_HISTORY_RETENTION));
         resultCopies = new ResultCopies(hubs);
         publisher = new TopologyPublisher(hubs, peers);
         PublishTopology.register(peers.getHandlers(), topology, () -> IntRanges.EMPTY, Map::of);
@@ -205,7 +206,7 @@ public final class MembershipService implements AutoCloseable {
         // Publishing sends the catalog too, so a hub that has this membership version also has its catalog.
         catalog.runStep(isLeader);
         hiddenDates.runStep(
-                isLeader && isReconciled(), current.topology().getSiteIds().subtract(publisher.getReadySites()));
+                isLeader && isReconciled(), current.topology().getSiteIds().subtract(publisher.getReadySites()), publisher.getConnectedSites());
         LiveTopology.Versioned versioned = new LiveTopology.Versioned(
                 current.version(), current.getConnectedTopology(), current.getJoiningSites());
         topology.update(versioned);
