@@ -12,6 +12,8 @@ COORDINATORS = ["coordinator-1", "coordinator-2", "coordinator-3"]
 INITIAL_OFFSETS_S = {"site-0": 120, "site-1": -300, "site-2": 240, "site-5": 300, "hub-1": -180} | dict(
     zip(COORDINATORS, (-240, 180, -120), strict=True)
 )
+FAR_AHEAD_NODES = ["site-2", "hub-1"]
+DAY_S = 86_400
 # completed_at_ms comes from a skewed clock, so get_max_fresh_age_s checks staleness instead of the history check.
 OPTIONS = ["--clock-tolerance-ms", 3_600_000, "--min-version-fraction", 0.05]
 
@@ -71,3 +73,13 @@ def run_clock_faults(environment: Environment) -> Iterator[Case]:
             for name in COORDINATORS:
                 set_clock_offset(cluster, name, -120)
         yield check_answers(replay)
+        with Replay(cluster, "clocks-far-ahead", 100, [5], create_probes(100), OPTIONS) as replay:
+            for name in FAR_AHEAD_NODES:
+                set_clock_offset(cluster, name, DAY_S)
+            replay.sleep_until(25)
+            for name in FAR_AHEAD_NODES:
+                set_clock_offset(cluster, name, 0)
+        case = check_answers(replay)
+        case.require(case.figures["max_version_skew_s"] < DAY_S / 2, "no commit is numbered by the clock that is a day ahead")
+        case.require(not case.figures["stale_count"], "no answer is stale")
+        yield case

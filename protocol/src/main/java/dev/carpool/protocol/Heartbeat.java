@@ -113,7 +113,8 @@ public record Heartbeat(
      * @param siteEpochMicros the latest plausible clock of the hub's sites, also of the offline ones; 0 if unknown
      * @param sitesConfirmingClock the connected sites whose clock is not far behind the hub's
      * @param clock the hub's monotonic clock
-     * @param headVersions by site id, the newest version up to which the hub holds data of each of the request's unavailable sites
+     * @param headVersions by site id, the newest version up to which the hub holds data of each of the request's unavailable sites,
+     *     and of each of its own sites that has not answered a probe
      * @param reachedVersion the last announced version for which no site is still awaited
      * @param unreachableHubs the other hubs to which it has no connection
      * @param handlingNanos the time from the arrival of the request until this reply

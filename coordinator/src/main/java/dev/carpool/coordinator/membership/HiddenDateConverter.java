@@ -1,13 +1,13 @@
 package dev.carpool.coordinator.membership;
 
-import java.util.HashMap;
-import java.util.Map;
 import dev.carpool.coordinator.log.Command;
 import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.catalog.SchemaChange;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -1,6 +1,5 @@
 package dev.carpool.coordinator.membership;
 
-import dev.carpool.core.config.SiteSettings;
 import dev.carpool.coordinator.CoordinatorPeers;
 import dev.carpool.coordinator.log.Command;
 import dev.carpool.coordinator.log.QueryLog;
@@ -14,6 +13,7 @@ import dev.carpool.core.config.Membership;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.Shard;
+import dev.carpool.core.config.SiteSettings;
 import dev.carpool.core.config.Topology;
 import dev.carpool.protocol.CommitIndexStore;
 import dev.carpool.protocol.HubCaller;
@@ -206,7 +206,9 @@ public final class MembershipService implements AutoCloseable {
         // Publishing sends the catalog too, so a hub that has this membership version also has its catalog.
         catalog.runStep(isLeader);
         hiddenDates.runStep(
-                isLeader && isReconciled(), current.topology().getSiteIds().subtract(publisher.getReadySites()), publisher.getConnectedSites());
+                isLeader && isReconciled(),
+                current.topology().getSiteIds().subtract(publisher.getReadySites()),
+                publisher.getConnectedSites());
         LiveTopology.Versioned versioned = new LiveTopology.Versioned(
                 current.version(), current.getConnectedTopology(), current.getJoiningSites());
         topology.update(versioned);

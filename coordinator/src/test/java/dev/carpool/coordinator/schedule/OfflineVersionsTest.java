@@ -7,6 +7,7 @@ import dev.carpool.coordinator.schedule.QueryScheduler.QueryOutcome;
 import dev.carpool.coordinator.schedule.TestingSimulation.Sites;
 import dev.carpool.coordinator.schedule.TestingSimulation.Submission;
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.query.SiteExclusion;
 import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -68,6 +69,41 @@ class OfflineVersionsTest {
 
         shortHistory.runFor(Duration.ofMinutes(2));
         assertThat(shortHistory.hubs.hubs.values()).allMatch(hub -> hub.heldVersions.isEmpty());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void queriesKeepTheirVersionBrieflyWhileASiteIsSilent(boolean goesOffline) {
+        simulation.exclusion = SiteExclusion.UNAVAILABLE;
+        long version = getSnapshotVersion(runQuery("SELECT 1", 0));
+        simulation.hubs.confirmationDelays.put(4, Duration.ofMinutes(5));
+        // The next version is announced 10 s after the first, and the hub probes the site 3 s later.
+        simulation.runFor(Duration.ofSeconds(12));
+        simulation.hubs.silentSites.add(4);
+        simulation.runFor(Duration.ofMillis(1500));
+
+        assertThat(getSnapshotVersion(runQuery("SELECT 2", 0))).isEqualTo(version);
+
+        simulation.hubs.setSiteOffline(4, goesOffline);
+        simulation.runFor(Duration.ofSeconds(2));
+        QueryOutcome outcome = runQuery("SELECT 3", 0).outcome.resultNow();
+        assertThat(outcome.snapshotVersion()).isGreaterThan(version);
+        assertThat(outcome.excludedSites()).isEqualTo(goesOffline ? IntRanges.of(4) : IntRanges.EMPTY);
+    }
+
+    @Test
+    void noQueryWaitsLateInABriefOutage() {
+        simulation.hubs.confirmationDelays.put(4, Duration.ofMinutes(5));
+        long version = getSnapshotVersion(runQuery("SELECT 1", 0));
+        simulation.runFor(Duration.ofSeconds(16));
+        simulation.hubs.setSiteOffline(4, true);
+        simulation.runFor(Duration.ofSeconds(16));
+
+        assertThat(getSnapshotVersion(runQuery("SELECT 2", 0))).isEqualTo(version);
+    }
+
+    private static long getSnapshotVersion(Submission query) {
+        return query.outcome.resultNow().snapshotVersion();
     }
 
     private Submission runQuery(String residualSql, long minVersion) {

@@ -158,6 +158,9 @@ final class TestingHubs implements HubCaller {
     /** The time that this site takes to confirm an announced version. */
     final Map<Integer, Duration> confirmationDelays = new HashMap<>();
 
+    /** The sites that have not answered a probe. */
+    final Set<Integer> silentSites = new TreeSet<>();
+
     private final TestingEventLoop loop;
     private final Random random;
     private final Map<Integer, Long> closedVersions = new HashMap<>();
@@ -433,7 +436,8 @@ final class TestingHubs implements HubCaller {
                                                 .toMinutes()
                                         <= 10)),
                         new ClockReading(hub.processId, loop.getNanos()),
-                        heartbeat.control().outageNanosBySite().keySet().stream()
+                        Stream.concat(heartbeat.control().outageNanosBySite().keySet().stream(), silentSites.stream())
+                                .distinct()
                                 .filter(closedVersions::containsKey)
                                 .collect(Collectors.toMap(siteId -> siteId, closedVersions::get)),
                         hub.reachedVersion,

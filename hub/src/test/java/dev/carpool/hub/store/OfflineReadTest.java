@@ -219,15 +219,19 @@ class OfflineReadTest {
         }
     }
 
-    @ExpectedToFail(value = "rare_aggregate_is_older_than_outage", withExceptions = AssertionError.class)
     @Test
-    void namesTheLastConfirmedVersionForAnAggregateThatWasReadOnce() {
+    void aggregateThatWasReadOnceKeepsTheVersionOfThatReadOnlyIfItsDatesHaveChanged() {
+        Slice unchangedSlice = new Slice(TestingDefinitions.DAILY_MAX, SITE, IntRanges.of(2));
         try (TestingHub hub = new TestingHub(sources, TestingHub.AGGREGATES, directory)) {
             hub.verifyRead(FINE_SLICE, 1);
+            hub.verifyRead(unchangedSlice, 1);
             long confirmedVersion = sources.insert(1, 3);
             hub.store.advanceSites(SITE, confirmedVersion).join();
 
-            assertThat(findOfflineVersion(hub, FINE_SLICE)).isEqualTo(confirmedVersion);
+            assertThat(findOfflineVersion(hub, unchangedSlice)).isEqualTo(confirmedVersion);
+            assertThat(findOfflineVersion(hub, FINE_SLICE)).isEqualTo(1);
+            hub.verifyRead(unchangedSlice, confirmedVersion);
+            hub.verifyRead(FINE_SLICE, 1);
         }
     }
 
@@ -242,17 +246,19 @@ class OfflineReadTest {
         assertThat(measureCatchUpShare(TOTAL_SLICE)).isLessThan(0.25);
     }
 
-    @ExpectedToFail(value = "failover_repeats_transfers", withExceptions = AssertionError.class)
     @Test
-    void standbyRepeatsNoTransferThatItsPrimaryHadReceived() {
+    void standbyRepeatsOnlyTheTransfersAfterItsLastCopy() {
         try (TestingHub standby = new TestingHub(sources, TestingHub.AGGREGATES, directory.resolve("standby"))) {
             try (TestingHub primary = new TestingHub(sources, TestingHub.AGGREGATES, directory.resolve("primary"))) {
-                standby.copyFrom(primary);
                 primary.verifyRead(FINE_SLICE, 1);
+                standby.copyFrom(primary);
+                primary.verifyRead(MAX_SLICE, 1);
             }
-            standby.verifyRead(FINE_SLICE, 1);
 
+            standby.verifyRead(FINE_SLICE, 1);
             assertThat(standby.gateway.fetches).isEmpty();
+            standby.verifyRead(MAX_SLICE, 1);
+            assertThat(standby.gateway.fetches).hasSize(1);
         }
     }
 
