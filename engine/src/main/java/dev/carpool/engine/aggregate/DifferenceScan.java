@@ -119,7 +119,8 @@ public record DifferenceScan(Inputs inputs, SiteSnapshot site, AggregateDefiniti
             }
         });
         return Periods.listPeriods(filledDates, Periods.FOUR_WEEKS).stream()
-                .map(period -> new DatedRows(rows.selectKeys(keys, period), rowDates))
+                .flatMap(period -> rows.selectKeyParts(keys, period).stream())
+                .map(part -> new DatedRows(part, rowDates))
                 .toList();
     }
 

@@ -102,7 +102,7 @@ final class Maintenance {
                 ? List.of()
                 : ChangedKeys.find(inputs, format.definition, Objects.requireNonNull(earlier));
         dates = revision.dates();
-        if (!keys.isEmpty() && maxCost < Long.MAX_VALUE && exceedsCost(keys, maxCost)) {
+        if (!keys.isEmpty() && exceedsCost(keys, target, dates, maxCost)) {
             return null;
         }
         pieces = new ArrayList<>(revision.pieces());
@@ -117,17 +117,21 @@ final class Maintenance {
                 applyChanges(changes, earlierPlan);
             }
             if (!keys.isEmpty()) {
-                applyChangedKeys(keys, earlierPlan, planSignedRows(later));
+                applyChangedKeys(keys, earlierPlan, planSignedRows(later), maxCost);
             }
             compactPieces();
         }
         return new Revision(inputs.version(), target.versions, references, dates, List.copyOf(pieces));
     }
 
-    private boolean exceedsCost(List<ChangedKeys> keys, long maxCost) {
-        double share = keys.stream().mapToDouble(target::estimateShare).sum();
-        long rowCount = dates.intersect(target.getDates()).stream()
-                .mapToLong(target::countRows)
+    /** Returns whether correcting the rows of some keys at some sites and dates costs more than scanning maxCost rows. */
+    private boolean exceedsCost(List<ChangedKeys> keys, ShardRows rows, IntRanges rowDates, long maxCost) {
+        if (maxCost == Long.MAX_VALUE) {
+            return false;
+        }
+        double share = keys.stream().mapToDouble(rows::estimateShare).sum();
+        long rowCount = rowDates.intersect(rows.getDates()).stream()
+                .mapToLong(rows::countRows)
                 .sum();
         double keyRowCount = share * (double) rowCount * (format.countedColumn == null ? 1 : ROWS_PER_CLUSTER);
         return keyRowCount > MAX_FREE_KEY_ROWS && keyRowCount * KEY_ROW_COST > (double) maxCost;
@@ -155,21 +159,22 @@ final class Maintenance {
         }
     }
 
-    private void applyChangedKeys(List<ChangedKeys> keys, AggregationPlan earlierPlan, AggregationPlan laterPlan) {
-        Column counted = format.countedColumn;
+    private void applyChangedKeys(
+            List<ChangedKeys> keys, AggregationPlan earlierPlan, AggregationPlan laterPlan, long maxCost) {
         ShardRows shard = inputs.fixSites(target.sites).openShardsOf(target.siteIds);
-        List<GatheredBlock> affected = new ArrayList<>();
         List<IntRanges> periods = new ArrayList<>(listPeriods(target.getDates()));
-        // The aggregates that move at the same time start with different periods, so that they do not wait for each
-        // other.
+        // The shared selections have all sites and whole periods, which can be far more rows than a read pays for.
+        boolean canShare =
+                !exceedsCost(keys, shard, periods.stream().reduce(IntRanges.EMPTY, IntRanges::union), maxCost);
+        // Aggregates that move at the same time start with different periods, so that none waits for another.
         Collections.rotate(periods, format.definition.hashCode());
+        List<GatheredBlock> affected = new ArrayList<>();
         for (IntRanges period : periods) {
             // A result of a few sites does not search the others for the sake of later readers.
-            GatheredBlock rows = (2 * target.sites.size() >= shard.sites.size() || shard.hasSelectedKeys(keys, period))
-                    ? target.selectOwnSites(shard.selectKeys(keys, period))
-                    : target.selectKeys(keys, period);
-            rows = counted == null ? rows : target.selectClusters(rows, counted, period);
-            affected.add(format.definition.isAdditive() ? rows : cancelRows(rows, earlierPlan));
+            boolean isShared =
+                    canShare && (2 * target.sites.size() >= shard.sites.size() || shard.hasSelectedKeys(keys, period));
+            affected.addAll(selectAffectedRows(
+                    keys, isShared ? shard : target, canShare ? period : period.intersect(dates), earlierPlan));
             table.context()
                     .caches()
                     .verifyGatheredRows(affected.stream()
@@ -177,6 +182,19 @@ final class Maintenance {
                             .sum());
         }
         replaceRows(affected, earlierPlan, affected, laterPlan);
+    }
+
+    /** Returns the target's rows that some keys affect on searchedDates. The source has the target's sites, and maybe others. */
+    private List<GatheredBlock> selectAffectedRows(
+            List<ChangedKeys> keys, ShardRows source, IntRanges searchedDates, AggregationPlan plan) {
+        if (format.definition.isAdditive()) {
+            return source.selectKeyParts(keys, searchedDates).stream()
+                    .map(target::selectOwnSites)
+                    .toList();
+        }
+        Column counted = format.countedColumn;
+        GatheredBlock rows = target.selectOwnSites(source.selectKeys(keys, searchedDates));
+        return List.of(cancelRows(counted == null ? rows : target.selectClusters(rows, counted, searchedDates), plan));
     }
 
     /** Aggregates share the selections of a period, whatever their own dates. */

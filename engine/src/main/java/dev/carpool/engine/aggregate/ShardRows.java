@@ -1,5 +1,6 @@
 package dev.carpool.engine.aggregate;
 
+import com.github.benmanes.caffeine.cache.Cache;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.TableSchema;
@@ -14,6 +15,7 @@ import dev.carpool.engine.table.TableReplica;
 import dev.carpool.storage.columnar.BlockLayout;
 import dev.carpool.storage.columnar.ColumnAggregator;
 import dev.carpool.storage.columnar.DateRuns;
+import dev.carpool.storage.columnar.Sized;
 import dev.carpool.storage.columnar.UnsupportedAggregationException;
 import dev.carpool.storage.columnar.ValueSet;
 import dev.carpool.storage.segment.Segment;
@@ -80,6 +82,9 @@ public final class ShardRows {
             return hash;
         }
     }
+
+    /** A search of the pending changes, and maybe of the segments. */
+    private record KeySearch(List<ChangedKeys> keys, IntRanges dates, boolean includesSegments) {}
 
     private record RowCounts(IntRanges dates, Map<Integer, Long> countsByDate) {}
 
@@ -204,26 +209,34 @@ public final class ShardRows {
 
     /** Returns signed rows whose sum is the rows, on some dates, that have one of some changed keys. */
     GatheredBlock selectKeys(List<ChangedKeys> keys, IntRanges selectedDates) {
-        return getSelection(List.of(keys, selectedDates), () -> {
-            List<KeyRowsId> ids = listKeyRowsIds(keys.getFirst(), selectedDates);
-            // A row may have changed keys in two columns.
-            if (keys.size() > 1 || countUncached(ids) > MAX_SEPARATE_KEY_COUNT) {
-                return findKeys(keys, selectedDates, _ -> true);
-            }
-            List<GatheredBlock> found = new ArrayList<>(List.of(findKeys(keys, selectedDates, StoredBlock::isChanges)));
-            for (KeyRowsId key : ids) {
-                found.add(ComputeCaches.getOrCompute(
-                        caches.getKeyRows(),
-                        key,
-                        GatheredBlock.class,
-                        () -> findKeys(
-                                List.of(new ChangedKeys(key.column(), Set.of(key.value()))),
-                                selectedDates,
-                                stored -> !stored.isChanges())));
-            }
-            return new GatheredBlock(
-                    found.stream().map(rows -> GatheredBlock.Part.of(rows, 1)).toList());
-        });
+        return getSelection(
+                List.of(keys, selectedDates),
+                () -> new GatheredBlock(selectKeyParts(keys, selectedDates).stream()
+                        .map(rows -> GatheredBlock.Part.of(rows, 1))
+                        .toList()));
+    }
+
+    /** Returns the rows of {@link #selectKeys} in several blocks, of which the large ones are cached across versions. */
+    List<GatheredBlock> selectKeyParts(List<ChangedKeys> keys, IntRanges selectedDates) {
+        List<KeyRowsId> ids = listKeyRowsIds(keys.getFirst(), selectedDates);
+        // A row may have changed keys in two columns.
+        if (keys.size() > 1 || countUncached(ids) > MAX_SEPARATE_KEY_COUNT) {
+            return List.of(getSelection(
+                    new KeySearch(keys, selectedDates, true), () -> findKeys(keys, selectedDates, _ -> true)));
+        }
+        List<GatheredBlock> found = new ArrayList<>(List.of(getSelection(
+                new KeySearch(keys, selectedDates, false),
+                () -> findKeys(keys, selectedDates, StoredBlock::isChanges))));
+        for (KeyRowsId key : ids) {
+            found.add(getOrSelect(
+                    caches.getKeyRows(),
+                    key,
+                    () -> findKeys(
+                            List.of(new ChangedKeys(key.column(), Set.of(key.value()))),
+                            selectedDates,
+                            stored -> !stored.isChanges())));
+        }
+        return found;
     }
 
     /** Estimates the share of the rows that have one of some keys, from a few blocks. */
@@ -369,16 +382,19 @@ public final class ShardRows {
         return Arrays.copyOf(rows, count);
     }
 
-    /** A thread waits only for another that computes the same selection. */
     private GatheredBlock getSelection(Object selection, Supplier<GatheredBlock> computation) {
-        Object lock = selectionLocks.computeIfAbsent(selection, _ -> new Object());
+        return getOrSelect(caches.getTemporary(), new SelectionKey(id, selection), computation);
+    }
+
+    /** A thread waits only for another that computes the same selection. */
+    private GatheredBlock getOrSelect(Cache<Object, Sized> cache, Object key, Supplier<GatheredBlock> computation) {
+        Object lock = selectionLocks.computeIfAbsent(key, _ -> new Object());
         try {
             synchronized (lock) {
-                return ComputeCaches.getOrCompute(
-                        caches.getTemporary(), new SelectionKey(id, selection), GatheredBlock.class, computation);
+                return ComputeCaches.getOrCompute(cache, key, GatheredBlock.class, computation);
             }
         } finally {
-            selectionLocks.remove(selection, lock);
+            selectionLocks.remove(key, lock);
         }
     }
 

@@ -40,6 +40,10 @@ public final class GatheredBlock implements Block, Sized {
     private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
     private final DateRuns dateRuns;
+
+    /** A superset of the sites of the rows. */
+    private final IntRanges siteIds;
+
     private final Function<ColumnForm, long[]> loader;
     private final Map<ColumnForm, PackedColumn> columns = new ConcurrentHashMap<>();
 
@@ -54,6 +58,10 @@ public final class GatheredBlock implements Block, Sized {
             Block block, int[] rows, int sign, @Nullable List<Column> columns) {
         public static Part of(GatheredBlock block, int sign) {
             return new Part(block, IntStream.range(0, block.getRowCount()).toArray(), sign, null);
+        }
+
+        private IntRanges getSiteIds() {
+            return block instanceof GatheredBlock gathered ? gathered.siteIds : IntRanges.of(block.getSiteId());
         }
 
         private boolean hasColumn(String name) {
@@ -96,6 +104,7 @@ public final class GatheredBlock implements Block, Sized {
     public GatheredBlock(List<Part> allParts) {
         List<Part> parts =
                 allParts.stream().filter(part -> part.rows().length > 0).toList();
+        siteIds = parts.stream().map(Part::getSiteIds).reduce(IntRanges.EMPTY, IntRanges::union);
         long[] dates = concatenate(parts, Part::readDates);
         int[] order = RowOrder.sortRows(IntStream.range(0, dates.length).toArray(), dates);
         dateRuns = DateRuns.of(RowOrder.selectValues(dates, order));
@@ -112,10 +121,13 @@ public final class GatheredBlock implements Block, Sized {
     }
 
     /** Returns the rows of some sites. */
-    public GatheredBlock selectSites(IntRanges siteIds) {
+    public GatheredBlock selectSites(IntRanges selectedSiteIds) {
+        if (selectedSiteIds.containsAll(siteIds)) {
+            return this;
+        }
         long[] rowSites = readColumn(SITE_FORM);
         int[] rows = IntStream.range(0, rowSites.length)
-                .filter(row -> siteIds.contains((int) rowSites[row]))
+                .filter(row -> selectedSiteIds.contains((int) rowSites[row]))
                 .toArray();
         return rows.length == rowSites.length ? this : new GatheredBlock(List.of(new Part(this, rows, 1, null)));
     }
@@ -169,11 +181,11 @@ public final class GatheredBlock implements Block, Sized {
 
     /** Returns the values that a column of numbers has at each site. */
     public Map<Integer, ValueSet> collectValuesBySite(String name) {
-        long[] siteIds = readColumn(SITE_FORM);
+        long[] rowSites = readColumn(SITE_FORM);
         long[] values = readColumn(new ColumnForm(name, null, null));
         Map<Integer, LongStream.Builder> builders = new HashMap<>();
         for (int row = 0; row < values.length; row++) {
-            builders.computeIfAbsent((int) siteIds[row], _ -> LongStream.builder())
+            builders.computeIfAbsent((int) rowSites[row], _ -> LongStream.builder())
                     .add(values[row]);
         }
         Map<Integer, ValueSet> sets = new HashMap<>();

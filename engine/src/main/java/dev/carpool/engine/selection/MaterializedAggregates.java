@@ -114,14 +114,14 @@ public final class MaterializedAggregates {
         return true;
     }
 
-    /** Moves the recently read aggregates to a version. It blocks. */
+    /** Moves the recently read aggregates to a version. It blocks, and leaves a quarter of the workers to the queries. */
     public void advance(long version, Function<String, Inputs> getInputs, WorkerPool workers) {
         announcedVersion = version;
         removeUnusable();
         List<MaterializedAggregate> active = listMaintained();
         var _ = workers.callEach(
                 active,
-                workers.getWorkerCount(),
+                workers.getWorkerCount() - workers.getWorkerCount() / 4,
                 aggregate -> aggregate.moveTo(getInputs.apply(aggregate.getTable())) != null);
         LOG.debug("Advanced the aggregates: version={}, aggregateCount={}", version, active.size());
     }

@@ -7,7 +7,10 @@ import dev.carpool.core.config.Settings;
 import dev.carpool.engine.compute.TestingReads.Read;
 import dev.carpool.engine.memory.MemoryPool;
 import dev.carpool.engine.selection.SelectionLimits;
+import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,22 +36,58 @@ class KeptResultTest {
                 "sum(amount), sum(amount) FILTER (WHERE site_id IN (SELECT site_id FROM sites WHERE region IS NOT NULL))"
             })
     void measuresThatDifferByTheSiteMatchSql(String measures) {
+        keepAllResults();
+        String sql = "SELECT day, " + measures + " FROM sales GROUP BY 1";
+        Read read = new Read(sql, reads.compileFragment(sql), TestingReplicas.ALL_SITES, IntRanges.ALL);
+
+        assertMatchesSql(read);
+        assertMatchesSql(read);
+
+        assertThat(reads.countResultReads()).isEqualTo(1);
+    }
+
+    /**
+     * Product 1 has a quarter of the rows, which a read of few sites or dates cannot afford to gather for the whole shard.
+     * Product 9 is rare, so its rows are shared.
+     */
+    @ParameterizedTest
+    @ValueSource(strings = {"sum(amount)", "count(DISTINCT (site_id, receipt)), sum(amount)"})
+    void resultsOfFewSitesAndDatesMatchSqlAfterProductsMove(String measures) {
+        keepAllResults();
+        String sql = "SELECT day, category, " + measures + " FROM sales JOIN products USING (product) GROUP BY 1, 2";
+        List<Read> repeatedReads = Stream.of(IntRanges.of(1), IntRanges.of(1, 2, 3), TestingReplicas.ALL_SITES)
+                .flatMap(siteIds -> IntStream.of(1, 9, 70)
+                        .mapToObj(dateCount -> new Read(
+                                sql,
+                                reads.compileFragment(sql),
+                                siteIds,
+                                IntRanges.range(
+                                        TestingSites.FIRST_DATE + 20, TestingSites.FIRST_DATE + 20 + dateCount))))
+                .toList();
+        repeatedReads.forEach(this::assertMatchesSql);
+
+        for (int product : List.of(1, 9, 1)) {
+            reads.sites.moveProduct(product, "moved" + replicas.getVersion());
+            replicas.advance(TestingReplicas.ALL_SITES);
+            repeatedReads.forEach(this::assertMatchesSql);
+        }
+
+        assertThat(reads.countResultReads()).isPositive();
+    }
+
+    private void keepAllResults() {
         reads.replaceEvaluator(
                 new MemoryPool(256 << 20),
                 Settings.EMPTY,
                 TaskSizes.DEFAULT,
                 new SelectionLimits(Long.MAX_VALUE, 0, Long.MAX_VALUE, 1, 1, false));
-        String sql = "SELECT day, " + measures + " FROM sales GROUP BY 1";
-        Read read = new Read(sql, reads.compileFragment(sql), TestingReplicas.ALL_SITES, IntRanges.ALL);
+    }
+
+    private void assertMatchesSql(Read read) {
         long version = replicas.getVersion();
-
-        for (int round = 0; round < 2; round++) {
-            reads.assertMatchesSql(
-                    read,
-                    replicas.getSnapshot(version),
-                    reads.evaluator.evaluate(replicas.findRequest(read, version), () -> false));
-        }
-
-        assertThat(reads.countResultReads()).isEqualTo(1);
+        reads.assertMatchesSql(
+                read,
+                replicas.getSnapshot(version),
+                reads.evaluator.evaluate(replicas.findRequest(read, version), () -> false));
     }
 }

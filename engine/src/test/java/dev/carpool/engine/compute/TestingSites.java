@@ -197,12 +197,11 @@ final class TestingSites implements AutoCloseable {
                 0.8,
                 "products.category",
                 "UPDATE products SET category = 'k%d' WHERE product = %d"
-                        .formatted(random.nextInt(9), random.nextInt(40)));
+                        .formatted(random.nextInt(9), chooseProduct()));
         changeReference(
                 0.6,
                 "products.supplier",
-                "UPDATE products SET supplier = %d WHERE product = %d"
-                        .formatted(random.nextInt(8), random.nextInt(40)));
+                "UPDATE products SET supplier = %d WHERE product = %d".formatted(random.nextInt(8), chooseProduct()));
         changeReference(
                 0.3,
                 "products",
@@ -218,6 +217,12 @@ final class TestingSites implements AutoCloseable {
                 "suppliers.country",
                 "UPDATE suppliers SET country = 'c%d' WHERE supplier = %d"
                         .formatted(random.nextInt(4), random.nextInt(5)));
+    }
+
+    /** Products 0 and 1 have half of the rows, and are chosen a quarter of the time. */
+    private int chooseProduct() {
+        int number = random.nextInt(52);
+        return number < 40 ? number : number % 2;
     }
 
     private void changeReference(double probability, String unit, String sql) {

@@ -26,9 +26,9 @@ public record DistinctCounter(int valueIndex, List<Integer> groupIndexes, List<S
 
     /** Returns the chunks of each partition. Equal values are in one partition, and each group is in at least one. */
     public List<List<byte[]>> partitionChunks(List<byte[]> chunks, int partitionCount) {
-        GroupedValueUnion union = new GroupedValueUnion(groupTypes);
-        chunks.forEach(chunk -> union.addChunk(chunk, valueIndex, groupIndexes));
-        return union.toValues().partition(partitionCount).stream()
+        return GroupedValueUnion.uniteValues(chunks, valueIndex, groupIndexes, groupTypes)
+                .partition(partitionCount)
+                .stream()
                 .map(partition -> List.of(partition.encodeChunk()))
                 .toList();
     }

@@ -24,9 +24,22 @@ public final class GroupedValueUnion {
         if (counts != null) {
             return counts;
         }
+        return create(chunks, valueIndex, groupIndexes, groupTypes).toCounts();
+    }
+
+    /** Returns {@link #toValues} of some chunks. A single chunk of {@link GroupedValues} is only decoded. */
+    public static GroupedValues uniteValues(
+            List<byte[]> chunks, int valueIndex, List<Integer> groupIndexes, List<SqlType> groupTypes) {
+        return (chunks.size() == 1 && GroupedValues.isChunk(chunks.getFirst()))
+                ? GroupedValues.decodeChunk(chunks.getFirst())
+                : create(chunks, valueIndex, groupIndexes, groupTypes).toValues();
+    }
+
+    private static GroupedValueUnion create(
+            List<byte[]> chunks, int valueIndex, List<Integer> groupIndexes, List<SqlType> groupTypes) {
         GroupedValueUnion union = new GroupedValueUnion(groupTypes);
         chunks.forEach(chunk -> union.addChunk(chunk, valueIndex, groupIndexes));
-        return union.toCounts();
+        return union;
     }
 
     /** Adds a chunk of {@link GroupedValues}, or of rows with the counted value and the groups' keys in some columns. */

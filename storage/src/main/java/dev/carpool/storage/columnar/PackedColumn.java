@@ -6,6 +6,7 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -222,17 +223,46 @@ public final class PackedColumn implements Sized {
     public int[] findRows(ValueSet values, int rowCount) {
         ValueSet keys = values.toIntegers(dictionary, new ValueBounds(minimum, maximum, hasNulls));
         IntStream.Builder rows = IntStream.builder();
-        long[] vector = ScanCursor.borrowVector();
-        for (int start = 0; start < size && keys.getRangeCount() > 0; start += vector.length) {
-            int first = start;
-            int count = Math.min(vector.length, size - start);
-            widen(start, count, vector);
-            keys.findMatches(vector, count, index -> rows.add(first + index));
+        if (keys.countNumbers() == 1 && offsets instanceof short[] shorts) {
+            long key = keys.getMinimum(0);
+            // A dictionary's code can lie outside the bounds, where its offset would wrap around.
+            if (key >= minimum && key <= maximum) {
+                findEqual(shorts, (short) (key - base), rows);
+            }
+        } else if (keys.getRangeCount() > 0) {
+            findMatches(keys, rows);
         }
-        ScanCursor.returnVector(vector);
         return runs == null
                 ? rows.build().toArray()
                 : runs.listRows(rows.build().toArray(), rowCount);
+    }
+
+    private void findMatches(ValueSet keys, IntConsumer output) {
+        long[] vector = ScanCursor.borrowVector();
+        for (int start = 0; start < size; start += vector.length) {
+            int first = start;
+            int count = Math.min(vector.length, size - start);
+            widen(start, count, vector);
+            keys.findMatches(vector, count, index -> output.accept(first + index));
+        }
+        ScanCursor.returnVector(vector);
+    }
+
+    /** Passes on the index of each offset that equals one, without widening them. */
+    private static void findEqual(short[] input, short offset, IntConsumer output) {
+        for (int index = findNext(input, 0, offset); index < input.length; index = findNext(input, index + 1, offset)) {
+            output.accept(index);
+        }
+    }
+
+    /** Returns the length of input if no offset from start on matches. The loop has no call, so the JIT compiler unrolls it. */
+    private static int findNext(short[] input, int start, short offset) {
+        for (int index = start; index < input.length; index++) {
+            if (input[index] == offset) {
+                return index;
+            }
+        }
+        return input.length;
     }
 
     /** Returns a column of some rows, without runs. */
