@@ -16,6 +16,7 @@ import dev.carpool.bench.workload.TraceQuery;
 import dev.carpool.bench.workload.WorkloadSpec;
 import dev.carpool.cli.cluster.LocalCluster;
 import dev.carpool.cli.cluster.LocalClusterOptions;
+import dev.carpool.cli.wan.LinkProfile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -25,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -57,7 +59,10 @@ final class BenchCommand implements Callable<Integer> {
     @Mixin
     private WorkloadOptions workload = new WorkloadOptions();
 
-    @Option(names = "--speed", paramLabel = "N", description = "Compresses time N times.")
+    @Option(
+            names = "--speed",
+            paramLabel = "N",
+            description = "Compresses time N times, or less where the machine cannot keep up.")
     private double speed = 10;
 
     @Option(
@@ -76,8 +81,11 @@ final class BenchCommand implements Callable<Integer> {
     @Option(
             names = "--keep-cluster",
             description =
-                    "Imports the data once for all baselines, and keeps the stopped cluster for the next command.")
+                    "Imports the data once for all baselines, and keeps the stopped cluster and the results for the next command.")
     private boolean keepsCluster;
+
+    @Option(names = "--wan", paramLabel = "PROFILE", description = LinkProfile.SYNTAX)
+    private @Nullable String wanProfile;
 
     @Option(names = "--timeout", paramLabel = "SECONDS", description = "Each query's timeout, in real time.")
     private int timeoutSeconds = 1800;
@@ -137,7 +145,12 @@ final class BenchCommand implements Callable<Integer> {
         LocalCluster cluster = new LocalCluster(clusterDirectory, System.err::println);
         cluster.resetTransfers();
         cluster.configure(new LocalClusterOptions(
-                dataDirectory.resolve(DataGenerator.SCHEMA_FILE_NAME), dataDirectory, 1, null, null, allSettings));
+                dataDirectory.resolve(DataGenerator.SCHEMA_FILE_NAME),
+                dataDirectory,
+                1,
+                null,
+                wanProfile,
+                allSettings));
         RunningCluster running = new RunningCluster(cluster);
         try {
             cluster.start();

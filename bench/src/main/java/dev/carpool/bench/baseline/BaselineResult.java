@@ -8,17 +8,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * The bytes on site links, in both directions, of one baseline on one trace.
  *
- * @param standardError of the total, if it is extrapolated from a sample; otherwise null
+ * @param standardError of the total, if it is extrapolated from a random sample; otherwise null
  * @param samples those of a replay on the trace's clock, in time order; otherwise empty
  */
 public record BaselineResult(
         Baseline baseline,
         ByteCurve curve,
+        boolean isExtrapolated,
         @Nullable Double standardError,
         AnswerCounts answers,
         List<ByteSample> samples) {
     BaselineResult(Baseline baseline, ByteCurve curve, @Nullable Double standardError, AnswerCounts answers) {
-        this(baseline, curve, standardError, answers, List.of());
+        this(baseline, curve, standardError != null, standardError, answers, List.of());
     }
 
     /** What became of the queries that were run. A compared answer was checked against the oracle's. */

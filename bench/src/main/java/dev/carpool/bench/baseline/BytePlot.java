@@ -63,7 +63,7 @@ final class BytePlot {
     }
 
     private void drawCurve(BaselineResult result, int legendY) {
-        boolean isExtrapolated = result.standardError() != null;
+        boolean isExtrapolated = result.isExtrapolated();
         String style = "fill='none' stroke-width='2' stroke='%s'%s"
                 .formatted(
                         COLORS.get(List.of(Baseline.values()).indexOf(result.baseline())),

@@ -90,7 +90,7 @@ final class CarpoolBaselines {
         return runCluster(
                 settings,
                 (endpoints, historyFile) -> List.of(new Replayer(endpoints, spec.chain(), spec.replay(), progress)
-                        .replayTrace(trace, historyFile)));
+                        .replayWithoutBacklog(trace, historyFile)));
     }
 
     private BaselineResult replayWholeTrace(Baseline baseline) throws IOException, InterruptedException {
@@ -113,6 +113,7 @@ final class CarpoolBaselines {
         return new BaselineResult(
                 baseline,
                 ByteCurve.fromIncrements(increments, spec.durationMs()),
+                false,
                 null,
                 run.answers(),
                 report.byteSamples());

@@ -1,7 +1,10 @@
 package dev.carpool.bench.baseline;
 
+import dev.carpool.bench.Directories;
 import dev.carpool.bench.Parallel;
 import dev.carpool.bench.data.BodegaSchema;
+import dev.carpool.bench.data.DataGenerator;
+import dev.carpool.bench.data.DataSubset;
 import dev.carpool.bench.history.RecordedChange;
 import dev.carpool.bench.writer.WriteSource;
 import dev.carpool.core.IntRanges;
@@ -17,6 +20,7 @@ import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.Compression;
 import dev.carpool.transport.codec.changelog.ChangeLogCodec;
 import dev.carpool.transport.protocol.ColumnRequest;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -33,6 +37,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -87,7 +92,8 @@ final class CentralCopy {
         }
     }
 
-    static BaselineResult measureBytes(BenchSpec spec, Consumer<String> progress) throws InterruptedException {
+    static BaselineResult measureBytes(BenchSpec spec, Consumer<String> progress)
+            throws IOException, InterruptedException {
         try (Database database = Database.open(new Database.Options(
                 null,
                 1,
@@ -101,22 +107,55 @@ final class CentralCopy {
                     timeMs += BenchSpec.SNAPSHOT_INTERVAL_MS) {
                 increments.add(new ByteCurve.Point(timeMs, VERSION_FRAMING_BYTES * siteCount));
             }
-            for (CopiedTable table : copy.tables.values()) {
-                increments.add(new ByteCurve.Point(0, (double) copy.encodeTable(table)));
-            }
+            long maxRowCount = spec.check().maxRowCount();
+            boolean isExtrapolated = new DataGenerator(spec.chain().getSpec(), spec.dataDirectory())
+                            .getExtents()
+                            .estimateRowCount()
+                    > maxRowCount;
+            increments.add(new ByteCurve.Point(
+                    0,
+                    isExtrapolated
+                            ? copy.extrapolateTables(maxRowCount)
+                            : copy.encodeTables(spec.dataDirectory(), _ -> 1)));
             return new BaselineResult(
                     Baseline.CENTRAL_COPY,
                     ByteCurve.fromIncrements(increments, spec.durationMs()),
+                    isExtrapolated,
                     null,
-                    BaselineResult.AnswerCounts.NO_QUERIES);
+                    BaselineResult.AnswerCounts.NO_QUERIES,
+                    List.of());
         }
     }
 
+    /** Generates and encodes the latest days, and gives the older rows the same size. */
+    private double extrapolateTables(long maxRowCount) throws IOException, InterruptedException {
+        Path directory = Files.createTempDirectory(spec.directory(), "subset");
+        try {
+            DataGenerator generator = new DataGenerator(spec.chain().getSpec(), directory);
+            DataSubset subset = generator.getExtents().createLatestSubset(maxRowCount);
+            generator.generateSites(Set.of(0), _ -> {});
+            progress.accept("Encoding the latest %,d rows".formatted(generator.generateSubset(subset)));
+            return encodeTables(directory, table -> generator.getExtents().estimateShare(table, subset));
+        } finally {
+            Directories.deleteRecursively(directory);
+        }
+    }
+
+    /** getShare returns the share of a table's rows that the directory has. */
+    private double encodeTables(Path directory, ToDoubleFunction<String> getShare) throws InterruptedException {
+        double byteCount = 0;
+        for (CopiedTable table : tables.values()) {
+            byteCount += (double) encodeTable(directory, table)
+                    / getShare.applyAsDouble(table.schema().name());
+        }
+        return byteCount;
+    }
+
     /** Encodes each site's file as one column transfer. */
-    private long encodeTable(CopiedTable table) throws InterruptedException {
+    private long encodeTable(Path directory, CopiedTable table) throws InterruptedException {
         List<Callable<Long>> tasks = IntStream.rangeClosed(
                         0, spec.chain().getSpec().getLastSiteId())
-                .mapToObj(siteId -> spec.dataDirectory()
+                .mapToObj(siteId -> directory
                         .resolve("site_" + siteId)
                         .resolve(table.schema().name() + ".parquet"))
                 .filter(Files::exists)

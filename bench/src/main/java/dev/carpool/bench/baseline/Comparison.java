@@ -27,7 +27,14 @@ public final class Comparison {
             throws IOException, InterruptedException {
         Files.createDirectories(spec.directory());
         CarpoolBaselines clusters = new CarpoolBaselines(spec, launcher, progress);
+        Path resultFile = spec.directory().resolve("results.jsonl");
         List<BaselineResult> results = new ArrayList<>();
+        if (spec.keepsCluster() && Files.exists(resultFile)) {
+            RESULT_FORMAT.read(resultFile).stream()
+                    .filter(result -> !baselines.contains(result.baseline())
+                            && result.curve().getDurationMs() == spec.durationMs())
+                    .forEach(results::add);
+        }
         for (Baseline baseline : baselines) {
             progress.accept("Measuring %s on a trace of %,d queries"
                     .formatted(baseline, spec.trace().size()));
@@ -40,7 +47,7 @@ public final class Comparison {
                             PeerBaseline.measureBytes(baseline, programs.postgresDirectory(), spec, progress);
                         case FULL, NONE, CACHE, WINDOW -> clusters.measureBytes(baseline);
                     });
-            RESULT_FORMAT.write(spec.directory().resolve("results.jsonl"), results);
+            RESULT_FORMAT.write(resultFile, results);
             Files.writeString(spec.directory().resolve("table.md"), ResultTable.formatResults(results));
             Files.writeString(spec.directory().resolve("bytes.svg"), BytePlot.drawResults(results));
         }

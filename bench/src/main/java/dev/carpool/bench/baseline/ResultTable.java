@@ -44,9 +44,11 @@ public final class ResultTable {
 
     private static String describeMethod(BaselineResult result) {
         Double standardError = result.standardError();
-        String method =
-                standardError == null ? "measured" : "extrapolated, standard error " + formatMegabytes(standardError);
-        return result.baseline() == Baseline.CENTRAL_COPY ? "encoded, with each version's framing" : method;
+        if (result.baseline() == Baseline.CENTRAL_COPY) {
+            return (result.isExtrapolated() ? "extrapolated from the latest days" : "encoded")
+                    + ", with each version's framing";
+        }
+        return standardError == null ? "measured" : "extrapolated, standard error " + formatMegabytes(standardError);
     }
 
     private static String describeAnswers(BaselineResult.AnswerCounts answers) {

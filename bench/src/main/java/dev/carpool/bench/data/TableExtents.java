@@ -43,6 +43,30 @@ public final class TableExtents {
         return slice.siteIds().nextClearBit(1) > spec.storeCount();
     }
 
+    /** Returns all site tables on the latest days, as many as have about maxRowCount rows. */
+    public DataSubset createLatestSubset(long maxRowCount) {
+        double rowsPerDay = (double) estimateRowCount() / spec.dayCount();
+        int dayCount = Math.clamp((long) (maxRowCount / rowsPerDay), 1, spec.dayCount());
+        DataSubset subset = new DataSubset();
+        for (Slice slice : getWholeTables()) {
+            BitSet dayIndexes = new BitSet();
+            dayIndexes.set(spec.dayCount() - dayCount, spec.dayCount());
+            subset.add(new Slice(slice.table(), slice.siteIds(), dayIndexes));
+        }
+        return subset;
+    }
+
+    /** Estimates the share of a table's rows that a subset has. It has all rows of a reference table. */
+    public double estimateShare(String table, DataSubset subset) {
+        return getWholeTables().stream()
+                .filter(slice -> slice.table().equals(table))
+                .mapToDouble(slice -> 1
+                        - (double) estimateMissingRows(slice, subset)
+                                / Math.max(1, estimateMissingRows(slice, new DataSubset())))
+                .findAny()
+                .orElse(1);
+    }
+
     DataSubset createWholeSubset() {
         DataSubset subset = new DataSubset();
         getWholeTables().forEach(subset::add);

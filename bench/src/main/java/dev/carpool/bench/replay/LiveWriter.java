@@ -93,8 +93,10 @@ final class LiveWriter implements AutoCloseable {
         try {
             double timeMs = intervalMs * random.nextDouble();
             while (!stopSignal.await(clock.getDelay(timeMs).toNanos(), TimeUnit.NANOSECONDS)) {
-                source.commitNext((long) timeMs, random, this::commitChanges);
-                timeMs += intervalMs;
+                if (!clock.getDelay(timeMs).isPositive()) {
+                    source.commitNext((long) timeMs, random, this::commitChanges);
+                    timeMs += intervalMs;
+                }
             }
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();

@@ -31,6 +31,7 @@ public final class Replayer {
     public static final int MAX_IN_FLIGHT = 15_000;
 
     private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(5);
+    private static final long MAX_LAG_MS = 60_000;
     private static final long PEAK_INTERVAL_MS = 2000;
     private static final long SAMPLE_INTERVAL_MS = 60_000;
     private static final int MIN_REAL_SAMPLE_INTERVAL_MS = 1000;
@@ -70,6 +71,20 @@ public final class Replayer {
     /** Replays the trace with at most maxInFlight unfinished queries. A small value makes the loop a closed one. */
     public ReplayReport replayTrace(List<TraceQuery> trace, Path historyFile, int maxInFlight)
             throws IOException, InterruptedException {
+        return replayTrace(trace, historyFile, maxInFlight, Long.MAX_VALUE);
+    }
+
+    /**
+     * Replays the trace for its bytes: the clock stops while a query has waited for over MAX_LAG_MS of the trace. So a
+     * machine that cannot reach the speed takes longer, and builds no backlog, whose queries would share more.
+     */
+    public ReplayReport replayWithoutBacklog(List<TraceQuery> trace, Path historyFile)
+            throws IOException, InterruptedException {
+        return replayTrace(trace, historyFile, MAX_IN_FLIGHT, MAX_LAG_MS);
+    }
+
+    private ReplayReport replayTrace(List<TraceQuery> trace, Path historyFile, int maxInFlight, long maxLagMs)
+            throws IOException, InterruptedException {
         try (ApiClient client = new ApiClient(cluster)) {
             LedgerReader ledgers = new LedgerReader(client, cluster);
             ReplayStatistics statistics = new ReplayStatistics(ledgers.readTotals());
@@ -92,7 +107,7 @@ public final class Replayer {
                 startRun(sources, clock, history, writer);
                 Thread monitor = Thread.ofVirtual().start(() -> monitorRun(clock, ledgers, statistics, trace.size()));
                 try {
-                    submitQueries(trace, maxInFlight, Long.toString(runId), client, clock, history, writer);
+                    submitQueries(trace, maxInFlight, maxLagMs, Long.toString(runId), client, clock, history, writer);
                 } finally {
                     monitor.interrupt();
                     monitor.join();
@@ -131,7 +146,15 @@ public final class Replayer {
         public List<QueryOutcome> replayTrace(List<TraceQuery> trace, int maxInFlight) throws InterruptedException {
             collector = new OutcomeCollector(options.queryTimeout(), maxInFlight < MAX_IN_FLIGHT);
             String keyPrefix = runId + "-t" + traceCount++;
-            submitQueries(trace, maxInFlight, keyPrefix, client, new TraceClock(options.speed()), history, writer);
+            submitQueries(
+                    trace,
+                    maxInFlight,
+                    Long.MAX_VALUE,
+                    keyPrefix,
+                    client,
+                    new TraceClock(options.speed()),
+                    history,
+                    writer);
             return collector.getOutcomes();
         }
 
@@ -173,6 +196,7 @@ public final class Replayer {
     private void submitQueries(
             List<TraceQuery> trace,
             int maxInFlight,
+            long maxLagMs,
             String keyPrefix,
             ApiClient client,
             TraceClock clock,
@@ -181,6 +205,7 @@ public final class Replayer {
             throws InterruptedException {
         SplittableRandom random = new SplittableRandom(options.seed());
         Semaphore slots = new Semaphore(maxInFlight);
+        UnfinishedQueries unfinished = new UnfinishedQueries(clock, maxLagMs);
         AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             try {
@@ -189,6 +214,7 @@ public final class Replayer {
                         .sorted(Comparator.comparingLong(TraceQuery::timeMs))
                         .toList()) {
                     Thread.sleep(clock.getDelay((double) query.timeMs()));
+                    unfinished.addQuery(query.timeMs());
                     slots.acquire();
                     long minVersion =
                             random.nextDouble() < options.minVersionFraction() ? writer.getLatestVersion() : 0;
@@ -209,6 +235,7 @@ public final class Replayer {
                         } catch (RuntimeException e) {
                             failure.compareAndSet(null, e);
                         } finally {
+                            unfinished.removeQuery(query.timeMs());
                             slots.release();
                         }
                     });

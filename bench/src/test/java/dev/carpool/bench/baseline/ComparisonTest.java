@@ -1,6 +1,7 @@
 package dev.carpool.bench.baseline;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.carpool.bench.check.HistoryChecker;
@@ -44,6 +45,11 @@ class ComparisonTest {
 
     private static BaselineResult runBaseline(Baseline baseline, List<TraceQuery> trace)
             throws IOException, InterruptedException {
+        return runBaseline(baseline, trace, HistoryChecker.Options.DEFAULT_MAX_ROW_COUNT);
+    }
+
+    private static BaselineResult runBaseline(Baseline baseline, List<TraceQuery> trace, long maxRowCount)
+            throws IOException, InterruptedException {
         BenchSpec spec = new BenchSpec(
                 directory,
                 directory.resolve("data"),
@@ -51,7 +57,7 @@ class ComparisonTest {
                 trace,
                 600_000,
                 new ReplayOptions(1, 50, 0, 0, Duration.ofMinutes(1), 1),
-                new HistoryChecker.Options(1, 0, false),
+                new HistoryChecker.Options(1, 0, false, 1, maxRowCount),
                 1,
                 2,
                 false);
@@ -79,6 +85,21 @@ class ComparisonTest {
                 .content()
                 .contains("| central-copy | %.2f |".formatted(wide.getTotalBytes() / 1e6));
         assertThat(directory.resolve("bytes.svg")).content().contains("<polyline", ">central-copy</text>");
+    }
+
+    @Test
+    void centralCopyBeyondTheRowBudgetIsExtrapolatedFromTheLatestDays() throws IOException, InterruptedException {
+        List<TraceQuery> trace = List.of(new TraceQuery(
+                0, "a", QueryClass.ROLL_UP, "SELECT customer_id, sold_at, sum(net_amount) FROM sales GROUP BY 1, 2"));
+        long rowCount =
+                new DataGenerator(CHAIN.getSpec(), directory).getExtents().estimateRowCount();
+
+        BaselineResult whole = runBaseline(Baseline.CENTRAL_COPY, trace, rowCount);
+        BaselineResult half = runBaseline(Baseline.CENTRAL_COPY, trace, rowCount / 2);
+
+        assertThat(whole.isExtrapolated()).isFalse();
+        assertThat(half.curve().getBytesAt(0)).isCloseTo(whole.curve().getBytesAt(0), withinPercentage(25));
+        assertThat(directory.resolve("table.md")).content().contains("extrapolated from the latest days");
     }
 
     @ParameterizedTest

@@ -26,7 +26,7 @@ class PeriodTableTest {
                 createSample(91, new HubTotals(400, 52, 1_000_000, 12_000_000, 30_000)));
 
         assertThat(PeriodTable.formatPeriods(List.of(new BaselineResult(
-                                Baseline.FULL, curve, null, BaselineResult.AnswerCounts.NO_QUERIES, samples)))
+                                Baseline.FULL, curve, false, null, BaselineResult.AnswerCounts.NO_QUERIES, samples)))
                         .lines()
                         .skip(2))
                 .containsExactly(
