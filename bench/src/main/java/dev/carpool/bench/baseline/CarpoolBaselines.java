@@ -133,7 +133,7 @@ final class CarpoolBaselines {
         List<Unit> windows = new ArrayList<>();
         for (List<TraceQuery> window : TraceWindows.splitTrace(spec.trace())) {
             double bytes = window.stream()
-                    .mapToDouble(query -> queries.getGroupMean(query.template()))
+                    .mapToDouble(query -> queries.getGroupMean(query.getShape()))
                     .sum();
             String group = window.size() < MIN_BURST_SIZE
                     ? "bytes " + Math.getExponent(bytes)

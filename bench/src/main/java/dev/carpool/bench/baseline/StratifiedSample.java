@@ -44,13 +44,13 @@ final class StratifiedSample {
         strata.values().forEach(stratum -> Collections.shuffle(stratum.units, random));
     }
 
-    /** Returns a sample whose units are the queries of the trace, grouped by template. */
+    /** Returns a sample whose units are the queries of the trace, grouped by template and class. */
     static StratifiedSample ofQueries(List<TraceQuery> trace, long seed) {
         List<Reuse> reuses = Reuse.classifyQueries(trace);
         return new StratifiedSample(
                 IntStream.range(0, trace.size())
                         .mapToObj(index -> new Unit(
-                                List.of(trace.get(index)), trace.get(index).template(), reuses.get(index)))
+                                List.of(trace.get(index)), trace.get(index).getShape(), reuses.get(index)))
                         .toList(),
                 seed);
     }

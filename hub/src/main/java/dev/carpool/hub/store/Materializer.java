@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -56,6 +57,9 @@ public final class Materializer implements PolicySite {
     private final ColumnFetcher fetcher;
     private final AtomicBoolean hasActivity = new AtomicBoolean();
     private final Queue<ColumnPartition> pendingPartitions = new ConcurrentLinkedQueue<>();
+    /** The size of the columns that queries are waiting for. */
+    private final AtomicLong awaitedBytes = new AtomicLong();
+
     private volatile Map<String, TableSizes> sizesByTable = Map.of();
     private volatile long selectedNanos;
     private volatile OptionalLong failureNanos = OptionalLong.empty();
@@ -110,8 +114,7 @@ public final class Materializer implements PolicySite {
         public boolean shouldDownload(long byteCount) {
             return !decide(
                     byteCount,
-                    partitions -> policies.shouldReplace(
-                            site.siteId, byteCount, ColumnPartition.sumBytes(partitions), countRows(partitions)));
+                    partitions -> policies.shouldReplace(site.siteId, byteCount, partitions, countRows(partitions)));
         }
 
         /** Records the finished transfer. */
@@ -125,7 +128,16 @@ public final class Materializer implements PolicySite {
 
         /** Blocks until the columns are readable, are cancelled, or have failed in a way that an aggregate may not. */
         public void materializeColumns(CompletableFuture<?> abandoned) {
-            runWithBackoff(() -> fetcher.fetchPartitions(findMissingPartitions(columns), context, abandoned));
+            runWithBackoff(() -> {
+                List<ColumnPartition> partitions = findMissingPartitions(columns);
+                long byteCount = ColumnPartition.sumBytes(partitions);
+                awaitedBytes.addAndGet(byteCount);
+                try {
+                    fetcher.fetchPartitions(partitions, context, abandoned);
+                } finally {
+                    awaitedBytes.addAndGet(-byteCount);
+                }
+            });
         }
 
         /**
@@ -158,7 +170,7 @@ public final class Materializer implements PolicySite {
 
     @Override
     public long getPendingBytes() {
-        return ColumnPartition.sumBytes(pendingPartitions);
+        return ColumnPartition.sumBytes(pendingPartitions) + awaitedBytes.get();
     }
 
     @Override

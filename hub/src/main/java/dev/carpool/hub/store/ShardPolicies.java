@@ -1,6 +1,7 @@
 package dev.carpool.hub.store;
 
 import dev.carpool.core.IntRanges;
+import dev.carpool.hub.store.policy.ColumnPartition;
 import dev.carpool.hub.store.policy.MaterializationPolicy;
 import dev.carpool.hub.store.policy.PolicySite;
 import io.micrometer.core.instrument.Counter;
@@ -64,9 +65,9 @@ public final class ShardPolicies {
     }
 
     /** Returns whether a site's missing columns are to be transferred in place of an aggregate. */
-    boolean shouldReplace(int siteId, long aggregateBytes, long columnBytes, long rowCount) {
+    boolean shouldReplace(int siteId, long aggregateBytes, List<ColumnPartition> partitions, long rowCount) {
         IntRanges shard = findShard(siteId);
-        return getState(shard).policy().shouldReplace(findSites(shard), aggregateBytes, columnBytes, rowCount);
+        return getState(shard).policy().shouldReplace(findSites(shard), aggregateBytes, partitions, rowCount);
     }
 
     /** Adds the recorded reads to the accounts of their sites. */

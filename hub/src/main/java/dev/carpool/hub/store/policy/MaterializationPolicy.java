@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.function.DoubleFunction;
 import java.util.function.LongPredicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 
 /**
  * Decides which columns a hub copies from the sites of one shard: the break-even algorithm for the ski-rental problem,
@@ -40,7 +41,7 @@ public final class MaterializationPolicy {
     private static final double NARROW_LIMIT = 1.03;
 
     /** The limit for columns of a large table that save waits, but no bytes. */
-    private static final double WAIT_LIMIT = 1.0 / 3;
+    private static final double WAIT_LIMIT = 0.1;
 
     /** A table above this size at the mean site is large, and its waits never make all of it due. */
     private static final long MAX_SMALL_TABLE_BYTES = 128 << 20;
@@ -66,6 +67,8 @@ public final class MaterializationPolicy {
     /** A query waits for columns only if they are at most this many times its aggregate. */
     private static final int MAX_FOREGROUND_RATIO = 4;
 
+    /** The same ratio for a table that is being copied whole. */
+    private static final int MAX_CONVERGING_RATIO = 8;
     /** Coding a row takes both ends about 3 us. A waiting query accepts this many rows, and values each further one. */
     private static final long FREE_FOREGROUND_ROWS = 1_000_000;
 
@@ -76,6 +79,9 @@ public final class MaterializationPolicy {
 
     /** C at the last selection. */
     private volatile long copyBytes;
+
+    /** The tables that are small at all sites, and whose copy has started. So the first burst never waits for them. */
+    private volatile Set<String> convergingTables = Set.of();
 
     /** The missing columns of one table, at the sites that take part. */
     private record TableDemand(List<PolicySite> sites, TableTotal total, ColumnRanking ranking, long missingBytes) {
@@ -101,14 +107,25 @@ public final class MaterializationPolicy {
         this.hasDiskSpace = hasDiskSpace;
     }
 
-    /** Returns whether the missing columns of rowCount rows are to be transferred in place of an aggregate of a known size. */
+    /** Returns whether missing partitions, of rowCount rows, are to be transferred in place of an aggregate of a known size. */
     public boolean shouldReplace(
-            List<? extends PolicySite> sites, long aggregateBytes, long columnBytes, long rowCount) {
+            List<? extends PolicySite> sites, long aggregateBytes, List<ColumnPartition> partitions, long rowCount) {
+        long columnBytes = ColumnPartition.sumBytes(partitions);
         double waitBytes = WAIT_BYTES_PER_ROW * (double) Math.max(0, rowCount - FREE_FOREGROUND_ROWS);
-        return (double) columnBytes + waitBytes <= (double) aggregateBytes
-                || (columnBytes <= MAX_FOREGROUND_RATIO * aggregateBytes
-                        && sum(sites, LinkAccount::missedBytes) + aggregateBytes
-                                >= Math.max(copyBytes, sumCopiedBytes(sites) + columnBytes));
+        if ((double) columnBytes + waitBytes <= (double) aggregateBytes) {
+            return true;
+        }
+        long missedBytes = sum(sites, LinkAccount::missedBytes) + aggregateBytes;
+        long copiedBytes = sumCopiedBytes(sites) + columnBytes;
+        if (columnBytes <= MAX_FOREGROUND_RATIO * aggregateBytes && missedBytes >= Math.max(copyBytes, copiedBytes)) {
+            return true;
+        }
+        // These columns will cross the link anyway, so the aggregate saves only the wait for them.
+        return partitions.stream().allMatch(partition -> convergingTables.contains(partition.table()))
+                && columnBytes <= MAX_CONVERGING_RATIO * aggregateBytes
+                && waitBytes <= (double) aggregateBytes
+                && (double) (missedBytes - aggregateBytes + copiedBytes)
+                        <= BROAD_LIMIT * (double) (missedBytes + sum(sites, LinkAccount::savedBytes));
     }
 
     /**
@@ -127,6 +144,7 @@ public final class MaterializationPolicy {
             return;
         }
         boolean isBroad = isDemandBroad(sites);
+        convergingTables = isBroad ? findConvergingTables(tables) : Set.of();
         double unsharedBytes = (double) (missedBytes + sum(sites, LinkAccount::savedBytes));
         long spentBytes = missedBytes + copiedBytes;
         long selectedBytes = 0;
@@ -190,6 +208,16 @@ public final class MaterializationPolicy {
                         countRows.applyAsLong(site) > maxRowCount, _ -> new LinkedHashMap<>())
                 .put(site, total));
         return groups.values();
+    }
+
+    private static Set<String> findConvergingTables(List<TableDemand> tables) {
+        Map<String, Boolean> isConverging = tables.stream()
+                .collect(Collectors.toMap(
+                        table -> table.total().range().table(),
+                        table -> table.isSmall() && table.sumCopiedBytes() > 0,
+                        Boolean::logicalAnd));
+        isConverging.values().removeIf(value -> !value);
+        return isConverging.keySet();
     }
 
     private static boolean isDemandBroad(List<? extends PolicySite> sites) {

@@ -95,11 +95,11 @@ class MaterializationPolicyTest {
     }
 
     @Test
-    void largeSitesSpendAThirdOfTheUnsharedBytesOnTheColumnsOfFrequentReads() {
+    void largeSitesSpendATenthOfTheUnsharedBytesOnTheColumnsOfFrequentReads() {
         sites = createSites(300_000, 300_000);
         for (int step = 0; step < 100; step++) {
-            readVersion(sites, 40, 100, 600);
-            assertThat(getSpentBytes()).isLessThanOrEqualTo(unsharedBytes / 3);
+            readVersion(sites, 40, 100, 2_000);
+            assertThat(getSpentBytes()).isLessThanOrEqualTo(unsharedBytes / 10);
         }
 
         TestingSite site = sites.getFirst();
@@ -113,11 +113,29 @@ class MaterializationPolicyTest {
         sites = createSites(300_000);
         readVersion(sites, 40, 100, 1);
 
-        assertThat(policy.shouldReplace(sites, 300_000, 250_000, 900_000)).isTrue();
-        assertThat(policy.shouldReplace(sites, 3_000_000, 2_500_000, 12_000_000))
+        assertThat(shouldReplace(300_000, 250_000, 900_000)).isTrue();
+        assertThat(shouldReplace(3_000_000, 2_500_000, 12_000_000)).isFalse();
+        assertThat(shouldReplace(30_000_000, 2_500_000, 12_000_000)).isTrue();
+    }
+
+    @Test
+    void columnsOfATableThatIsBeingCopiedReplaceASmallerAggregateWithinTheBound() {
+        readVersion(sites, 2_000, 1_000, 4);
+        assertThat(shouldReplace(400_000, 1_200_000, 900_000))
+                .as("in the first burst")
                 .isFalse();
-        assertThat(policy.shouldReplace(sites, 30_000_000, 2_500_000, 12_000_000))
-                .isTrue();
+        for (int step = 0; step < 4; step++) {
+            readVersion(sites, 40, 1_000, 4);
+        }
+        long freeBytes = 2 * unsharedBytes - getSpentBytes();
+
+        assertThat(shouldReplace(freeBytes, 3 * freeBytes, 900_000)).isTrue();
+        assertThat(shouldReplace(freeBytes, 3 * freeBytes + 1, 900_000))
+                .as("beyond the bound")
+                .isFalse();
+        assertThat(shouldReplace(freeBytes, 3 * freeBytes, 90_000_000))
+                .as("with a long wait")
+                .isFalse();
     }
 
     @Test
@@ -156,6 +174,11 @@ class MaterializationPolicyTest {
             unsharedBytes += byteCount * queryCount * readSites.size();
         }
         selectColumns();
+    }
+
+    private boolean shouldReplace(long aggregateBytes, long columnBytes, long rowCount) {
+        return policy.shouldReplace(
+                sites, aggregateBytes, List.of(new ColumnPartition(TABLE, "amount", DATES, columnBytes)), rowCount);
     }
 
     private void selectColumns() {
