@@ -7,6 +7,7 @@ deleted once they are imported. The site has its default limits: a heap of 1 GiB
 
 import argparse
 import json
+import os
 import shutil
 import statistics
 import sys
@@ -32,15 +33,23 @@ def get_data_directory(cluster: LocalCluster, name: str) -> Path:
     return Path(cluster.get_node(name)["data_directory"])
 
 
+def evict_page_cache(directory: Path) -> None:
+    for file in directory.rglob("*"):
+        if file.is_file():
+            with file.open("rb") as stream:
+                os.posix_fadvise(stream.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
 def generate_store(cluster: LocalCluster, arguments: argparse.Namespace) -> None:
     sizes = [f"--days={arguments.days}", f"--lines-per-day={arguments.lines_per_day}", "--products=40000"]
     cluster.run_carpool("generate", f"--directory={cluster.data_directory}", "--stores=1", "--warehouses=1", *sizes)
 
 
-def import_store(cluster: LocalCluster, site_cpus: str) -> None:
+def import_store(cluster: LocalCluster, site_cpus: str, link: str) -> None:
     """A site starts to build its segments once the cluster has confirmed its import, and is healthy when they are built."""
     other_cpus, cluster.cpus = cluster.cpus, site_cpus
     options = [f"--schema={cluster.data_directory / 'schema.sql'}", f"--data={cluster.data_directory}", "--coordinators=1", "--hubs=1"]
+    options.append(f"--wan={link}")
     start = time.monotonic()
     with ThreadPoolExecutor() as executor:
         started = executor.submit(cluster.start_nodes, {}, *options)
@@ -69,18 +78,28 @@ def start_node(cluster: LocalCluster, name: str, cpus: str, variables: dict[str,
     cluster.wait_until_healthy(name)
 
 
+def is_idle(cluster: LocalCluster, name: str) -> bool:
+    cpu_before_s = cluster.get_cpu_seconds(name)
+    time.sleep(1)
+    return cluster.get_cpu_seconds(name) - cpu_before_s < 0.15
+
+
 def restart_nodes(cluster: LocalCluster, arguments: argparse.Namespace) -> None:
-    """Gives the hub an empty disk, and times the site's restart after a crash."""
+    """Gives the hub an empty disk, and times the site's restart after a crash, with none of its files in memory."""
     cluster.kill(HUB)
     shutil.rmtree(get_data_directory(cluster, HUB) / "retained", ignore_errors=True)
     start_node(cluster, HUB, arguments.hub_cpus, HUB_VARIABLES)
     cluster.kill(SITE)
+    evict_page_cache(get_data_directory(cluster, SITE))
     start = time.monotonic()
     start_node(cluster, SITE, arguments.site_cpus, SITE_VARIABLES)
     healthy_s = time.monotonic() - start
     outcome = cluster.run_query("SELECT channel, sum(net_amount) FROM sales GROUP BY 1")
     cluster.require(outcome.get("state") == "succeeded", f"an answer after the restart: {outcome}")
-    print_figures("restart", healthy_s=round(healthy_s, 1), whole_history_answer_s=round(time.monotonic() - start, 1))
+    answer_s = time.monotonic() - start
+    wait_until(lambda: is_idle(cluster, SITE), "the end of the warm-up")
+    idle_s = time.monotonic() - start
+    print_figures("restart", healthy_s=round(healthy_s, 1), whole_history_answer_s=round(answer_s, 1), idle_s=round(idle_s, 1))
 
 
 def read_commit_latencies_ms(history_file: Path) -> list[int]:
@@ -100,7 +119,8 @@ def read_commit_latencies_ms(history_file: Path) -> list[int]:
 
 def replay_dashboards(cluster: LocalCluster, arguments: argparse.Namespace) -> None:
     cpu_before_s = cluster.get_cpu_seconds_by_node()
-    options = [f"--{name.replace('_', '-')}={getattr(arguments, name)}" for name in ("rate", "duration", "seed", "sample", "max_rows")]
+    names = ("rate", "duration", "speed", "seed", "sample", "max_rows")
+    options = [f"--{name.replace('_', '-')}={getattr(arguments, name)}" for name in names]
     is_correct, report = cluster.replay_workload("dashboards", *options)
     cluster.require(is_correct, "no violation")
     cluster.require(report["answer_count"] == report["query_count"], "no failed or refused query")
@@ -133,10 +153,12 @@ def main() -> int:
     add_cluster_arguments(parser)
     parser.add_argument("--site-cpus", default="4,5", help="the store's CPUs, for taskset")
     parser.add_argument("--hub-cpus", default="6,7", help="the hub's CPUs, for taskset")
+    parser.add_argument("--link", default="20mbit,40ms,0.5%", help="the --wan profile of a new cluster")
     parser.add_argument("--days", type=int, default=3650)
     parser.add_argument("--lines-per-day", type=int, default=300_000)
     parser.add_argument("--rate", type=int, default=12_000, help="queries per hour")
-    parser.add_argument("--duration", type=int, default=3600, help="the seconds of the replay")
+    parser.add_argument("--duration", type=int, default=3600, help="the seconds of the trace")
+    parser.add_argument("--speed", type=float, default=1)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--sample", type=float, default=0.02, help="the share of answers to compare with the oracle")
     parser.add_argument("--max-rows", type=int, default=130_000_000, help="the oracle's row budget")
@@ -146,7 +168,7 @@ def main() -> int:
         if not (cluster.data_directory / "chain.json").exists():
             generate_store(cluster, arguments)
         if not cluster.cluster_file.exists():
-            import_store(cluster, arguments.site_cpus)
+            import_store(cluster, arguments.site_cpus, arguments.link)
         cluster.run_command("up")
         restart_nodes(cluster, arguments)
         replay_dashboards(cluster, arguments)

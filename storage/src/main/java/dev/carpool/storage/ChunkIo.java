@@ -19,7 +19,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
@@ -34,10 +33,6 @@ import org.duckdb.DuckDBTableFunctionBuilder;
 /** Moves rows between DuckDB and chunks. An empty result has no chunks. */
 public final class ChunkIo {
     private static final int CHUNK_ROWS = 131_072;
-
-    /** Each chunk that is being encoded holds about 20 MB. */
-    private static final int MAX_PARALLEL_CHUNKS =
-            Math.min(4, Runtime.getRuntime().availableProcessors());
 
     private ChunkIo() {}
 
@@ -67,19 +62,10 @@ public final class ChunkIo {
             Compression compression,
             Consumer<byte[]> consumer)
             throws SQLException {
-        Queue<CompletableFuture<byte[]>> pendingChunks = new ArrayDeque<>();
-        long rowCount = exportBatches(connection, selectSql, types, batch -> {
-            boolean isSlow = compression == Compression.COMPACT && batch.rowCount() >= CHUNK_ROWS;
-            pendingChunks.add(
-                    isSlow
-                            ? CompletableFuture.supplyAsync(() -> ChunkCodec.encode(batch, compression))
-                            : CompletableFuture.completedFuture(ChunkCodec.encode(batch, compression)));
-            while (pendingChunks.size() >= MAX_PARALLEL_CHUNKS
-                    || (!pendingChunks.isEmpty() && pendingChunks.element().isDone())) {
-                consumer.accept(pendingChunks.remove().join());
-            }
-        });
-        pendingChunks.forEach(chunk -> consumer.accept(chunk.join()));
+        ChunkPipeline chunks = new ChunkPipeline(compression, consumer);
+        long rowCount = exportBatches(
+                connection, selectSql, types, batch -> chunks.addBatch(batch, batch.rowCount() >= CHUNK_ROWS));
+        chunks.finish();
         return rowCount;
     }
 
@@ -96,11 +82,12 @@ public final class ChunkIo {
         int[] rows = AggregateRowOrder.sortRows(
                 aggregateRows, keys.size(), key -> keys.get(key).type().equals(SqlType.DATE));
         int chunkRows = Math.ceilDiv(rows.length, Math.max(1, Math.round((float) rows.length / CHUNK_ROWS)));
+        ChunkPipeline chunks = new ChunkPipeline(compression, consumer);
         for (int start = 0; start < rows.length; start += chunkRows) {
-            consumer.accept(ChunkCodec.encode(
-                    aggregateRows.selectRows(Arrays.copyOfRange(rows, start, Math.min(rows.length, start + chunkRows))),
-                    compression));
+            int end = Math.min(rows.length, start + chunkRows);
+            chunks.addBatch(aggregateRows.selectRows(Arrays.copyOfRange(rows, start, end)), end < rows.length);
         }
+        chunks.finish();
     }
 
     /** Exports a query with the columns of {@link AggregateRows} in the row order that compresses best, for a site link. */

@@ -64,7 +64,7 @@ final class AggregateRowBatches {
         if (batch.rowCount() <= 1) {
             return Optional.of(batch);
         }
-        int[] firstRows = indexKeys(batch).findRows(batch);
+        int[] firstRows = indexKeys(batch).getFirstRows();
         int[] keptRows = IntStream.range(0, firstRows.length)
                 .filter(row -> firstRows[row] == row)
                 .toArray();

@@ -5,6 +5,7 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Rollup;
+import dev.carpool.engine.memory.MemoryPool;
 import dev.carpool.storage.ChunkIo;
 import dev.carpool.storage.ChunkScan;
 import dev.carpool.storage.ChunkScan.LazyBatch;
@@ -75,16 +76,31 @@ final class PartialResult {
 
     /** Returns one row for each key, unless its counts and sums are all 0. Throws PROGRAM_LIMIT_EXCEEDED if they are many. */
     ColumnBatch mergeRows() {
-        return new AggregateRowBatches(definition).removeZeroRows(mergeInJava().orElseGet(() -> {
+        Optional<ColumnBatch> merged = decodedBytes > maxBytes ? Optional.empty() : mergeInJava();
+        return new AggregateRowBatches(definition).removeZeroRows(merged.orElseGet(() -> {
             try (ChunkScan scan = openScan()) {
                 return queryRows(getMergeSql(scan));
             }
         }));
     }
 
-    /** Returns one row for each key, if Java can merge them. */
-    Optional<ColumnBatch> mergeInJava() {
-        return decodedBytes > maxBytes ? Optional.empty() : new AggregateRowBatches(definition).mergeKeys(decodeRows());
+    /**
+     * Passes one row for each key to output, and returns whether Java could merge them. Beyond maxBytes, the rows may
+     * borrow up to half of a pool from its caches, until output returns.
+     */
+    boolean tryMergeInJava(MemoryPool memory, Consumer<ColumnBatch> output) {
+        long excessBytes = decodedBytes - maxBytes;
+        try (MemoryPool.Reservation reservation = excessBytes > 0 && excessBytes <= memory.getCapacityBytes() / 2
+                ? memory.tryReserve(MemoryPool.Purpose.MERGE, excessBytes).orElse(null)
+                : null) {
+            Optional<ColumnBatch> rows = excessBytes > 0 && reservation == null ? Optional.empty() : mergeInJava();
+            rows.ifPresent(output);
+            return rows.isPresent();
+        }
+    }
+
+    private Optional<ColumnBatch> mergeInJava() {
+        return new AggregateRowBatches(definition).mergeKeys(decodeRows());
     }
 
     /** Merges rows with positive counts in DuckDB, and encodes them for a link. */

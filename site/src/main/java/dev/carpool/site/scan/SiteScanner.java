@@ -41,6 +41,7 @@ public final class SiteScanner implements TaskScanner, AutoCloseable {
     private final Options options;
     private final ScanRouter router;
     private final WorkerPool workers;
+    private final MemoryPool memory;
     private final FragmentEvaluator engine;
     private final SegmentEvaluator evaluator;
     private final KeyDependencies dependencies;
@@ -68,7 +69,7 @@ public final class SiteScanner implements TaskScanner, AutoCloseable {
         this.options = options;
         router = new ScanRouter(catalog, segments);
         workers = new WorkerPool(options.workerCount());
-        MemoryPool memory = new MemoryPool(options.poolBytes());
+        memory = new MemoryPool(options.poolBytes());
         long maxResultBytes = options.poolBytes() / 4;
         engine = new FragmentEvaluator(
                 catalog,
@@ -266,11 +267,12 @@ public final class SiteScanner implements TaskScanner, AutoCloseable {
         String source = input.match() == null ? "rows" : "preaggregate";
         return new Target(
                 new SegmentScan(input, key.dates(), key.toVersion()),
-                result -> result.mergeInJava()
-                        .ifPresentOrElse(rows -> completeTask(task, input.relations(), rows, source), () -> {
-                            task.complete(output -> result.exportInSql(options.compression(), output));
-                            countScan(source);
-                        }),
+                result -> {
+                    if (!result.tryMergeInJava(memory, rows -> completeTask(task, input.relations(), rows, source))) {
+                        task.complete(output -> result.exportInSql(options.compression(), output));
+                        countScan(source);
+                    }
+                },
                 error -> {
                     if (retries != null && CarpoolException.from(error).getCode() == ErrorCode.PROGRAM_LIMIT_EXCEEDED) {
                         retries.add(() -> evaluator.runPass(List.of(createTarget(task, input, null)), task::yieldCore));

@@ -16,7 +16,8 @@ class ScanWarmUpTest {
             assertThat(warmUp.runScans(site.getIncarnation(), "sales", () -> true))
                     .isZero();
             assertThat(warmUp.runScans(site.getIncarnation(), "sales", () -> false))
-                    .isGreaterThan(250);
+                    .as("All of 49 batches of 40 scans, and the scans of the keys")
+                    .isGreaterThan(49 * 40);
             assertThat(warmUp.runScans(site.getIncarnation(), "sales", () -> false))
                     .isZero();
         }

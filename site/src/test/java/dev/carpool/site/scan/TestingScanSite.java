@@ -79,7 +79,7 @@ final class TestingScanSite implements AutoCloseable {
             List.copyOf(TOP_COLUMNS),
             List.of());
 
-    private static final Catalog CATALOG = SchemaParser.parse("""
+    static final Catalog CATALOG = SchemaParser.parse("""
             CREATE TABLE products (product_id integer PRIMARY KEY, category integer);
             CREATE TABLE stock (site_id integer NOT NULL, product_id integer NOT NULL, on_hand integer,
                 PRIMARY KEY (site_id, product_id));

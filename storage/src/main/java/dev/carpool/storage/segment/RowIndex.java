@@ -19,18 +19,27 @@ public final class RowIndex {
     /** Each slot holds a row plus 1, or 0. */
     private final int[] slots;
 
+    private final int[] firstRows;
+
     /** Only the first {@code types.size()} columns of a batch are compared. */
     public RowIndex(List<SqlType> types, ColumnBatch rows) {
         this.types = types;
         this.rows = rows;
         hashes = computeHashes(rows);
         slots = new int[Integer.highestOneBit(rows.rowCount() + 256) << 2];
+        firstRows = new int[hashes.length];
         for (int row = 0; row < hashes.length; row++) {
             int slot = findSlot(rows, row, hashes[row]);
             if (slots[slot] == 0) {
                 slots[slot] = row + 1;
             }
+            firstRows[row] = slots[slot] - 1;
         }
+    }
+
+    /** Returns a shared array with, for each indexed row, the first one that matches it. */
+    public int[] getFirstRows() {
+        return firstRows;
     }
 
     /** Returns, for each row of probe, the first indexed row that matches it, or -1. */
