@@ -9,9 +9,11 @@ import java.util.Map;
  * @param confirmationAgesMs by site id, the time since the site last confirmed a version
  * @param sourceHealth by site id, the sources that are stalled or lack a table
  * @param previousExit why the hub's previous process ended
+ * @param servingNanos the time since this process received its first heartbeat, from any leader
  */
 public record LinkReport(
         Map<Integer, Long> confirmationAgesMs,
         Map<Integer, SourceHealth> sourceHealth,
         LinkTraffic traffic,
-        ExitCause previousExit) {}
+        ExitCause previousExit,
+        long servingNanos) {}

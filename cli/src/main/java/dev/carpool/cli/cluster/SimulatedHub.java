@@ -116,7 +116,8 @@ final class SimulatedHub implements AutoCloseable {
                                 Map.of(),
                                 new LinkTraffic(
                                         1, 0, mapSites(_ -> new LinkBytes(epochMicros >> 10, epochMicros >> 10))),
-                                ExitCause.UNKNOWN)
+                                ExitCause.UNKNOWN,
+                                0)
                         : null);
     }
 

@@ -274,7 +274,12 @@ public final class ClusterMonitor implements ClusterState {
     }
 
     private void setSnapshot(ClusterSnapshot next) {
-        if (!next.liveHubs.stream().allMatch(snapshot::isLive)) {
+        // A hub that is only new to this leader has not returned. Its first reply says since when it has served.
+        if (next.liveHubs.stream()
+                .anyMatch(hub -> !snapshot.isLive(hub)
+                        && findProcess(hub)
+                                .filter(process -> process.hasReplied)
+                                .isPresent())) {
             outages.recordHubReturn(loop.getNanos());
         }
         outages.updateReconnection(snapshot, next, loop.getNanos());
@@ -290,6 +295,9 @@ public final class ClusterMonitor implements ClusterState {
         process.recoveryCount = reply.recoveryCount();
         LinkReport links = reply.links();
         if (links != null) {
+            if (!process.hasReplied) {
+                outages.recordHubReturn(loop.getNanos() - links.servingNanos());
+            }
             process.observeProcess(links.traffic().counterId(), links.previousExit(), sentAtNanos, loop.getNanos());
         }
         clock.addReport(hub, reply, snapshot.inputs.topology().sites().size());

@@ -62,8 +62,10 @@ public final class SiteOutages {
                 siteId, (_, startNanos) -> nowNanos - Math.max(nanos, nowNanos - startNanos)));
     }
 
-    void recordHubReturn(long nowNanos) {
-        hubReturnNanos = OptionalLong.of(nowNanos);
+    void recordHubReturn(long nanos) {
+        if (!hasHubReturnedAfter(nanos)) {
+            hubReturnNanos = OptionalLong.of(nanos);
+        }
     }
 
     /** Returns whether a hub has become live after an instant, so that sites may only be about to reconnect to it. */

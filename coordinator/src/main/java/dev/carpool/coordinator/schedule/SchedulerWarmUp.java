@@ -108,7 +108,7 @@ final class SchedulerWarmUp implements HubCaller {
                         CopyReport.EMPTY,
                         new Heartbeat.StoreReport(IntRanges.ALL, List.of(), 1),
                         List.of(),
-                        new LinkReport(Map.of(), Map.of(), new LinkTraffic(1, 0, Map.of()), ExitCause.UNKNOWN));
+                        new LinkReport(Map.of(), Map.of(), new LinkTraffic(1, 0, Map.of()), ExitCause.UNKNOWN, 0));
             case GetInventory _ ->
                 new GetInventory.Reply(1, view.statistics(), new GetInventory.Retained(true, List.of()), List.of());
             case ListRuns _ -> new ListRuns.Reply(List.of());

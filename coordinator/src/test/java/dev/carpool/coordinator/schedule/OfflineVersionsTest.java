@@ -102,6 +102,23 @@ class OfflineVersionsTest {
         assertThat(getSnapshotVersion(runQuery("SELECT 2", 0))).isEqualTo(version);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void newLeaderWaitsOutABriefOutageOnlyIfAHubHasRestarted(boolean hasHubRestarted) {
+        simulation.runFor(Duration.ofSeconds(5));
+        runQuery("SELECT 1", 0);
+        simulation.hubs.setSiteOffline(4, true);
+        if (hasHubRestarted) {
+            simulation.hubs.crashHub("hub-1");
+            simulation.hubs.recoverHub("hub-1");
+        }
+        simulation.runFor(Duration.ofSeconds(3));
+        simulation.replaceLeader();
+        simulation.runFor(SECOND);
+
+        assertThat(runQuery("SELECT 2", 0).outcome.isDone()).isEqualTo(!hasHubRestarted);
+    }
+
     private static long getSnapshotVersion(Submission query) {
         return query.outcome.resultNow().snapshotVersion();
     }

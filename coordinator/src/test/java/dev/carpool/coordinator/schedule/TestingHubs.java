@@ -253,6 +253,7 @@ final class TestingHubs implements HubCaller {
         long term;
         long termStartNanos;
         Heartbeat lastHeartbeat;
+        long firstHeartbeatNanos;
         long lastHeartbeatNanos;
         EventLoop.Timer leaderTimeout = () -> {};
         long announcedVersion;
@@ -411,6 +412,7 @@ final class TestingHubs implements HubCaller {
                                         ? window.request.windowId() < heartbeat.nextWindowId()
                                         : loop.getNanos() - hub.termStartNanos
                                                 > Duration.ofSeconds(5).toNanos()));
+                hub.firstHeartbeatNanos = hub.lastHeartbeat == null ? loop.getNanos() : hub.firstHeartbeatNanos;
                 announceVersion(hub, heartbeat);
                 hub.heldVersions = heartbeat.control().heldVersions();
                 admitCopies(hub.copyOrder);
@@ -467,7 +469,8 @@ final class TestingHubs implements HubCaller {
                                         Map.of(),
                                         sourceHealth,
                                         new LinkTraffic(hub.processId, 0, Map.of()),
-                                        hub.previousExit)
+                                        hub.previousExit,
+                                        loop.getNanos() - hub.firstHeartbeatNanos)
                                 : null));
                 hub.lastHeartbeat = heartbeat;
                 hub.lastHeartbeatNanos = loop.getNanos();

@@ -96,7 +96,11 @@ final class HeartbeatHandler {
         versions.announceVersion(request.announcedVersion(), request.sites());
         long nowNanos = nanoClock.getAsLong();
         ReceivedHeartbeat previous = lastHeartbeat;
-        ReceivedHeartbeat current = new ReceivedHeartbeat(request, nowNanos, SYSTEM.getProcessCpuTime());
+        ReceivedHeartbeat current = new ReceivedHeartbeat(
+                request,
+                nowNanos,
+                previous == null ? nowNanos : previous.firstReceivedAtNanos(),
+                SYSTEM.getProcessCpuTime());
         lastHeartbeat = current;
         IntRanges unavailableSites =
                 IntRanges.from(control.outageNanosBySite().keySet().stream().mapToInt(Integer::intValue));
@@ -135,7 +139,8 @@ final class HeartbeatHandler {
                                 gateway.getConfirmationAgesMs(),
                                 gateway.getSourceHealth(),
                                 traffic.getTraffic(),
-                                previousExit)
+                                previousExit,
+                                nowNanos - current.firstReceivedAtNanos())
                         : null);
     }
 
@@ -151,7 +156,8 @@ final class HeartbeatHandler {
         return headVersions;
     }
 
-    private record ReceivedHeartbeat(Heartbeat heartbeat, long receivedAtNanos, long processCpuNanos) {
+    private record ReceivedHeartbeat(
+            Heartbeat heartbeat, long receivedAtNanos, long firstReceivedAtNanos, long processCpuNanos) {
         /** Returns whether the process has used over half of its cores between this heartbeat and a later one. */
         boolean isBusyUntil(ReceivedHeartbeat later) {
             return 2 * (later.processCpuNanos - processCpuNanos)
