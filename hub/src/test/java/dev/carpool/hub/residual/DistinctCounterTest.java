@@ -41,7 +41,10 @@ class DistinctCounterTest {
             List<List<List<byte[]>>> tasks = new ArrayList<>();
             for (int remaining = random.nextInt(4); remaining > 0; remaining--) {
                 List<ColumnBatch> batches = List.of(createAggregateRows(random), createAggregateRows(random));
-                tasks.add(counter.partitionChunks(ChunkCodec.encodeFast(batches), partitionCount));
+                List<byte[]> chunks = ChunkCodec.encodeFast(batches);
+                // One partition is a single chunk of bitmaps, as a scan returns it.
+                tasks.add(counter.partitionChunks(
+                        seed % 2 == 0 ? chunks : counter.partitionChunks(chunks, 1).getFirst(), partitionCount));
                 for (ColumnBatch batch : batches) {
                     for (int row = 0; row < batch.rowCount(); row++) {
                         Set<String> values = expectedValues.computeIfAbsent(

@@ -26,6 +26,7 @@ import dev.carpool.storage.ChunkScan;
 import dev.carpool.storage.Database;
 import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.ColumnBatch;
+import dev.carpool.storage.segment.ColumnBatches;
 import dev.carpool.transport.codec.ColumnVector;
 import dev.carpool.transport.codec.Compression;
 import java.util.ArrayList;
@@ -159,6 +160,37 @@ class ColumnAggregatorTest {
             assertThat(readAggregateRows(rollup, aggregations.get(index).finish()))
                     .as("%s on %s", rollup, dates.get(index))
                     .isEqualTo(computeWithSql(rollup, dates.get(index), new Products(1 + index % 2)));
+        }
+    }
+
+    /**
+     * The block has enough rows for the cache of small keys, and long runs of a channel, which a filter skips. Its
+     * receipts are clustered and local to a date, clustered within each date, NULL at the start of each date, or unordered.
+     */
+    @ParameterizedTest
+    @ValueSource(strings = {"i // 5 + 25000", "i % 4000 // 3", "CASE WHEN i % 4000 >= 50 THEN i // 5 END", "nullif(h % 33000, 3)"})
+    void randomRollupsOfALargeBlockMatchSql(String receiptSql) {
+        Random random = new Random(Long.getLong("carpool.seed", 1) + receiptSql.hashCode());
+        database.execute("""
+                INSERT INTO sales SELECT 1, DATE '1970-01-01' + (i // 4000)::INTEGER, nullif(h // 7 %% 320, 9),
+                    nullif('c' || i // 130 %% 4, 'c0'), %s, %s, nullif(h // 19 %% 12 - 4, 7), 1.5, 1
+                FROM (SELECT i, (hash(i) %% 1000000007)::BIGINT AS h FROM range(48000) t(i))""".formatted(receiptSql, SMALL_AMOUNT_SQL));
+        ColumnBlock block = readBlock(1);
+        for (int round = 0; round < 16; round++) {
+            AggregateDefinition drawn = createRollup(random).target();
+            List<Expression> keys = new ArrayList<>(drawExpressions(random, KEYS, random.nextInt(3)));
+            keys.addAll(List.<Expression>of(RECEIPT, DAY).subList(0, round % 3));
+            List<Expression> predicate = new ArrayList<>(drawExpressions(random, CONDITIONS, random.nextInt(3) / 2));
+            predicate.addAll(drawExpressions(random, List.of(compare(CHANNEL, "<>", "c1")), round % 4 / 3));
+            Rollup rollup =
+                    Rollup.fromRows(new AggregateDefinition(drawn.source(), predicate, keys, drawn.measures()), null);
+
+            Aggregation aggregation =
+                    aggregator.plan(rollup, layout, new Products(1)).aggregateBlock(block, IntRanges.ALL);
+
+            assertThat(readAggregateRows(rollup, aggregation.finish()))
+                    .as("%s", rollup)
+                    .isEqualTo(computeWithSql(rollup, IntRanges.ALL, new Products(1)));
         }
     }
 
@@ -332,13 +364,17 @@ class ColumnAggregatorTest {
                     nullif(h // 19 %% 12 - 4, 7), ['0', '-0', 'NaN', '1.5', NULL][h // 23 %% 5 + 1]::DOUBLE,
                     [1, 1, -1, 2][h // 29 %% 4 + 1]
                 FROM (SELECT i, (hash(i // %5$d, %1$d, %3$d) %% 1000000007)::BIGINT AS h FROM range(%2$d) t(i))""".formatted(siteId, rowCount, seed, amountSql, runLength));
+        return readBlock(siteId);
+    }
+
+    private ColumnBlock readBlock(int siteId) {
         List<ColumnBatch> batches = new ArrayList<>();
         database.run(connection -> ChunkIo.exportBatches(
                 connection,
                 "SELECT * EXCLUDE (\"$site\") FROM sales WHERE \"$site\" = " + siteId,
                 COLUMNS.stream().map(Column::type).toList(),
                 batches::add));
-        return layout.createBlock(siteId, batches.getFirst());
+        return layout.createBlock(siteId, ColumnBatches.concatenate(batches));
     }
 
     private List<String> computeWithSql(Rollup rollup, IntRanges dates, LookupTables tables) {
