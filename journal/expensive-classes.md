@@ -28,6 +28,19 @@ The class fell from 16.4 to 7.9 s, and its cells from 27 to 9 million. The worst
 The exchange among hubs now sends these bitmaps, unsorted. Its bytes were not measured; with few groups they are probably above the 1.2 bytes a cell of
 the sorted lists, whose last commit is ee364944. A repeated count still scans its rows.
 
+### Sets of codes
+
+Hashing each value, in the scan and again in the union, was a tenth of a burst at 32 stores. Since 4f0e9964 the counted column has a dictionary of its
+own, and each group is a set of its codes. The codes are cached like any decoded column, at up to 4 bytes a receipt. A hub with all sites of a count sends only the counts.
+
+| Option | Result |
+| --- | --- |
+| A bitmap for each group (4f0e9964) | 1,400 groups of 800,000 codes exceeded the memory limit and were hashed: 3.0 to 3.7 s for customers by supplier and store cluster |
+| **A list for each group, until a bitmap is as small** (7090449b) | 0.7 to 0.8 s. Customers of a month's perishables: 0.12 s for 27 million rows. |
+| Uniting a hub's values again before partitioning them | Removed for a single chunk. Not measured. |
+
+Hashing remains for a counted expression, and for sets beyond a worker's memory.
+
 ## Percentiles
 
 Keeping only the values at the ranks, before an unchanged residual, took the residuals from 2.1 to 0.8 s. Hubs still send one count for each distinct value.

@@ -60,6 +60,30 @@ The AOT cache saves a quarter of the first burst, and nothing later: JDK 25 stor
 | Pooled zstd contexts and JSON buffers | About 3% of the profile |
 | The replay's HTTP client uses blocking sockets | 0.63 ms of client time for each query became 0.28 ms. |
 
+## Bursts, and many hubs
+
+| Commit | Change | Gain |
+| --- | --- | --- |
+| 010cce43 | A hub evaluates each conjunct of a site filter by itself, and the leader resolves lists of site ids. Each new combination had cost a round trip and a DuckDB statement, for which its window waited. | Not measured alone |
+| 70b7033d | Under load, log entries are up to 8 ms apart, and a burst's outcomes wait 25 ms for each other. A partitioned step runs on as many hubs as its size needs. | Not measured alone. It adds those waits. |
+| 9001168b | Lower compile thresholds, no timeout for compile tasks, and huge pages | Five bursts: 21.3, 5.2, 4.0, 3.5 and 3.1 CPU-seconds became 24.5, 5.4, 2.7, 2.6 and 2.9, in two clusters side by side. So the wrong guess above was half right, and the first burst pays for it. |
+| c568e525 | The site assignment is encoded once, and each set of sites is divided among the hubs once. Windows are 0.3 ms further apart for each hub that they call. | Below |
+| 620cb639 | A query keeps its compilation from its admission to its start. The full statement cache dropped new texts within milliseconds. | One of two compilations of a new text. Not measured. |
+
+`bench-leader`, with 3,000 SIMULATED sites and 100 hubs. All processes shared 4 cores of a busy machine, and the leader got under two. Single runs.
+
+| Leader | Before c568e525 | After |
+| --- | --- | --- |
+| 250,000 queries an hour: cores, median, p99 | 1.6, 0.09 s, 0.40 s | 1.1, 0.04 s, 0.18 s |
+| First burst of 10,000: CPU s, p99 | 53, 36 s | 55, 31 s |
+| The same burst again | 13.0, 7.2 s | 8.5, 4.6 s |
+| A burst of other texts | | 21, 11.9 s |
+
+The first bursts are bound by the JIT compiler and by compiling SQL.
+
+`bench-shard` used to add up the planning time of a burst's windows, which counts a wait once for each overlapping window. Since ca16d435 it also reports the time
+during which any window was being planned, and the longest window. In the last two bursts of the two clusters above, those were 0.7 to 0.8 s and 0.07 to 0.09 s.
+
 ## Not done
 
 - **Executing while the submission commits.** It saves one commit of a lone query's wait and no CPU time. The query has no id before that

@@ -60,6 +60,32 @@ that these runs can show. Between bursts, building and maintenance cost about wh
 
 On the hotel schema, with two hubs, a second burst read 100 million rows and 7 million aggregate rows. The first burst's 311 compared answers were right.
 
+### 32 stores
+
+The benchmark now follows the steps of `bench-shard`, with all fragments and 346 million rows, on 6 cores with a 19 GiB heap. These are CPU seconds at load averages of
+50 to 240, which change them by up to half. The changes of 7090449b were not measured separately.
+
+| Build | Runs | New burst of 2,000 | Its repetition |
+| --- | --- | --- | --- |
+| Before 7090449b | 3 | 20, 28, 30 | 11, 12, 14 |
+| 7090449b: [sets of codes](expensive-classes.md#sets-of-codes), receipts without a hash table, skipping other sites' runs | 1 | 13.9 | 7.5 |
+| 97f27fce | 1 | 13.5 | 7.6 |
+
+A new burst of 10,000 took 56 s, and 31 s when repeated. The aggregates took 1.3 to 2.1 GB. A new burst scans 1.9 billion rows and 0.8 billion aggregate rows, at
+3.5 ns each. Its 28 slowest fragments take half of the time, and are shapes that no earlier query had, distinct customers or baskets.
+
+Maintenance is mostly moved products, which the test bed draws by their sales. It takes 3 to 9 s for 90 s of commits, and 20 to 27 s when one of the best sellers moves.
+
+| Change in 97f27fce | Gain |
+| --- | --- |
+| A [result pays for the rows that it gathers](bugs/kept_result_stalls_a_burst.md) | Not reproduced in this benchmark |
+| Searching two-byte codes without widening them | 1.1 to 0.46 ns a row |
+| Tried: four codes in a 64-bit word, through a `MemorySegment` | 0.7 ns. The JIT compiler kept the segment's checks in the loop. |
+| Aggregating each key's cached rows without copying them again | With the search, maintenance fell by about a fifth: 23.5 to 19.5 s, and 9.3 to 6.7 s |
+| `MaxTenuringThreshold=1` | The collector took 0.2 s of a new burst instead of 1.6 s, and 0.8 s of its repetition instead of 0.6 s. |
+
+Reading a moved product's rows from an aggregate that has the product as a key would save most of the rest. Sites do that. At a hub that aggregate is usually by week, so it would serve only some.
+
 ## What failed
 
 - **A [wrong answer](bugs/waiting_request_reads_newer_aggregate.md)** that only a real cluster showed.

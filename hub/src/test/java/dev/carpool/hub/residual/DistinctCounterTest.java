@@ -44,7 +44,10 @@ class DistinctCounterTest {
                 List<byte[]> chunks = ChunkCodec.encodeFast(batches);
                 // One partition is a single chunk of bitmaps, as a scan returns it.
                 tasks.add(counter.partitionChunks(
-                        seed % 2 == 0 ? chunks : counter.partitionChunks(chunks, 1).getFirst(), partitionCount));
+                        seed % 2 == 0
+                                ? chunks
+                                : counter.partitionChunks(chunks, 1).getFirst(),
+                        partitionCount));
                 for (ColumnBatch batch : batches) {
                     for (int row = 0; row < batch.rowCount(); row++) {
                         Set<String> values = expectedValues.computeIfAbsent(

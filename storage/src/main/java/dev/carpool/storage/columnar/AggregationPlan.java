@@ -124,7 +124,9 @@ public final class AggregationPlan {
                     ValueRanges values = block.getValueRanges(name);
                     List<ValueRanges.Range> ranges = new ArrayList<>();
                     values.collectRanges(dates, ranges);
-                    return values.isClustered() && (findDateKey() >= 0 || (ValueRanges.areDisjoint(ranges) && values.countDatesWithNull(dates) <= 1));
+                    return values.isClustered()
+                            && (findDateKey() >= 0
+                                    || (ValueRanges.areDisjoint(ranges) && values.countDatesWithNull(dates) <= 1));
                 },
                 false,
                 null);

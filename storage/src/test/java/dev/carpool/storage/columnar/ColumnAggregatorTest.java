@@ -24,9 +24,9 @@ import dev.carpool.core.expression.Expressions;
 import dev.carpool.storage.ChunkIo;
 import dev.carpool.storage.ChunkScan;
 import dev.carpool.storage.Database;
+import dev.carpool.storage.segment.ColumnBatches;
 import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.ColumnBatch;
-import dev.carpool.storage.segment.ColumnBatches;
 import dev.carpool.transport.codec.ColumnVector;
 import dev.carpool.transport.codec.Compression;
 import java.util.ArrayList;
@@ -168,7 +168,13 @@ class ColumnAggregatorTest {
      * receipts are clustered and local to a date, clustered within each date, NULL at the start of each date, or unordered.
      */
     @ParameterizedTest
-    @ValueSource(strings = {"i // 5 + 25000", "i % 4000 // 3", "CASE WHEN i % 4000 >= 50 THEN i // 5 END", "nullif(h % 33000, 3)"})
+    @ValueSource(
+            strings = {
+                "i // 5 + 25000",
+                "i % 4000 // 3",
+                "CASE WHEN i % 4000 >= 50 THEN i // 5 END",
+                "nullif(h % 33000, 3)"
+            })
     void randomRollupsOfALargeBlockMatchSql(String receiptSql) {
         Random random = new Random(Long.getLong("carpool.seed", 1) + receiptSql.hashCode());
         database.execute("""
