@@ -15,7 +15,7 @@ async function checkRealSites(page) {
   assert.equal(await getFigure(page, "Connected sites"), "3 of 3");
   assert.match(
     await page.locator("tbody tr").nth(1).innerText(),
-    /^1\s.*connected\s+(Absent tables: shipments\s+)?hub-1.*Mbit\/s.*\d kB/s,
+    /^1\s.*connected\s+Absent tables: shipments\s+hub-1.*Mbit\/s.*\d kB/s,
   );
   assert.equal(await page.getByLabel("Coordinators").innerText(), "coordinator-1: leader");
 }

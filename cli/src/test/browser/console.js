@@ -4,6 +4,7 @@
 const assert = require("node:assert/strict");
 const { chromium } = require("playwright-core");
 const clusterChecks = require("./cluster-checks.js");
+const costChecks = require("./cost-checks.js");
 const queryChecks = require("./query-checks.js");
 const { getFigure, openPage, runQuery, signIn } = require("./pages.js");
 const { SECOND_HOST, signOutChecks } = require("./sign-out-checks.js");
@@ -30,7 +31,7 @@ async function checkAnalystGetsOnlyWhatItMayOpen(page) {
   for (const name of ["Query", "Windows", "History"]) {
     await openPage(page, name);
     await page.locator("tbody tr").first().waitFor();
-    assert.equal(await page.locator("main a, a[href='#audit']:visible").count(), 0);
+    assert.equal(await page.locator("main a:not([href^='#waits/']), a[href='#audit']:visible").count(), 0);
   }
   assert.equal(await page.locator("tbody tr").count(), 1);
   await openPage(page, "Sites");
@@ -79,7 +80,13 @@ async function runPageChecks() {
         pageErrors.push(message.text());
       }
     });
-    for (const check of [checkSignIn, ...queryChecks, ...clusterChecks, checkAnalystGetsOnlyWhatItMayOpen]) {
+    for (const check of [
+      checkSignIn,
+      ...queryChecks,
+      ...costChecks,
+      ...clusterChecks,
+      checkAnalystGetsOnlyWhatItMayOpen,
+    ]) {
       await check(page);
       if (process.env.SCREENSHOT_DIRECTORY) {
         await page.screenshot({ path: `${process.env.SCREENSHOT_DIRECTORY}/${check.name}.png`, caret: "initial" });

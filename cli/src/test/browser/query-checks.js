@@ -3,6 +3,7 @@ const assert = require("node:assert/strict");
 const { readFile } = require("node:fs/promises");
 const { clickButton, getFigure, modifyResponses, openPage, runQuery, submitStatement } = require("./pages.js");
 
+const ENDLESS_SQL = "SELECT count(*) FROM generate_series(1, 1000000) a, generate_series(1, 1000000) b WHERE a + b = 0";
 const MARKUP = "<img src=x><b>bold</b>";
 
 async function checkAnswerAndPlan(page) {
@@ -94,7 +95,9 @@ async function checkFailedDownloadIsReported(page) {
 }
 
 async function checkViewStatementsAndKeywords(page) {
-  const pendingRoute = new Promise((resolve) => page.route("**/v1/statements", (route) => resolve(route), { times: 1 }));
+  const pendingRoute = new Promise((resolve) =>
+    page.route("**/v1/statements", (route) => resolve(route), { times: 1 }),
+  );
   await submitStatement(page, `/* a /* nested */ comment */ CREATE/**/VIEW days AS SELECT 1 AS "current_date"`);
   const route = await pendingRoute;
   assert.ok(await page.getByRole("button", { name: "Run" }).isDisabled());
@@ -127,15 +130,38 @@ async function checkAnswerAges(page) {
 }
 
 async function checkReloadDuringQuery(page) {
-  const sql = "SELECT count(*) FROM generate_series(1, 1000000) a, generate_series(1, 1000000) b WHERE a + b = 0";
-  await submitStatement(page, sql);
+  await submitStatement(page, ENDLESS_SQL);
   const [, queryId] = (await page.getByText(/is running/).innerText()).match(/Query (\d+)/);
   await modifyResponses(page, "**/awaited_sites", (siteIds) => siteIds.push(3));
   await page.reload();
   await page.getByText(`Query ${queryId} is waiting for site #3`).waitFor();
-  assert.equal(await page.getByLabel("SQL").inputValue(), sql);
+  assert.equal(await page.getByLabel("SQL").inputValue(), ENDLESS_SQL);
   await clickButton(page, "Cancel");
   await page.getByText(`Query ${queryId} was cancelled`).waitFor();
+}
+
+async function checkLostCoordinator(page) {
+  await modifyResponses(page, "**/v1/peers", (peers) =>
+    peers.push({ name: "other", host: "10.0.0.2", http_port: 7400 }),
+  );
+  await Promise.all([page.waitForResponse("**/v1/peers"), page.reload()]);
+  await submitStatement(page, ENDLESS_SQL);
+  await page.getByText(/is running/).waitFor();
+  // A request that gets no JSON is one without an answer.
+  await page.route("**/v1/**", (route) => route.fulfill({ body: "" }));
+  await clickButton(page, "Cancel");
+  await page
+    .getByText(/^The query was not cancelled. This coordinator does not answer.* https:..10.0.0.2:7400/)
+    .waitFor();
+  await openPage(page, "History");
+  await openPage(page, "Query");
+  await page.getByLabel("Tables").getByRole("alert").waitFor();
+  await page.getByRole("button", { name: "Reconnect" }).waitFor();
+  await page.unrouteAll();
+  await clickButton(page, "Reconnect");
+  await page.locator("aside summary").first().waitFor();
+  await clickButton(page, "Cancel");
+  await page.getByText(/Query \d+ was cancelled/).waitFor();
 }
 
 async function checkAudit(page) {
@@ -155,6 +181,7 @@ module.exports = [
   checkTablesAndViews,
   checkPagingAndExport,
   checkReloadDuringQuery,
+  checkLostCoordinator,
   checkAudit,
   checkHistory,
   checkExportOfNegativeValues,

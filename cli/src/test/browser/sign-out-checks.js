@@ -1,6 +1,6 @@
 // Nothing of a user's is left in a tab after Sign out. Each check gets a new tab.
 const assert = require("node:assert/strict");
-const { clickButton, openPage, runQuery, signIn } = require("./pages.js");
+const { clickButton, openPage, runQuery, signIn, submitStatement } = require("./pages.js");
 
 const SECRET = "operator_secret";
 const FIRST_URL = process.env.CARPOOL_URL;
@@ -99,6 +99,43 @@ async function checkFailedSignOutIsRepeated(page) {
   assert.equal(await getTokenStatus(page, token), 401);
 }
 
+/** Ends the operator's sessions behind the tab's back, presses Run, and returns the editor's text after a sign-in with token. */
+async function readDraftAfterSessionEnd(page, token) {
+  await runOperatorQuery(page);
+  await page.evaluate((headers) => fetch("/v1/sessions", { method: "DELETE", headers }).then(() => null), {
+    Authorization: `Bearer ${process.env.OPERATOR_TOKEN}`,
+  });
+  await clickButton(page, "Run");
+  await page.getByText("Your session has ended").waitFor();
+  assert.ok(
+    !(await page.evaluate("JSON.stringify([document.body.innerText, { ...sessionStorage }])")).includes(SECRET),
+  );
+  await signIn(page, token);
+  return page.getByLabel("SQL").inputValue();
+}
+
+async function checkDraftReturnsToItsUser(page) {
+  assert.equal(await readDraftAfterSessionEnd(page, process.env.OPERATOR_TOKEN), `SELECT '${SECRET}'`);
+}
+
+async function checkDraftIsHiddenFromAnotherUser(page) {
+  assert.equal(await readDraftAfterSessionEnd(page, process.env.ANALYST_TOKEN), "");
+}
+
+async function checkSignInWithPassword(page) {
+  await runOperatorQuery(page);
+  await submitStatement(page, "DROP ROLE IF EXISTS maría");
+  await page.getByText("DROP ROLE succeeded").waitFor();
+  await submitStatement(page, "CREATE USER maría PASSWORD 'contraseña'");
+  await page.getByText("CREATE ROLE succeeded").waitFor();
+  await clickButton(page, "Sign out");
+  await page.getByLabel("User name").fill("maría");
+  await page.getByLabel("Token").fill("contraseña");
+  await clickButton(page, "Sign in");
+  await runQuery(page, "SELECT current_user");
+  assert.deepEqual(await page.locator("td").allInnerTexts(), ["maría"]);
+}
+
 function getTokenStatus(page, token) {
   return page.evaluate(async (headers) => (await fetch("/v1/users/me", { headers })).status, {
     Authorization: `Bearer ${token}`,
@@ -132,5 +169,8 @@ module.exports = {
     checkFailedSignOutIsRepeated,
     checkBackToSignedOutPage,
     checkBackToEditor,
+    checkDraftReturnsToItsUser,
+    checkDraftIsHiddenFromAnotherUser,
+    checkSignInWithPassword,
   ],
 };

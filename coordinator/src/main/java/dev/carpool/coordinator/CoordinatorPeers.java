@@ -21,6 +21,7 @@ public final class CoordinatorPeers implements AutoCloseable {
     private final RpcHandlers handlers;
     private final RpcServer server;
     private final RpcClients clients;
+    private final String ownHost;
 
     /** Listens on this node's port, and keeps a connection to the same port of every other coordinator. */
     public CoordinatorPeers(NodeConfig config, LiveTopology topology, ToIntFunction<NodeAddress> port) {
@@ -30,6 +31,7 @@ public final class CoordinatorPeers implements AutoCloseable {
                 .orElseThrow(() -> new CarpoolException(
                         ErrorCode.CONFIG_FILE_ERROR,
                         "The topology does not list this coordinator: name=" + config.name()));
+        ownHost = self.host();
         RpcOptions options = RpcOptions.of(config).withRevocations(topology::isRevoked);
         RpcHandlers unrestricted = new RpcHandlers();
         handlers = unrestricted.restrictTo(topology::isCoordinator);
@@ -43,6 +45,11 @@ public final class CoordinatorPeers implements AutoCloseable {
 
     public RpcHandlers getHandlers() {
         return handlers;
+    }
+
+    /** Returns the host under which the others reach this coordinator. */
+    public String getOwnHost() {
+        return ownHost;
     }
 
     /** Returns the names of the other coordinators. */

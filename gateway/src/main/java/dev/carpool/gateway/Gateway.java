@@ -1,8 +1,11 @@
 package dev.carpool.gateway;
 
 import dev.carpool.coordinator.CoordinatorNode;
+import dev.carpool.gateway.activity.ActivityService;
+import dev.carpool.gateway.activity.SiteMetrics;
 import dev.carpool.gateway.catalog.CatalogDatabase;
 import dev.carpool.gateway.http.ConsoleRoutes;
+import dev.carpool.gateway.http.CostRoutes;
 import dev.carpool.gateway.http.HistoryRoutes;
 import dev.carpool.gateway.http.MembershipRoutes;
 import dev.carpool.gateway.http.QueryRoutes;
@@ -23,15 +26,18 @@ public final class Gateway {
         MembershipRoutes.addTo(routes, services.membership(), services.log());
         CatalogDatabase catalog = new CatalogDatabase();
         new RestoreRoutes(services).addTo(routes);
-        new StatusRoutes(services).addTo(routes);
+        ActivityService activity = new ActivityService(services);
+        routes.addScrapeListener(new SiteMetrics(services)::updateGauges);
+        new StatusRoutes(services, activity).addTo(routes);
         routes.addWithPrecondition(services.log()::checkNotRestored, () -> {
-            new QueryRoutes(services, catalog).addTo(routes);
+            new QueryRoutes(services, catalog, activity).addTo(routes);
             new TableRoutes(services.queries(), catalog, services.audit()).addTo(routes);
-            new HistoryRoutes(services).addTo(routes);
+            new HistoryRoutes(services, activity).addTo(routes);
+            new CostRoutes(services.queries(), catalog, activity).addTo(routes);
             new UserRoutes(services.users(), services.audit()).addTo(routes);
         });
         new SessionRoutes(services.users().getSessions(), services.logins(), services.audit()).addTo(routes);
         ConsoleRoutes.addTo(routes);
-        return PostgresServer.start(services, catalog);
+        return PostgresServer.start(services, catalog, activity);
     }
 }

@@ -1,12 +1,16 @@
 package dev.carpool.coordinator.audit;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.carpool.coordinator.CoordinatorPeers;
 import dev.carpool.coordinator.log.Outcome;
+import dev.carpool.coordinator.log.QueryLabel;
 import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.coordinator.log.QueryRecord;
 import dev.carpool.coordinator.log.Submission;
+import dev.carpool.coordinator.roles.ResultScope;
 import dev.carpool.coordinator.schedule.QueryScheduler;
+import dev.carpool.coordinator.schedule.Waits;
 import dev.carpool.core.Json;
 import dev.carpool.core.SqlText;
 import dev.carpool.core.config.NodeConfig;
@@ -16,6 +20,8 @@ import dev.carpool.transport.rpc.MethodId;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -42,11 +48,19 @@ public final class QueryHistory implements QueryLog.OutcomeListener, AutoCloseab
      * @param bytes the query's share of the transfers over site links
      * @param hubCpuMs its share of the CPU time of the hubs' workers
      * @param siteCpuMs its share of the CPU time of the sites' scans
+     * @param role that of SET ROLE, if any
      */
     record Entry(
             long timeMs,
             String queryId,
             String user,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String role,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String applicationName,
+
             String sql,
             @Nullable String parameters,
             String state,
@@ -55,10 +69,14 @@ public final class QueryHistory implements QueryLog.OutcomeListener, AutoCloseab
             @Nullable Long bytes,
             @Nullable Double hubCpuMs,
             @Nullable Double siteCpuMs,
+            @Nullable Waits waits,
             @Nullable Long snapshotVersion,
             @Nullable Long stalenessMs,
             @Nullable String errorCode,
             @Nullable String errorMessage) {}
+
+    /** The finished queries in this coordinator's files, and the records of the running ones. */
+    public record Scan(RecordScan finished, List<JsonNode> running) {}
 
     public QueryHistory(NodeConfig config, CoordinatorPeers peers) {
         records = new RecordLog(
@@ -110,6 +128,19 @@ public final class QueryHistory implements QueryLog.OutcomeListener, AutoCloseab
                 finished.unreachableCoordinators());
     }
 
+    /** Like {@link #findQueries}, but without a limit, and only from this coordinator. */
+    public Scan scanQueries(RecordFilter filter, List<QueryRecord.Active> activeQueries, long nowMs)
+            throws IOException {
+        List<JsonNode> running = activeQueries.stream()
+                .<JsonNode>map(query -> Json.MAPPER.valueToTree(createEntry(query, null, nowMs)))
+                .filter(filter::matches)
+                .toList();
+        RecordScan finished = records.openScan(filter);
+        // A query that has finished meanwhile appears once.
+        running.forEach(finished::addId);
+        return new Scan(finished, running);
+    }
+
     public SubmissionArchive getSubmissions() {
         return submissions;
     }
@@ -146,13 +177,20 @@ public final class QueryHistory implements QueryLog.OutcomeListener, AutoCloseab
         String parameters = submission.context().parameters().stream()
                 .map(parameter -> parameter.text() == null ? "NULL" : SqlText.quoteLiteral(parameter.text()))
                 .collect(Collectors.joining(", "));
+        QueryLabel label = Objects.requireNonNullElse(submission.label(), QueryLabel.EMPTY);
+        String roleName = Optional.ofNullable(query.getScope())
+                .map(ResultScope::roleName)
+                .filter(name -> !name.isEmpty())
+                .orElse(null);
         Cost cost = outcome == null ? null : outcome.cost();
         Long linkBytes = cost == null ? null : cost.linkBytes();
         return new Entry(
                 timeMs,
                 Long.toString(query.queryId()),
                 submission.userName(),
-                abbreviate(prefix + submission.sql()),
+                roleName,
+                label.applicationName().isEmpty() ? null : label.applicationName(),
+                label.leadingComments() + abbreviate(prefix + submission.sql()) + label.trailingComments(),
                 parameters.isEmpty() ? null : abbreviate(parameters),
                 state,
                 Math.max(0, timeMs - submission.submittedAtMs()),
@@ -160,6 +198,7 @@ public final class QueryHistory implements QueryLog.OutcomeListener, AutoCloseab
                 answer == null ? linkBytes : Long.valueOf(answer.siteLinkBytes()),
                 cost == null ? null : cost.hubCpuMicros() / 1000.0,
                 cost == null ? null : cost.siteCpuMicros() / 1000.0,
+                outcome == null ? null : outcome.waits(),
                 answer == null ? null : answer.snapshotVersion(),
                 answer == null ? null : answer.stalenessMs(),
                 failure == null ? null : failure.code().getSqlState(),

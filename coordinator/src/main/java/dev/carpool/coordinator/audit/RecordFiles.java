@@ -115,9 +115,7 @@ final class RecordFiles {
     /** Returns the start of the latest hour that has a file and begins at or before maxMs. */
     OptionalLong findLatestHourMs(long maxMs) {
         return listFiles().stream()
-                .map(file -> HOUR_PREFIX.matcher(file.getName()))
-                .filter(Matcher::lookingAt)
-                .mapToLong(prefix -> Instant.parse(prefix.group() + ":00:00Z").toEpochMilli())
+                .flatMapToLong(file -> findHourMs(file).stream())
                 .filter(hourMs -> hourMs <= maxMs)
                 .max();
     }
@@ -135,6 +133,29 @@ final class RecordFiles {
             });
         }
         return found.toList();
+    }
+
+    /** Returns the files of the filter's period as they are now. */
+    RecordScan openScan(RecordFilter filter) throws IOException {
+        RecordScan scan = new RecordScan(filter);
+        compressionLock.readLock().lock();
+        try {
+            for (File file : listFiles()) {
+                long hourMs = findHourMs(file).orElse(Long.MAX_VALUE);
+                if (hourMs > filter.toMs() || hourMs + HOUR_MS <= filter.fromMs()) {
+                    continue;
+                }
+                if (file.getName().endsWith(COMPRESSED_SUFFIX)) {
+                    scan.addPart(hourMs, consumer -> readFile(file, consumer));
+                } else {
+                    String text = new String(Files.readAllBytes(file.toPath()), StandardCharsets.UTF_8);
+                    scan.addPart(hourMs, consumer -> text.lines().forEach(consumer));
+                }
+            }
+        } finally {
+            compressionLock.readLock().unlock();
+        }
+        return scan;
     }
 
     /** Compresses the files of the hours before that of {@code nowMs}, and deletes the oldest beyond the size limit. */
@@ -193,33 +214,41 @@ final class RecordFiles {
         terminatedFiles.remove(file);
     }
 
-    /** Reads every file of an hour. A damaged one yields the lines before the damage. */
+    /** Reads every file of an hour. */
     private void readLines(Path hourFile, Consumer<String> consumer) {
         String prefix = getHourPrefix(hourFile);
         compressionLock.readLock().lock();
         try {
-            for (File file : listFiles(prefix)) {
-                try (InputStream input = Files.newInputStream(file.toPath());
-                        BufferedReader reader = new BufferedReader(new InputStreamReader(
-                                file.getName().endsWith(COMPRESSED_SUFFIX)
-                                        ? new GZIPInputStream(input, 1 << 16)
-                                        : input,
-                                StandardCharsets.UTF_8))) {
-                    reader.lines().forEach(consumer);
-                } catch (IOException | UncheckedIOException e) {
-                    LOG.warn("Skipping the rest of {}: {}", file, e.toString());
-                }
-            }
+            listFiles(prefix).forEach(file -> readFile(file, consumer));
         } finally {
             compressionLock.readLock().unlock();
         }
+    }
+
+    /** A damaged file yields the lines before the damage. */
+    private static void readFile(File file, Consumer<String> consumer) {
+        try (InputStream input = Files.newInputStream(file.toPath());
+                BufferedReader reader = new BufferedReader(new InputStreamReader(
+                        file.getName().endsWith(COMPRESSED_SUFFIX) ? new GZIPInputStream(input, 1 << 16) : input,
+                        StandardCharsets.UTF_8))) {
+            reader.lines().forEach(consumer);
+        } catch (IOException | UncheckedIOException e) {
+            LOG.warn("Skipping the rest of {}: {}", file, e.toString());
+        }
+    }
+
+    private static OptionalLong findHourMs(File file) {
+        Matcher prefix = HOUR_PREFIX.matcher(file.getName());
+        return prefix.lookingAt()
+                ? OptionalLong.of(Instant.parse(prefix.group() + ":00:00Z").toEpochMilli())
+                : OptionalLong.empty();
     }
 
     private static String getHourPrefix(Path hourFile) {
         return hourFile.getFileName().toString().replace(".jsonl", "");
     }
 
-    private static JsonNode parseLine(String line) {
+    static JsonNode parseLine(String line) {
         try {
             return Json.MAPPER.readTree(line);
         } catch (JsonProcessingException cutOff) {

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 public record RecordFilter(
         long fromMs, long toMs, long minQueryId, long maxQueryId, Map<String, String> fields, long limit) {
     public static final long MAX_LIMIT = 10_000;
-    private static final Duration MAX_PERIOD = Duration.ofDays(7);
+    public static final Duration MAX_PERIOD = Duration.ofDays(7);
 
     /** Only copies of one record are equal in this order. */
     static final Comparator<JsonNode> NEWEST_FIRST = Comparator.comparingLong(RecordFiles::getTimeMs)

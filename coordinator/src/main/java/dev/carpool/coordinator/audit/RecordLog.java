@@ -160,6 +160,12 @@ public final class RecordLog implements AutoCloseable {
         }
     }
 
+    /** Returns this coordinator's records, with those that were added before the call. */
+    RecordScan openScan(RecordFilter filter) throws IOException {
+        CompletableFuture.runAsync(this::writeQueued, writer).join();
+        return files.openScan(filter);
+    }
+
     private void writeQueued() {
         List<Object> records = new ArrayList<>();
         try {

@@ -3,6 +3,7 @@ package dev.carpool.coordinator.log;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.carpool.coordinator.roles.RoleState;
+import dev.carpool.coordinator.schedule.Waits;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.config.ChangeId;
@@ -113,9 +114,12 @@ public sealed interface Command {
      * @param cost null in entries that predate it
      */
     record Cancel(
-            long queryId, long cancelledAtMs, @Nullable Cost cost) implements Command {
+            long queryId,
+            long cancelledAtMs,
+            @Nullable Cost cost,
+            @Nullable Waits waits) implements Command {
         public Cancel(long queryId, long cancelledAtMs) {
-            this(queryId, cancelledAtMs, null);
+            this(queryId, cancelledAtMs, null, null);
         }
     }
 

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.github.benmanes.caffeine.cache.Interner;
 import dev.carpool.coordinator.schedule.QueryScheduler.QueryOutcome;
+import dev.carpool.coordinator.schedule.Waits;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.fairness.Cost;
 import dev.carpool.core.query.ResultColumn;
@@ -25,12 +26,18 @@ public sealed interface Outcome {
     @Nullable
     Cost cost();
 
+    /** Returns null in outcomes that predate it, or that no leader has measured. */
+    @Nullable
+    Waits waits();
+
     /** A complete answer. */
     record Succeeded(
             long completedAtMs,
             List<ResultColumn> columns,
             QueryOutcome answer,
-            @Nullable Cost cost) implements Outcome {
+            @Nullable Cost cost,
+            @Nullable Waits waits)
+            implements Outcome {
         private static final long MAX_FRESH_AGE_MS = 60_000;
 
         /** The log retains an hour of outcomes, and most repeat the columns of another. */
@@ -41,7 +48,7 @@ public sealed interface Outcome {
         }
 
         public Succeeded(long completedAtMs, List<ResultColumn> columns, QueryOutcome answer) {
-            this(completedAtMs, columns, answer, null);
+            this(completedAtMs, columns, answer, null, null);
         }
 
         public boolean isStale() {
@@ -54,7 +61,8 @@ public sealed interface Outcome {
             long completedAtMs,
             ErrorCode code,
             String message,
-            @Nullable Cost cost) implements Outcome {
+            @Nullable Cost cost,
+            @Nullable Waits waits) implements Outcome {
         private static final int MAX_MESSAGE_LENGTH = 4096;
 
         public Failed {
@@ -64,12 +72,15 @@ public sealed interface Outcome {
         }
 
         public Failed(long completedAtMs, ErrorCode code, String message) {
-            this(completedAtMs, code, message, null);
+            this(completedAtMs, code, message, null, null);
         }
     }
 
     /** A cancellation by a user. */
-    record Cancelled(long completedAtMs, @Nullable Cost cost) implements Outcome {
+    record Cancelled(
+            long completedAtMs,
+            @Nullable Cost cost,
+            @Nullable Waits waits) implements Outcome {
         public static final String MESSAGE = "canceling statement due to user request";
     }
 }

@@ -79,7 +79,8 @@ public final class QueryTable {
                         ? finishQuery(finish.queryId(), finish.outcome())
                         : Optional.empty();
             case Command.Cancel cancel ->
-                finishQuery(cancel.queryId(), new Outcome.Cancelled(cancel.cancelledAtMs(), cancel.cost()));
+                finishQuery(
+                        cancel.queryId(), new Outcome.Cancelled(cancel.cancelledAtMs(), cancel.cost(), cancel.waits()));
             case Command.ChangeUsers change -> {
                 changeUsers(change);
                 yield Optional.empty();

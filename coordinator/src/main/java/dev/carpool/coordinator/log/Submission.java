@@ -34,7 +34,8 @@ public record Submission(
         long timeoutMs,
         long submittedAtMs,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Authorization authorization,
-        UserLimits limits) {
+        UserLimits limits,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable QueryLabel label) {
     private static final int CHARACTERS_PER_SLOT = 8192;
 
     public Submission {
@@ -70,7 +71,8 @@ public record Submission(
                 timeoutMs,
                 submittedAtMs,
                 null,
-                UserLimits.DEFAULT);
+                UserLimits.DEFAULT,
+                null);
     }
 
     /** Returns a digest of what a retry must repeat: the fields that decide which answers are right. */
@@ -96,7 +98,8 @@ public record Submission(
                 timeoutMs,
                 submittedAtMs,
                 authorization,
-                limits);
+                limits,
+                label);
     }
 
     /** Returns this submission with its user's limits, which may shorten its timeout. */
@@ -113,7 +116,8 @@ public record Submission(
                 newLimits.limitTimeoutMs(timeoutMs),
                 submittedAtMs,
                 authorization,
-                newLimits);
+                newLimits,
+                label);
     }
 
     public Share getShare() {
@@ -128,6 +132,10 @@ public record Submission(
     /** Returns the characters of the statement, its views and its parameters. */
     public long getLength() {
         long length = sql.length() + context.namespace().getLength();
+        if (label != null) {
+            length +=
+                    label.leadingComments().length() + label.trailingComments().length();
+        }
         for (QueryContext.Parameter parameter : context.parameters()) {
             length += 32 + (parameter.text() == null ? 0 : parameter.text().length());
         }

@@ -7,6 +7,7 @@ import dev.carpool.coordinator.log.QueryRecord;
 import dev.carpool.coordinator.log.Submission;
 import dev.carpool.coordinator.schedule.QueryScheduler;
 import dev.carpool.coordinator.schedule.QueryScheduler.ScheduledQuery;
+import dev.carpool.coordinator.schedule.Waits;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.config.Membership;
@@ -22,7 +23,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -105,12 +105,12 @@ final class LeaderTerm implements AutoCloseable {
     }
 
     private void startQuery(QueryRecord.Active query, QueryLog.Watch watch) {
-        AtomicReference<Cost> cost = new AtomicReference<>(Cost.ZERO);
+        QueryScheduler.UsageMeter meter = new QueryScheduler.UsageMeter();
         var _ = compiler.compile(query.submission())
-                .thenCompose(compiled -> executeQuery(query, compiled, watch, cost))
+                .thenCompose(compiled -> executeQuery(query, compiled, watch, meter))
                 .exceptionallyCompose(error -> CarpoolException.from(error).getCode() == ErrorCode.DATE_KEY_OUT_OF_RANGE
                         ? compiler.compileWithoutDateKeys(query.submission())
-                                .thenCompose(compiled -> executeQuery(query, compiled, watch, cost))
+                                .thenCompose(compiled -> executeQuery(query, compiled, watch, meter))
                         : CompletableFuture.failedFuture(error))
                 .orTimeout(
                         getRemainingTime(query, watch)
@@ -124,7 +124,8 @@ final class LeaderTerm implements AutoCloseable {
                     if (failure.getCode() == ErrorCode.INTERNAL_ERROR && isRunning(watch)) {
                         LOG.warn("Query {} failed", query.queryId(), failure);
                     }
-                    return createFailure(query, failure, cost.get());
+                    QueryScheduler.Usage usage = meter.getUsage();
+                    return createFailure(query, failure, usage.cost(), usage.waits());
                 })
                 .thenAccept(finish -> commitOutcome(query, finish, watch));
     }
@@ -136,12 +137,17 @@ final class LeaderTerm implements AutoCloseable {
                         + query.submission().timeoutMs());
     }
 
-    private Command.Finish createFailure(QueryRecord.Active query, CarpoolException error, @Nullable Cost cost) {
+    private Command.Finish createFailure(
+            QueryRecord.Active query, CarpoolException error, @Nullable Cost cost, @Nullable Waits waits) {
         return createFinish(
                 query,
                 membershipVersion,
                 new Outcome.Failed(
-                        clock.millis(), error.getCode(), GrantedViews.formatError(query.submission(), error), cost));
+                        clock.millis(),
+                        error.getCode(),
+                        GrantedViews.formatError(query.submission(), error),
+                        cost,
+                        waits));
     }
 
     private Command.Finish createFinish(QueryRecord.Active query, long validMembershipVersion, Outcome outcome) {
@@ -149,10 +155,10 @@ final class LeaderTerm implements AutoCloseable {
     }
 
     private CompletableFuture<Command.Finish> executeQuery(
-            QueryRecord.Active query, CompiledQuery compiled, QueryLog.Watch watch, AtomicReference<Cost> cost) {
+            QueryRecord.Active query, CompiledQuery compiled, QueryLog.Watch watch, QueryScheduler.UsageMeter meter) {
         if (!isRunning(watch)) {
             return CompletableFuture.completedFuture(
-                    createFinish(query, membershipVersion, new Outcome.Cancelled(clock.millis(), cost.get())));
+                    createFinish(query, membershipVersion, new Outcome.Cancelled(clock.millis(), null, null)));
         }
         Submission submission = query.submission();
         boolean hidesPlan =
@@ -179,12 +185,13 @@ final class LeaderTerm implements AutoCloseable {
                 getRemainingTime(query, watch),
                 Duration.ofMillis(submission.timeoutMs()),
                 submission.limits(),
-                cost));
+                meter));
         var _ = watch.completion().thenRun(() -> execution.cancel(false));
         List<ResultColumn> columns = ExplainPrefix.getResultColumns(submission.explainMode(), compiled.columns());
         return execution.thenApply(completion -> {
             retentionLimit.checkOutcome(columns);
             Optional.ofNullable(completion.firstPage()).ifPresent(firstPageListener);
+            QueryScheduler.Usage usage = meter.getUsage();
             return createFinish(
                     query,
                     completion.membershipVersion(),
@@ -192,7 +199,8 @@ final class LeaderTerm implements AutoCloseable {
                             completion.completedAtMs(),
                             columns,
                             completion.answer().raiseVersion(tableVersion),
-                            cost.get()));
+                            usage.cost(),
+                            usage.waits()));
         });
     }
 
@@ -204,7 +212,10 @@ final class LeaderTerm implements AutoCloseable {
         if (command.outcome() instanceof Outcome.Succeeded && !isReconciled.getAsBoolean()) {
             Command.Finish next = getRemainingTime(query, watch).isZero()
                     ? createFailure(
-                            query, createTimeoutError(query), command.outcome().cost())
+                            query,
+                            createTimeoutError(query),
+                            command.outcome().cost(),
+                            command.outcome().waits())
                     : command;
             RETRY_EXECUTOR.execute(() -> commitOutcome(query, next, watch));
             return;
@@ -216,7 +227,11 @@ final class LeaderTerm implements AutoCloseable {
                 CarpoolException cause = CarpoolException.from(error);
                 Command.Finish next = cause.getCode() == ErrorCode.CANNOT_CONNECT_NOW
                         ? command
-                        : createFailure(query, cause, command.outcome().cost());
+                        : createFailure(
+                                query,
+                                cause,
+                                command.outcome().cost(),
+                                command.outcome().waits());
                 RETRY_EXECUTOR.execute(() -> commitOutcome(query, next, watch));
             } else if (log.getTable().findQuery(query.queryId()).orElse(null) instanceof QueryRecord.Active current) {
                 RETRY_EXECUTOR.execute(() -> startQuery(current, watch));

@@ -4,6 +4,7 @@ import dev.carpool.coordinator.log.Command;
 import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.coordinator.log.QueryRecord;
 import dev.carpool.coordinator.membership.CatalogService;
+import dev.carpool.coordinator.schedule.QueryScheduler;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.config.User;
 import java.time.InstantSource;
@@ -69,6 +70,7 @@ final class QueryCanceller {
     }
 
     private Command.Cancel createCancellation(long queryId) {
-        return new Command.Cancel(queryId, clock.millis(), reports.getQueryCost(queryId));
+        QueryScheduler.Usage usage = reports.getQueryUsage(queryId);
+        return new Command.Cancel(queryId, clock.millis(), usage.cost(), usage.waits());
     }
 }

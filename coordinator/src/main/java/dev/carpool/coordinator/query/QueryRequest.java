@@ -1,5 +1,6 @@
 package dev.carpool.coordinator.query;
 
+import dev.carpool.coordinator.log.QueryLabel;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.query.QueryContext;
@@ -18,7 +19,8 @@ public record QueryRequest(
         long timeoutMs,
         long minVersion,
         long pinnedVersion,
-        SiteExclusion exclusion) {
+        SiteExclusion exclusion,
+        @Nullable QueryLabel label) {
     public static final long DEFAULT_TIMEOUT_MS = 300_000;
     public static final long MAX_TIMEOUT_MS = 86_400_000;
     public static final int MAX_SQL_LENGTH = 1 << 20;

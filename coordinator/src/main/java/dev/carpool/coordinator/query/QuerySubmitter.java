@@ -165,7 +165,8 @@ final class QuerySubmitter {
                         request.timeoutMs(),
                         clock.millis(),
                         resolution.authorization(),
-                        UserLimits.DEFAULT)
+                        UserLimits.DEFAULT,
+                        request.label())
                 .withLimits(UserLimits.parse(user.settings()));
         admission.reserveSlots(submission);
         try {

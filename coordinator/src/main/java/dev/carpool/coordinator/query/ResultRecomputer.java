@@ -108,6 +108,7 @@ final class ResultRecomputer {
                 original.timeoutMs(),
                 clock.millis(),
                 createAuthorization(original),
-                original.limits());
+                original.limits(),
+                original.label());
     }
 }

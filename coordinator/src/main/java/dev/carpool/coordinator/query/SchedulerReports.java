@@ -10,7 +10,6 @@ import dev.carpool.coordinator.schedule.QueryScheduler;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
-import dev.carpool.core.fairness.Cost;
 import dev.carpool.transport.rpc.MethodId;
 import dev.carpool.transport.rpc.Priority;
 import dev.carpool.transport.rpc.RpcMethod;
@@ -41,8 +40,8 @@ public final class SchedulerReports {
     /** The available reports. */
     public enum Topic {
         LOAD,
-        /** Takes a query id. Its cost so far. */
-        QUERY_COST,
+        /** Takes a query id. Its cost and waits so far. */
+        QUERY_USAGE,
         /** Takes a query id. The ids of the sites for which the query waits. */
         AWAITED_SITES,
         STATUS,
@@ -109,11 +108,11 @@ public final class SchedulerReports {
     }
 
     /** Returns what an unfinished query has cost, or zero if no leader answers. */
-    Cost getQueryCost(long queryId) {
+    QueryScheduler.Usage getQueryUsage(long queryId) {
         try {
-            return Json.MAPPER.convertValue(getReport(Topic.QUERY_COST, queryId), Cost.class);
+            return Json.MAPPER.convertValue(getReport(Topic.QUERY_USAGE, queryId), QueryScheduler.Usage.class);
         } catch (CarpoolException e) {
-            return Cost.ZERO;
+            return QueryScheduler.Usage.NONE;
         }
     }
 
@@ -124,7 +123,7 @@ public final class SchedulerReports {
             case LOAD ->
                 Optional.of(
                         new QueryScheduler.LoadReport(scheduler.getBlockedQueryCount(), scheduler.getRelativeCosts()));
-            case QUERY_COST -> Optional.of(scheduler.getCost(request.id()));
+            case QUERY_USAGE -> Optional.of(scheduler.getUsage(request.id()));
             case AWAITED_SITES ->
                 Optional.of(
                         scheduler.getAwaitedSites(request.id()).stream().boxed().toList());

@@ -62,12 +62,13 @@ final class PendingQuery {
         if (next instanceof QueryState.Finished) {
             loads.costs.addFinishedQuery(request);
         }
+        request.meter().waits().followState(next);
         state = next;
     }
 
     /** Fails the query if it now exceeds a limit of its user. */
     void addCost(Cost added) {
-        Cost cost = request.cost().accumulateAndGet(added, Cost::add);
+        Cost cost = request.meter().cost().accumulateAndGet(added, Cost::add);
 
         loads.costs.addCost(request, added.estimateMicros());
         try {

@@ -27,8 +27,8 @@ public interface QueryScheduler extends AutoCloseable {
     CompletableFuture<Completion> execute(ScheduledQuery query);
 
     /** Returns what a query has cost in this term, or zero if it has finished. */
-    default Cost getCost(long queryId) {
-        return Cost.ZERO;
+    default Usage getUsage(long queryId) {
+        return Usage.NONE;
     }
 
     /** Announces the queries of an earlier term. They have waited already, and their transfers may be running. */
@@ -85,6 +85,22 @@ public interface QueryScheduler extends AutoCloseable {
         public static final LoadReport EMPTY = new LoadReport(0, Map.of());
     }
 
+    /** The cost and the waits of a query so far. */
+    record Usage(Cost cost, @Nullable Waits waits) {
+        public static final Usage NONE = new Usage(Cost.ZERO, null);
+    }
+
+    /** Follows the usage of one query across its attempts. The scheduler updates it, and any thread may read it. */
+    record UsageMeter(AtomicReference<Cost> cost, WaitTimer waits) {
+        public UsageMeter() {
+            this(new AtomicReference<>(Cost.ZERO), new WaitTimer());
+        }
+
+        public Usage getUsage() {
+            return new Usage(Objects.requireNonNull(cost.get()), waits.getWaits());
+        }
+    }
+
     /** Whether the answer is the query's rows, or its plan in one text column. */
     enum ExplainMode {
         NONE,
@@ -98,7 +114,6 @@ public interface QueryScheduler extends AutoCloseable {
      * @param pinnedVersion the exact snapshot version to read, or 0 for the newest
      * @param timeout the time left until the query fails
      * @param requestedTimeout the query's whole timeout, which its error names
-     * @param cost the scheduler keeps it at the cost of all attempts so far
      */
     record ScheduledQuery(
             long queryId,
@@ -111,7 +126,7 @@ public interface QueryScheduler extends AutoCloseable {
             Duration timeout,
             Duration requestedTimeout,
             UserLimits limits,
-            AtomicReference<Cost> cost) {
+            UsageMeter meter) {
         /** Creates a query of a user without limits. */
         public ScheduledQuery(
                 long queryId,
@@ -134,7 +149,7 @@ public interface QueryScheduler extends AutoCloseable {
                     timeout,
                     requestedTimeout,
                     UserLimits.DEFAULT,
-                    new AtomicReference<>(Cost.ZERO));
+                    new UsageMeter());
         }
     }
 

@@ -138,10 +138,17 @@ final class QueryTracker {
     void markPlanned(Attempt attempt) {
         attempts.setTentative(attempt, false);
         attempt.members.forEach(rawRowQuota::markPlanned);
+        attempt.members.forEach(query -> query.request.meter().waits().startPhase(WaitTimer.Phase.EXECUTION));
     }
 
     void completeAttempt(Attempt attempt, RunQuery.Completed completed, String resultId, long sentAtNanos) {
         attempt.chargeProfile(completed.profile());
+        if (completed.profile().inputs().stream().anyMatch(input -> input.siteLinkBytes() > 0)) {
+            attempt.members.forEach(query -> query.request
+                    .meter()
+                    .waits()
+                    .recordTransfer(completed.profile().inputWaitNanos()));
+        }
         if (completed.confirmation() != null) {
             versions.observeCommit(completed.confirmation().latestCommitVersion());
             // A later copy barrier must be above this answer, also before a heartbeat reports the version as closed.
@@ -300,6 +307,9 @@ final class QueryTracker {
     }
 
     private void handleFailure(PendingQuery query, long version, Failure failure) {
+        if (!failure.unavailableSites().isEmpty()) {
+            query.request.meter().waits().recordUnavailableSites(failure.unavailableSites());
+        }
         RetryPolicy.Decision decision = query.retries.decide(version, failure, retryContext);
         if (query.stages.getCurrent().purpose() instanceof Stage.FindDays && !(decision instanceof RetryPolicy.Retry)) {
             // The hubs may hold the query's own aggregates of an offline site.

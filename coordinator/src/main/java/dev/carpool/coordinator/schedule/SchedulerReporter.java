@@ -29,6 +29,7 @@ final class SchedulerReporter implements AutoCloseable {
     private final SavingsHistory savings = new SavingsHistory();
     private final AtomicLong estimatedSharedBytes = new AtomicLong();
     private final List<Gauge> gauges;
+    private final long startMs;
 
     SchedulerReporter(
             EventLoop loop,
@@ -45,6 +46,7 @@ final class SchedulerReporter implements AutoCloseable {
         this.metrics = metrics;
         history = new WindowHistory(metrics, Runtime.getRuntime().maxMemory() / 8);
         gauges = registerGauges();
+        startMs = loop.getEpochMicros() / 1000;
     }
 
     void recordWindow(PlacedWindow window) {
@@ -84,6 +86,7 @@ final class SchedulerReporter implements AutoCloseable {
         ClusterStatus snapshot = cluster.getStatus();
         Map<String, Object> status = new LinkedHashMap<>();
         status.put("sharing", options.sharing().name().toLowerCase(Locale.ROOT));
+        status.put("leader_since_ms", startMs);
         status.put("snapshot_version", versions.getCurrentVersion());
 
         status.put("hubs", snapshot.describeHubs());

@@ -12,7 +12,6 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.config.Membership;
 import dev.carpool.core.config.Topology;
-import dev.carpool.core.fairness.Cost;
 import dev.carpool.planner.Planner;
 import dev.carpool.protocol.Failure;
 import dev.carpool.protocol.Heartbeat;
@@ -23,7 +22,6 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -201,11 +199,9 @@ final class WindowScheduler implements QueryScheduler {
     }
 
     @Override
-    public Cost getCost(long queryId) {
+    public Usage getUsage(long queryId) {
         PendingQuery query = pendingQueries.get(queryId);
-        return query == null
-                ? Cost.ZERO
-                : Objects.requireNonNull(query.request.cost().get());
+        return query == null ? Usage.NONE : query.request.meter().getUsage();
     }
 
     @Override

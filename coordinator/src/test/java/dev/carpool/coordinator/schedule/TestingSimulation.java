@@ -26,7 +26,6 @@ import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expression.Lookup;
 import dev.carpool.core.expression.Expressions;
-import dev.carpool.core.fairness.Cost;
 import dev.carpool.core.fairness.UserLimits;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.ResultColumn;
@@ -44,7 +43,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -185,7 +183,7 @@ final class TestingSimulation {
                 TIMEOUT,
                 REQUESTED_TIMEOUT,
                 limits,
-                new AtomicReference<>(Cost.ZERO)));
+                new QueryScheduler.UsageMeter()));
         submissions.add(submission);
         execute(submission);
         return submission;

@@ -1,5 +1,7 @@
 package dev.carpool.core.query;
 
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -21,6 +23,17 @@ public record RelationName(@Nullable String schemaName, String localName) {
                 ? Optional.empty()
                 : Optional.of(
                         new RelationName(parts.size() == 1 ? null : parts.get(parts.size() - 2), parts.getLast()));
+    }
+
+    public static CarpoolException createSystemTableError() {
+        return new CarpoolException(
+                ErrorCode.FEATURE_NOT_SUPPORTED,
+                "carpool.queries and carpool.sites can be read only by a SELECT that names no other tables than those of the catalog");
+    }
+
+    /** Returns whether this is carpool.queries or carpool.sites, which the coordinator holds. */
+    public boolean isSystemTable() {
+        return "carpool".equals(schemaName) && (localName.equals("queries") || localName.equals("sites"));
     }
 
     /** Returns the {@link View#name} of a relation. */

@@ -7,6 +7,7 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.query.CompiledQuery;
+import dev.carpool.core.query.RelationName;
 import dev.carpool.core.query.ResultColumn;
 import dev.carpool.core.query.Schema;
 import dev.carpool.core.query.SiteExclusion;
@@ -25,13 +26,18 @@ import dev.carpool.storage.Database;
 import dev.carpool.storage.DuckDbThreads;
 import dev.carpool.storage.NativeMemoryGuard;
 import dev.carpool.transport.codec.ColumnVector;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
@@ -54,6 +60,7 @@ public final class CatalogDatabase implements AutoCloseable {
     private static final int MAX_DATABASE_COUNT = 16;
     private static final int MEMORY_LIMIT_MIB = 256;
     private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration HISTORY_TIMEOUT = Duration.ofSeconds(60);
     private static final int BATCH_ROW_COUNT = 1024;
     private static final int MAX_RESULT_LENGTH = 16 << 20;
 
@@ -73,7 +80,11 @@ public final class CatalogDatabase implements AutoCloseable {
     private final ExecutorService executor = Executors.newFixedThreadPool(
             THREAD_COUNT, DuckDbThreads.createBuilder("catalog-").factory());
 
-    private final NativeMemoryGuard memoryGuard = NativeMemoryGuard.create(THREAD_COUNT * MEMORY_LIMIT_MIB);
+    /** A scan of the history can take many seconds, for which no client's connection setup should wait. */
+    private final ExecutorService historyExecutor = Executors.newSingleThreadExecutor(
+            DuckDbThreads.createBuilder("history-scan-").factory());
+
+    private final NativeMemoryGuard memoryGuard = NativeMemoryGuard.create((THREAD_COUNT + 1) * MEMORY_LIMIT_MIB);
     /** A statement holds the read lock from before it looks up its database, and an evicted one is closed under the write lock. */
     private final ReadWriteLock closeLock = new ReentrantReadWriteLock();
 
@@ -111,9 +122,12 @@ public final class CatalogDatabase implements AutoCloseable {
     public boolean isCatalogQuery(String sql, Supplier<VisibleSchema> schema) {
         List<Token> tokens = Lexer.tokenize(sql);
         // The user's names can only make a query an ordinary one, and most queries are that without them.
-        return isCatalogQuery(tokens, Set.of(), Set.of())
-                && isCatalogQuery(
-                        tokens, schema.get().getRelationNames(), schema.get().getColumnNames());
+        return !findSystemTables(tokens).isEmpty()
+                || (isCatalogQuery(tokens, Set.of(), Set.of())
+                        && isCatalogQuery(
+                                tokens,
+                                schema.get().getRelationNames(),
+                                schema.get().getColumnNames()));
     }
 
     private static boolean isCatalogQuery(List<Token> tokens, Set<String> relationNames, Set<String> columnNames) {
@@ -140,13 +154,29 @@ public final class CatalogDatabase implements AutoCloseable {
         return hasSessionFunction && !hasUserTable;
     }
 
+    /** Returns the local names of the tables of schema carpool that the tokens name. */
+    private static Set<String> findSystemTables(List<Token> tokens) {
+        Set<String> names = new HashSet<>();
+        for (int index = 2; index < tokens.size(); index++) {
+            if (tokens.get(index - 1).is(".")
+                    && new RelationName(
+                                    tokens.get(index - 2).text(),
+                                    tokens.get(index).text())
+                            .isSystemTable()) {
+                names.add(tokens.get(index).text());
+            }
+        }
+        return names;
+    }
+
     /** Returns whether a relation or column of this name would keep catalog queries from being recognized. */
     public static boolean isReservedName(String name) {
         return name.startsWith("pg_") || name.equals("information_schema");
     }
 
     public Description describeQuery(CatalogQuery query) {
-        QueryDescription description = callInExecutor(() -> compiler.describe(query.sql(), query.toContext()));
+        QueryDescription description = callInExecutor(
+                () -> explainMissingTable(query, () -> compiler.describe(query.sql(), query.toContext())));
         Set<Integer> oidArrayNumbers = findOidArrayParameters(query.sql());
         List<WireType> parameterTypes = new ArrayList<>();
         for (SqlType sqlType : description.parameterTypes()) {
@@ -162,8 +192,33 @@ public final class CatalogDatabase implements AutoCloseable {
 
     /** Runs interruptionCheck several times a second. If that throws, the query is cancelled. */
     public Answer executeQuery(CatalogQuery query, Runnable interruptionCheck) {
-        return CancellableCall.await(executor, interruptionCheck, () -> {
-            CompiledQuery compiled = compiler.compile(query.sql(), query.toContext());
+        boolean readsHistory = findSystemTables(Lexer.tokenize(query.sql())).contains("queries");
+        Answer answer = readsHistory
+                ? readAnswer(query, historyExecutor, HISTORY_TIMEOUT, interruptionCheck)
+                : readAnswer(query, executor, timeout, interruptionCheck);
+        SignalCalls.find(query.sql()).sendSignals(answer.rows(), query.activity(), interruptionCheck);
+        return answer;
+    }
+
+    /** The catalog's database lacks the user's relations, which exist nonetheless. */
+    private static <T> T explainMissingTable(CatalogQuery query, Supplier<T> compilation) {
+        try {
+            return compilation.get();
+        } catch (CarpoolException e) {
+            if (e.getCode() == ErrorCode.UNDEFINED_TABLE
+                    && !findSystemTables(Lexer.tokenize(query.sql())).isEmpty()
+                    && query.schema().getRelationNames().stream()
+                            .anyMatch(name -> Objects.toString(e.getMessage()).contains(name + "\" does not"))) {
+                throw RelationName.createSystemTableError();
+            }
+            throw e;
+        }
+    }
+
+    private Answer readAnswer(
+            CatalogQuery query, Executor queryExecutor, Duration queryTimeout, Runnable interruptionCheck) {
+        return CancellableCall.await(queryExecutor, interruptionCheck, () -> {
+            CompiledQuery compiled = explainMissingTable(query, () -> compiler.compile(query.sql(), query.toContext()));
             if (compiled.residualSql().contains(CompiledQuery.SNAPSHOT_VERSION_TOKEN)
                     || compiled.residualSql().contains(SiteExclusion.TOKEN)) {
                 throw new CarpoolException(
@@ -182,12 +237,12 @@ public final class CatalogDatabase implements AutoCloseable {
                         .anyMatch(query.userName()::equals);
                 Database database =
                         databases.get(new Contents(query.schema(), hasViewColumns, ownsView ? query.userName() : null));
-                long deadlineNanos = System.nanoTime() + timeout.toNanos();
+                long deadlineNanos = System.nanoTime() + queryTimeout.toNanos();
                 return new Answer(
                         createFields(query, compiled.columns()),
                         CancellationScope.call(
                                 () -> System.nanoTime() - deadlineNanos > 0,
-                                () -> memoryGuard.call(() -> readRows(database, compiled))));
+                                () -> memoryGuard.call(() -> readRows(database, compiled, query.activity()))));
             } finally {
                 closeLock.readLock().unlock();
             }
@@ -197,6 +252,7 @@ public final class CatalogDatabase implements AutoCloseable {
     @Override
     public void close() {
         executor.shutdown();
+        historyExecutor.shutdown();
         databases.invalidateAll();
     }
 
@@ -244,7 +300,7 @@ public final class CatalogDatabase implements AutoCloseable {
      * integer[] in that query first, without end. So the integer arrays of such a query are described as oid[].
      */
     private static List<Field> createFields(CatalogQuery query, List<ResultColumn> columns) {
-        List<Field> fields = Field.fromColumns(columns);
+        List<Field> fields = SignalCalls.find(query.sql()).replaceTypes(Field.fromColumns(columns));
         return findOidArrayParameters(query.sql()).isEmpty()
                 ? fields
                 : fields.stream()
@@ -268,27 +324,40 @@ public final class CatalogDatabase implements AutoCloseable {
         }
     }
 
-    private static List<List<@Nullable String>> readRows(Database database, CompiledQuery query) {
+    private static List<List<@Nullable String>> readRows(
+            Database database, CompiledQuery query, ClusterActivity activity) {
+        return CancellationScope.callDatabase(database, connection -> {
+            try (ActivityTables tables = new ActivityTables(connection)) {
+                for (Map.Entry<String, List<String>> table :
+                        query.referenceColumns().entrySet()) {
+                    if (ActivityTables.NAMES.contains(table.getKey())) {
+                        tables.addTable(table.getKey(), table.getValue(), activity.readTable(table.getKey()));
+                    }
+                }
+                return exportRows(connection, query);
+            }
+        });
+    }
+
+    private static List<List<@Nullable String>> exportRows(Connection connection, CompiledQuery query)
+            throws SQLException {
         List<SqlType> types = Collections.nCopies(query.columns().size(), SqlType.TEXT);
         List<List<@Nullable String>> rows = new ArrayList<>();
         AtomicLong length = new AtomicLong();
-        CancellationScope.callDatabase(
-                database,
-                connection -> ChunkIo.exportBatches(connection, query.residualSql(), types, BATCH_ROW_COUNT, batch -> {
-                    if (length.addAndGet(batch.getTextLength() + 32L * batch.rowCount() * types.size())
-                            > MAX_RESULT_LENGTH) {
-                        throw new CarpoolException(
-                                ErrorCode.PROGRAM_LIMIT_EXCEEDED,
-                                "the result of a catalog query exceeds %d bytes".formatted(MAX_RESULT_LENGTH));
-                    }
-                    for (int index = 0; index < batch.rowCount(); index++) {
-                        List<@Nullable String> row = new ArrayList<>(types.size());
-                        for (ColumnVector column : batch.columns()) {
-                            row.add(((ColumnVector.Texts) column).get(index));
-                        }
-                        rows.add(row);
-                    }
-                }));
+        ChunkIo.exportBatches(connection, query.residualSql(), types, BATCH_ROW_COUNT, batch -> {
+            if (length.addAndGet(batch.getTextLength() + 32L * batch.rowCount() * types.size()) > MAX_RESULT_LENGTH) {
+                throw new CarpoolException(
+                        ErrorCode.PROGRAM_LIMIT_EXCEEDED,
+                        "the result of a catalog query exceeds %d bytes".formatted(MAX_RESULT_LENGTH));
+            }
+            for (int index = 0; index < batch.rowCount(); index++) {
+                List<@Nullable String> row = new ArrayList<>(types.size());
+                for (ColumnVector column : batch.columns()) {
+                    row.add(((ColumnVector.Texts) column).get(index));
+                }
+                rows.add(row);
+            }
+        });
         return rows;
     }
 }

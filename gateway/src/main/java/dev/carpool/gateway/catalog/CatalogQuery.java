@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param settings by display name
  * @param sessionContext supplies only now(), and the zone and the time of literals
  * @param roleTables see {@link CatalogRoles}
+ * @param activity as the session's user may see it
  */
 public record CatalogQuery(
         String sql,
@@ -31,7 +32,8 @@ public record CatalogQuery(
         Map<String, String> settings,
         QueryContext sessionContext,
         VisibleSchema schema,
-        Map<String, InlineTable> roleTables) {
+        Map<String, InlineTable> roleTables,
+        ClusterActivity activity) {
     /** Creates a query whose user is the only role. */
     public CatalogQuery(
             String sql,
@@ -41,7 +43,16 @@ public record CatalogQuery(
             Map<String, String> settings,
             QueryContext sessionContext,
             VisibleSchema schema) {
-        this(sql, arguments, userName, processId, settings, sessionContext, schema, CatalogRoles.EMPTY_TABLES);
+        this(
+                sql,
+                arguments,
+                userName,
+                processId,
+                settings,
+                sessionContext,
+                schema,
+                CatalogRoles.EMPTY_TABLES,
+                ClusterActivity.NONE);
     }
 
     /** The session state is in inline tables, which the catalog's functions and views read. */

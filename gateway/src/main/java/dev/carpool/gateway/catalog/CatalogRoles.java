@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * operator sees all of them. Another role sees the roles that it may set, their grants, and those on its own objects.
  */
 public final class CatalogRoles {
-    static final Map<String, InlineTable> EMPTY_TABLES = new CatalogRoles().toTables();
+    public static final Map<String, InlineTable> EMPTY_TABLES = new CatalogRoles().toTables();
 
     /** Every catalog relation and function that reads these tables has one of these words in its name. */
     private static final Pattern READING_NAME = Pattern.compile("(?i)role|pg_user|userbyid|pg_auth|privilege");

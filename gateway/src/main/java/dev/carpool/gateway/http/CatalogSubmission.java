@@ -14,6 +14,7 @@ import dev.carpool.core.query.ResultColumn;
 import dev.carpool.gateway.catalog.CatalogDatabase;
 import dev.carpool.gateway.catalog.CatalogQuery;
 import dev.carpool.gateway.catalog.CatalogRoles;
+import dev.carpool.gateway.catalog.ClusterActivity;
 import dev.carpool.gateway.session.Session;
 import dev.carpool.gateway.session.SessionStatement;
 import dev.carpool.gateway.session.StatementParser;
@@ -34,7 +35,8 @@ record CatalogSubmission(Requester requester, String sql) {
     private static final int MAX_VALUE_COUNT = 100_000;
 
     /** Returns any other query unchanged. */
-    static CatalogSubmission translate(QueryService service, CatalogDatabase catalog, Requester requester, String sql) {
+    static CatalogSubmission translate(
+            QueryService service, CatalogDatabase catalog, Requester requester, String sql, ClusterActivity activity) {
         Supplier<VisibleSchema> schema = () -> service.getNamespaces().getVisibleSchema(requester);
         QueryRequest.checkSqlLength(sql);
         if (!catalog.isCatalogQuery(sql, schema)) {
@@ -53,7 +55,8 @@ record CatalogSubmission(Requester requester, String sql) {
                 Session.getDefaultSettings(requester.user()),
                 new QueryContext(service.getNowMicros(), "UTC", List.of()),
                 schema.get(),
-                CatalogRoles.createTables(sql, () -> service.getNamespaces().getRelations(requester))));
+                CatalogRoles.createTables(sql, () -> service.getNamespaces().getRelations(requester)),
+                activity));
         String selectList = IntStream.range(0, answer.fields().size())
                 .mapToObj(index -> "c" + index + " AS "
                         + SqlText.quoteIdentifier(answer.fields().get(index).name()))

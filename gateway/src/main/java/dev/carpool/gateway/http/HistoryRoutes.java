@@ -8,6 +8,7 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.config.User;
 import dev.carpool.core.config.User.UserRole;
+import dev.carpool.gateway.activity.ActivityService;
 import dev.carpool.transport.http.Access;
 import dev.carpool.transport.http.HttpRequest;
 import dev.carpool.transport.http.HttpResponse;
@@ -24,12 +25,11 @@ public final class HistoryRoutes {
     private static final Duration DEFAULT_PERIOD = Duration.ofDays(1);
     private static final int DEFAULT_LIMIT = 100;
 
-    /** A record has the time of another coordinator's clock, which may be ahead. */
-    private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(10);
-
+    private final ActivityService activity;
     private final CoordinatorNode.Services services;
 
-    public HistoryRoutes(CoordinatorNode.Services services) {
+    public HistoryRoutes(CoordinatorNode.Services services, ActivityService activity) {
+        this.activity = activity;
         this.services = services;
     }
 
@@ -60,8 +60,7 @@ public final class HistoryRoutes {
                 throw new CarpoolException(
                         ErrorCode.INSUFFICIENT_PRIVILEGE, "Only an operator may read another user's history");
             }
-            firstQueryId =
-                    Math.max(table.getFirstQueryId(user), table.getRoles().getFirstRoleQueryId(user.name()));
+            firstQueryId = activity.getFirstQueryId(user);
         }
         return HttpResponse.json(
                 200,
@@ -87,8 +86,9 @@ public final class HistoryRoutes {
         return fields;
     }
 
-    private static RecordFilter parseFilter(HttpRequest request, Map<String, String> fields, long firstQueryId) {
-        long toMs = request.getLongParameter("to_ms", System.currentTimeMillis() + MAX_CLOCK_SKEW.toMillis());
+    static RecordFilter parseFilter(HttpRequest request, Map<String, String> fields, long firstQueryId) {
+        long toMs = request.getLongParameter(
+                "to_ms", System.currentTimeMillis() + ActivityService.MAX_CLOCK_SKEW.toMillis());
         return new RecordFilter(
                 request.getLongParameter("from_ms", Math.max(0, toMs - DEFAULT_PERIOD.toMillis())),
                 toMs,

@@ -5,6 +5,7 @@ import dev.carpool.coordinator.CoordinatorNode;
 import dev.carpool.coordinator.access.Requester;
 import dev.carpool.coordinator.audit.AuditLog;
 import dev.carpool.coordinator.log.Outcome;
+import dev.carpool.coordinator.log.QueryLabel;
 import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.coordinator.log.QueryRecord;
 import dev.carpool.coordinator.query.OverloadException;
@@ -16,7 +17,9 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.query.QueryContext;
 import dev.carpool.core.query.SiteExclusion;
+import dev.carpool.core.syntax.Lexer;
 import dev.carpool.core.syntax.SyntaxException;
+import dev.carpool.gateway.activity.ActivityService;
 import dev.carpool.gateway.catalog.CatalogDatabase;
 import dev.carpool.gateway.session.StatementAudit;
 import dev.carpool.transport.http.Access;
@@ -39,6 +42,7 @@ public final class QueryRoutes {
     private final QueryLog log;
     private final AuditLog auditLog;
     private final CatalogDatabase catalog;
+    private final ActivityService activity;
 
     record SubmitRequest(
             @Nullable String sql,
@@ -46,11 +50,13 @@ public final class QueryRoutes {
             @Nullable Long timeoutMs,
             @Nullable Long minVersion,
             @Nullable String unavailableSites,
-            @Nullable String role) {}
+            @Nullable String role,
+            @Nullable String applicationName) {}
 
     record SubmitResponse(String queryId) {}
 
-    public QueryRoutes(CoordinatorNode.Services services, CatalogDatabase catalog) {
+    public QueryRoutes(CoordinatorNode.Services services, CatalogDatabase catalog, ActivityService activity) {
+        this.activity = activity;
         service = services.queries();
         log = services.log();
         auditLog = services.audit();
@@ -74,13 +80,14 @@ public final class QueryRoutes {
             throw new CarpoolException(ErrorCode.INVALID_PARAMETER_VALUE, "The request has no \"sql\" field");
         }
         try {
+            String roleName =
+                    Objects.requireNonNullElse(body.role(), request.getUser().name());
             CatalogSubmission submission = CatalogSubmission.translate(
                     service,
                     catalog,
-                    Requester.of(request.getUser())
-                            .withRole(Objects.requireNonNullElse(
-                                    body.role(), request.getUser().name())),
-                    body.sql());
+                    Requester.of(request.getUser()).withRole(roleName),
+                    body.sql(),
+                    activity.getActivity(request.getUser(), roleName, request.getAddress()));
             QueryRequest query = new QueryRequest(
                     submission.sql(),
                     new QueryContext(service.getNowMicros(), "UTC", List.of()),
@@ -88,7 +95,9 @@ public final class QueryRoutes {
                     Objects.requireNonNullElse(body.timeoutMs(), QueryRequest.DEFAULT_TIMEOUT_MS),
                     Objects.requireNonNullElse(body.minVersion(), 0L),
                     0,
-                    parseExclusion(body.unavailableSites()));
+                    parseExclusion(body.unavailableSites()),
+                    QueryLabel.of(
+                            Lexer.checkCharacters(Objects.requireNonNullElse(body.applicationName(), "")), "", ""));
             return HttpResponse.json(
                     202, new SubmitResponse(Long.toString(service.submitQuery(submission.requester(), query))));
         } catch (OverloadException e) {

@@ -4,46 +4,59 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.carpool.coordinator.CoordinatorNode;
 import dev.carpool.coordinator.CoordinatorPeers;
-import dev.carpool.coordinator.access.RoleService;
 import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.coordinator.query.SchedulerReports;
 import dev.carpool.coordinator.query.SchedulerReports.Topic;
-import dev.carpool.coordinator.roles.RoleDirectory;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
-import dev.carpool.core.config.Privileges;
 import dev.carpool.core.config.User;
+import dev.carpool.gateway.activity.ActivityService;
 import dev.carpool.transport.http.Access;
 import dev.carpool.transport.http.HttpResponse;
 import dev.carpool.transport.http.Routes;
+import dev.carpool.transport.rpc.Empty;
+import dev.carpool.transport.rpc.MethodId;
+import dev.carpool.transport.rpc.Priority;
+import dev.carpool.transport.rpc.RpcMethod;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
-/** The {@code /v1/status}, {@code /v1/savings} and {@code /v1/windows} resources. */
+/** The {@code /v1/status}, {@code /v1/peers}, {@code /v1/savings} and {@code /v1/windows} resources. */
 public final class StatusRoutes {
+    private static final RpcMethod<Empty, CoordinatorAddress> GET_HTTP_ADDRESS =
+            new RpcMethod<>(MethodId.GET_HTTP_ADDRESS, Empty.class, CoordinatorAddress.class, Priority.CONTROL);
+    private static final Duration PEER_TIMEOUT = Duration.ofSeconds(2);
+
     private final String nodeName;
     private final QueryLog log;
-    private final RoleService roles;
+    private final ActivityService activity;
     private final SchedulerReports reports;
     private final CoordinatorPeers peers;
 
     record CoordinatorStatus(String name, boolean reachable) {}
 
-    public StatusRoutes(CoordinatorNode.Services services) {
+    record CoordinatorAddress(String name, String host, int httpPort) {}
+
+    public StatusRoutes(CoordinatorNode.Services services, ActivityService activity) {
         nodeName = services.config().name();
         log = services.log();
         reports = services.queries().getReports();
         peers = services.peers();
-        roles = services.queries().getRoles();
+        this.activity = activity;
+        peers.getHandlers()
+                .register(
+                        GET_HTTP_ADDRESS,
+                        (_, _) -> new CoordinatorAddress(
+                                nodeName, peers.getOwnHost(), services.config().httpPort()));
     }
 
     public void addTo(Routes routes) {
-        routes.add(
-                        "GET",
-                        "/v1/status",
-                        Access.QUERY,
-                        request -> HttpResponse.json(200, getStatus(getPrivileges(request.getUser()))))
+        routes.add("GET", "/v1/status", Access.QUERY, request -> HttpResponse.json(200, getStatus(request.getUser())))
+                .add("GET", "/v1/peers", Access.QUERY, _ -> HttpResponse.json(200, findPeerAddresses()))
                 .add(
                         "GET",
                         "/v1/windows",
@@ -63,16 +76,8 @@ public final class StatusRoutes {
                         request -> QueryRoutes.respond(() -> getWindowPlan(request.getPathParameter("window_id"))));
     }
 
-    /** A login role has its sites from its grants, and none from a definition. */
-    private Privileges getPrivileges(User user) {
-        RoleDirectory directory = roles.getDirectory();
-        return directory.getState().findLoginRole(user.name()).isPresent()
-                ? directory.getRights(user.name()).getPrivileges()
-                : user.privileges();
-    }
-
     /** Answers during an election too, without the scheduler's fields. */
-    private ObjectNode getStatus(Privileges privileges) {
+    private ObjectNode getStatus(User user) {
         ObjectNode status = Json.MAPPER
                 .createObjectNode()
                 .put("leader", log.findLeader().orElse(null))
@@ -83,10 +88,7 @@ public final class StatusRoutes {
                 .put("finished_query_count", log.getTable().getFinishedCount());
         try {
             log.checkNotRestored();
-            status.setAll((ObjectNode) reports.getReport(Topic.STATUS, 0));
-            status.withArrayProperty("sites")
-                    .removeIf(
-                            site -> !privileges.allowsSite(site.path("site_id").asInt()));
+            status.setAll(activity.getClusterStatus(user, user.name()));
         } catch (CarpoolException e) {
             status.put("unavailable_reason", e.getMessage());
         }
@@ -99,6 +101,16 @@ public final class StatusRoutes {
                 .map(name -> new CoordinatorStatus(
                         name, !peers.getDisconnectedNames().contains(name)))
                 .toList();
+    }
+
+    /** Returns the other coordinators that answer. The topology has no HTTP ports. */
+    private List<CoordinatorAddress> findPeerAddresses() {
+        List<CompletableFuture<Optional<CoordinatorAddress>>> calls = peers.getPeerNames().stream()
+                .sorted()
+                .map(name -> peers.call(name, GET_HTTP_ADDRESS, Empty.INSTANCE, PEER_TIMEOUT)
+                        .handle((address, _) -> Optional.ofNullable(address)))
+                .toList();
+        return calls.stream().flatMap(call -> call.join().stream()).toList();
     }
 
     private JsonNode getWindowPlan(String windowId) {

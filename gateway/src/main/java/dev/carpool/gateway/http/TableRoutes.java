@@ -9,6 +9,7 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Lists;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.gateway.catalog.CatalogDatabase;
+import dev.carpool.gateway.catalog.ClusterActivity;
 import dev.carpool.gateway.session.Result;
 import dev.carpool.gateway.session.Session;
 import dev.carpool.gateway.session.SessionStatement;
@@ -17,6 +18,7 @@ import dev.carpool.gateway.session.SessionStatement.TableStatement;
 import dev.carpool.gateway.session.SessionStatement.ViewStatement;
 import dev.carpool.gateway.session.StatementAudit;
 import dev.carpool.gateway.session.StatementParser;
+import dev.carpool.gateway.session.StatementSource;
 import dev.carpool.sql.parser.Keywords;
 import dev.carpool.transport.http.Access;
 import dev.carpool.transport.http.HttpRequest;
@@ -95,7 +97,8 @@ public final class TableRoutes {
     /** Runs the statements as one transaction of a new session, and returns the command tag of the last. */
     private HttpResponse runStatements(HttpRequest request) {
         StatementRequest body = request.readJson(StatementRequest.class);
-        List<SessionStatement> statements = StatementParser.parseAll(Objects.toString(body.sql(), ""));
+        List<StatementSource> sources = StatementParser.parseSources(Objects.toString(body.sql(), ""));
+        List<SessionStatement> statements = Lists.map(sources, StatementSource::statement);
         if (!statements.stream()
                 .allMatch(statement -> statement instanceof ViewStatement
                         || statement instanceof TableStatement
@@ -115,8 +118,17 @@ public final class TableRoutes {
                 service,
                 catalog,
                 new Session.Client(
-                        request.getUser(), 0, Map.of("timezone", "UTC"), () -> false, (_, _) -> data::poll, audit))) {
-            List<Result> results = Lists.map(statements, statement -> session.executeStatement(statement, List.of()));
+                        request.getUser(),
+                        0,
+                        Map.of("timezone", "UTC"),
+                        () -> false,
+                        (_, _) -> data::poll,
+                        audit,
+                        _ -> ClusterActivity.NONE))) {
+            List<Result> results = Lists.map(sources, source -> {
+                session.startStatement(source);
+                return session.executeStatement(source.statement(), List.of());
+            });
             session.commitImplicitTransaction();
             return HttpResponse.json(
                     200, Map.of("command", results.getLast().tag().apply(0L)));

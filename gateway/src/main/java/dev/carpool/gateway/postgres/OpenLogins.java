@@ -30,15 +30,26 @@ final class OpenLogins {
     /** Checks the login after adding it, so that a change during the authentication is not missed. */
     void addLogin(Socket socket, Login login) {
         loginsBySocket.put(socket, login);
-        checkLogin(login);
+        checkLogin(socket);
     }
 
     void removeLogin(Socket socket) {
         loginsBySocket.remove(socket);
     }
 
-    /** Throws ADMIN_SHUTDOWN if the login is no longer valid. */
-    void checkLogin(Login login) {
+    /** Ends a connection for pg_terminate_backend. */
+    void terminateLogin(Socket socket) {
+        if (loginsBySocket.remove(socket) != null) {
+            Thread.startVirtualThread(() -> endConnection(socket));
+        }
+    }
+
+    /** Throws ADMIN_SHUTDOWN if the connection was terminated, or its login is no longer valid. */
+    void checkLogin(Socket socket) {
+        Login login = loginsBySocket.get(socket);
+        if (login == null) {
+            throw new CarpoolException(ErrorCode.ADMIN_SHUTDOWN, "terminating connection due to administrator command");
+        }
         if (!login.isValid().getAsBoolean()) {
             throw new CarpoolException(
                     ErrorCode.ADMIN_SHUTDOWN,

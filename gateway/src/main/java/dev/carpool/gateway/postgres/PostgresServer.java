@@ -8,6 +8,8 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.QuerySettings;
+import dev.carpool.gateway.activity.ActivityService;
+import dev.carpool.gateway.activity.SessionRegistry;
 import dev.carpool.gateway.catalog.CatalogDatabase;
 import dev.carpool.gateway.session.Session;
 import dev.carpool.gateway.session.StatementAudit;
@@ -41,7 +43,8 @@ public final class PostgresServer implements AutoCloseable {
     private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
     private final QueryService service;
     private final CatalogDatabase catalog;
-    private final CancelRouter cancelRouter;
+    private final ActivityService activity;
+    private final SessionRegistry sessions;
     private final LiveUsers users;
     private final OpenLogins logins;
     private final LoginService loginService;
@@ -50,11 +53,13 @@ public final class PostgresServer implements AutoCloseable {
     private final long maxConnectionCount;
     private final ServerSocket listener;
 
-    private PostgresServer(CoordinatorNode.Services services, CatalogDatabase catalog) throws IOException {
+    private PostgresServer(CoordinatorNode.Services services, CatalogDatabase catalog, ActivityService activity)
+            throws IOException {
         NodeConfig config = services.config();
         service = services.queries();
         this.catalog = catalog;
-        cancelRouter = new CancelRouter(services.peers());
+        this.activity = activity;
+        sessions = activity.getSessions();
         users = services.users().getLiveUsers();
         logins = new OpenLogins(users);
         loginService = services.logins();
@@ -66,10 +71,11 @@ public final class PostgresServer implements AutoCloseable {
     }
 
     /** Closing the server also closes the catalog. */
-    public static PostgresServer start(CoordinatorNode.Services services, CatalogDatabase catalog) {
+    public static PostgresServer start(
+            CoordinatorNode.Services services, CatalogDatabase catalog, ActivityService activity) {
         NodeConfig config = services.config();
         try {
-            PostgresServer server = new PostgresServer(services, catalog);
+            PostgresServer server = new PostgresServer(services, catalog, activity);
             Thread.ofVirtual().name("postgres-listener").start(server::acceptConnections);
             return server;
         } catch (IOException e) {
@@ -145,7 +151,7 @@ public final class PostgresServer implements AutoCloseable {
             code = message.readInt();
         }
         if (code == CANCEL_REQUEST) {
-            cancelRouter.cancelStatement(new CancelRouter.Key(message.readInt(), message.readInt()));
+            sessions.cancelStatement(new SessionRegistry.Key(message.readInt(), message.readInt()));
             return;
         }
         if (code >> 16 != PROTOCOL_VERSION >> 16) {
@@ -187,7 +193,7 @@ public final class PostgresServer implements AutoCloseable {
         audit.recordEvent(actor, "login", parameters.settings().getOrDefault("application_name", ""));
         logins.addLogin(socket, login);
         stream.write(new BackendMessage('R').addInt(0));
-        CancelRouter.Key key = cancelRouter.createKey();
+        SessionRegistry.Key key = sessions.createKey();
         Session session = new Session(
                 service,
                 catalog,
@@ -197,17 +203,25 @@ public final class PostgresServer implements AutoCloseable {
                         parameters.settings(),
                         stream::isClosedByPeer,
                         new CopyProtocol(stream),
-                        new StatementAudit(audit, actor)));
-        cancelRouter.addSession(key, session);
+                        new StatementAudit(audit, actor),
+                        roleName -> activity.getActivity(login.user(), roleName, actor.address())));
+        sessions.addSession(
+                key,
+                new SessionRegistry.Entry(
+                        session,
+                        login.user().name(),
+                        new InetSocketAddress(socket.getInetAddress(), socket.getPort()),
+                        System.currentTimeMillis(),
+                        () -> logins.terminateLogin(socket)));
         try {
             stream.write(new BackendMessage('K').addInt(key.processId()).addInt(key.secret()));
             stream.finishHandshake();
-            new QueryProtocol(stream, session).serveMessages(() -> logins.checkLogin(login));
+            new QueryProtocol(stream, session, () -> logins.checkLogin(socket)).serveMessages();
         } catch (IOException e) {
-            logins.checkLogin(login);
+            logins.checkLogin(socket);
             throw e;
         } finally {
-            cancelRouter.removeSession(key);
+            sessions.removeSession(key);
             session.close();
         }
     }

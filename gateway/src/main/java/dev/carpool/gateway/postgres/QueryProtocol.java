@@ -11,6 +11,7 @@ import dev.carpool.gateway.session.Result;
 import dev.carpool.gateway.session.Session;
 import dev.carpool.gateway.session.SessionStatement;
 import dev.carpool.gateway.session.StatementParser;
+import dev.carpool.gateway.session.StatementSource;
 import dev.carpool.gateway.types.Argument;
 import dev.carpool.gateway.types.BinaryFormat;
 import dev.carpool.gateway.types.Field;
@@ -41,6 +42,7 @@ final class QueryProtocol {
 
     private final MessageStream stream;
     private final Session session;
+    private final Runnable loginCheck;
     private Map<String, String> reportedSettings = Map.of();
     private boolean isSkippingUntilSync;
     private String latestSql = "";
@@ -49,16 +51,17 @@ final class QueryProtocol {
         void run() throws IOException;
     }
 
-    QueryProtocol(MessageStream stream, Session session) {
+    /** loginCheck runs before each message and each error, and throws if the connection must end. */
+    QueryProtocol(MessageStream stream, Session session, Runnable loginCheck) {
+        this.loginCheck = loginCheck;
         this.stream = stream;
         this.session = session;
     }
 
     /**
-     * Serves messages until the client terminates, and runs loginCheck before each. A thrown CarpoolException is fatal
-     * for the connection.
+     * Serves messages until the client terminates. A thrown CarpoolException is fatal for the connection.
      */
-    void serveMessages(Runnable loginCheck) throws IOException {
+    void serveMessages() throws IOException {
         sendReadyForQuery();
         boolean isIdle = true;
         for (FrontendMessage message = stream.readMessage(); message.getType() != 'X'; message = stream.readMessage()) {
@@ -112,6 +115,7 @@ final class QueryProtocol {
                 // An ordinary error would tell the client that the transaction was rolled back.
                 throw error;
             }
+            loginCheck.run();
             isSkippingUntilSync = true;
             stream.write(BackendMessage.createError(error, false, latestSql));
             stream.flush();
@@ -127,10 +131,12 @@ final class QueryProtocol {
                     .addString(executeLargeInsert(sql).tag().apply(0L)));
             return;
         }
-        for (Iterator<SessionStatement> statements =
-                        StatementParser.parseAll(sql).iterator();
+        for (Iterator<StatementSource> statements =
+                        StatementParser.parseSources(sql).iterator();
                 statements.hasNext(); ) {
-            SessionStatement statement = statements.next();
+            StatementSource source = statements.next();
+            SessionStatement statement = source.statement();
+            session.startStatement(source);
             Result result = session.executeStatement(statement, List.of());
             if (!statements.hasNext() && result.fields() == null) {
                 // As in PostgreSQL, the last command tag is sent only after the commit.
@@ -150,7 +156,9 @@ final class QueryProtocol {
         Result result;
         LARGE_INSERTS.acquireUninterruptibly();
         try {
-            result = session.executeStatement(StatementParser.parseLargeInsert(sql), List.of());
+            StatementSource source = StatementParser.parseLargeInsert(sql);
+            session.startStatement(source);
+            result = session.executeStatement(source.statement(), List.of());
         } finally {
             LARGE_INSERTS.release();
         }
@@ -229,6 +237,7 @@ final class QueryProtocol {
     private void handleExecute(FrontendMessage message) throws IOException {
         Portal portal = session.getPortals().get(message.readString());
         int maxRowCount = message.readInt();
+        session.startStatement(portal.getSource());
         sendResult(
                 portal.getStatement(),
                 portal.getResult(session),
@@ -273,6 +282,7 @@ final class QueryProtocol {
     }
 
     private void sendReadyForQuery() throws IOException {
+        session.markIdle();
         Map<String, String> settings = session.getReportedSettings();
         for (Map.Entry<String, String> setting : settings.entrySet()) {
             if (!setting.getValue().equals(reportedSettings.get(setting.getKey()))) {

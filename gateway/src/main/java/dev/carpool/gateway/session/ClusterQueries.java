@@ -2,6 +2,7 @@ package dev.carpool.gateway.session;
 
 import dev.carpool.coordinator.access.Requester;
 import dev.carpool.coordinator.log.Outcome;
+import dev.carpool.coordinator.log.QueryLabel;
 import dev.carpool.coordinator.log.QueryRecord;
 import dev.carpool.coordinator.query.PageCache;
 import dev.carpool.coordinator.query.PageReservation;
@@ -55,6 +56,7 @@ final class ClusterQueries {
     private final PageReservation reservation = new PageReservation();
     private @Nullable PreparedQuery runningStatement;
     private @Nullable View extraRelation;
+    private @Nullable QueryLabel label;
     private @Nullable RowIterator batchOwner;
     private Iterator<List<@Nullable String>> batch = Collections.emptyIterator();
     private volatile boolean isCancelRequested;
@@ -75,6 +77,11 @@ final class ClusterQueries {
 
     void setCancelRequested(boolean isRequested) {
         isCancelRequested = isRequested;
+    }
+
+    /** Labels the queries of the next statement. */
+    void setLabel(@Nullable QueryLabel newLabel) {
+        label = newLabel;
     }
 
     QueryDescription describeQuery(String sql, List<Argument> arguments) {
@@ -140,7 +147,8 @@ final class ClusterQueries {
                         settings.getTimeoutMs(),
                         Math.max(Long.parseLong(settings.getValue("carpool.min_version")), transaction.getMinVersion()),
                         transaction.getPinnedVersion(),
-                        exclusion));
+                        exclusion,
+                        label));
         QueryRecord.Finished finished = awaitFinished(queryId);
         return switch (finished.outcome()) {
             case Outcome.Failed failure -> throw new CarpoolException(failure.code(), failure.message());

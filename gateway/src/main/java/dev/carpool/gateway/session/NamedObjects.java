@@ -38,7 +38,7 @@ public final class NamedObjects<T> {
         return new NamedObjects<>(
                 "prepared statement",
                 10_000,
-                PreparedQuery::sqlLength,
+                PreparedQuery::getSqlLength,
                 ErrorCode.INVALID_SQL_STATEMENT_NAME,
                 ErrorCode.DUPLICATE_PREPARED_STATEMENT);
     }

@@ -63,6 +63,13 @@ public final class Portal {
         return statement;
     }
 
+    /** Returns the text from which the portal was made; that of a cursor is its query. */
+    public StatementSource getSource() {
+        return prepared == null
+                ? new StatementSource(statement, ((SessionStatement.Query) statement).sql())
+                : prepared.source();
+    }
+
     /** Returns null if the statement returns no rows. */
     public @Nullable List<Field> getFields() {
         return fields;
@@ -142,9 +149,8 @@ public final class Portal {
                         .toList()
                         .equals(described.stream().map(Field::name).toList())
                 || !described.equals(session.describeStatement(
-                                statement,
-                                arguments.stream().map(Argument::declaredType).toList(),
-                                0)
+                                new StatementSource(statement, ""),
+                                arguments.stream().map(Argument::declaredType).toList())
                         .fields());
     }
 

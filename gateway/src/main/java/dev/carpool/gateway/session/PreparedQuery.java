@@ -14,21 +14,29 @@ import org.jspecify.annotations.Nullable;
  * @param declaredTypes the client's type of each parameter, or null where it left the type open
  * @param parameterTypes the declared or inferred type of each parameter
  * @param fields null if the statement returns no rows
- * @param sqlLength the length of the statement's text, which counts towards the session's memory limit
  * @param timeZone the session's zone at preparation, which applies to the timestamptz literals
  * @param nowMicros the value of now() at preparation, which applies to the literals {@code 'now'} and {@code 'today'}
  */
 public record PreparedQuery(
-        SessionStatement statement,
+        StatementSource source,
         List<@Nullable WireType> declaredTypes,
         List<WireType> parameterTypes,
         @Nullable List<Field> fields,
-        int sqlLength,
+
         String timeZone,
         long nowMicros) {
+    public SessionStatement statement() {
+        return source.statement();
+    }
+
+    /** Returns the length of the statement's text, which counts towards the session's memory limit. */
+    int getSqlLength() {
+        return source.messageSql().length();
+    }
+
     /** Returns whether the statement uses a parameter other than as the array of ANY, ALL or unnest, which ignore its bounds. */
     public boolean mayReadBounds(int parameterNumber) {
-        if (!(statement instanceof SessionStatement.Query query)) {
+        if (!(statement() instanceof SessionStatement.Query query)) {
             return true;
         }
         List<Token> tokens = Lexer.tokenize(query.sql());

@@ -1,5 +1,6 @@
 package dev.carpool.gateway.session;
 
+import dev.carpool.coordinator.log.QueryLabel;
 import dev.carpool.coordinator.query.QueryService;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
@@ -8,6 +9,7 @@ import dev.carpool.core.config.User;
 import dev.carpool.gateway.catalog.CatalogDatabase;
 import dev.carpool.gateway.catalog.CatalogQuery;
 import dev.carpool.gateway.catalog.CatalogRoles;
+import dev.carpool.gateway.catalog.ClusterActivity;
 import dev.carpool.gateway.copy.CopyFormat;
 import dev.carpool.gateway.session.SessionStatement.Assign;
 import dev.carpool.gateway.session.SessionStatement.Begin;
@@ -47,12 +49,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The SQL state of one PostgreSQL connection. Only {@link #requestCancel} may be called from another thread. */
+/** The SQL state of one PostgreSQL connection. Only {@link #requestCancel} and {@link #getActivity} may be called from another thread. */
 public final class Session implements AutoCloseable {
     private final NamedObjects<PreparedQuery> statements = NamedObjects.forStatements();
     private final NamedObjects<Portal> portals = NamedObjects.forPortals();
@@ -65,6 +68,7 @@ public final class Session implements AutoCloseable {
     private final SessionRelations relations;
     private final ClusterQueries clusterQueries;
     private final TableCommands tableCommands;
+    private volatile SessionActivity activity;
 
     /** The transaction status that ReadyForQuery reports. */
     public enum TransactionStatus {
@@ -78,6 +82,7 @@ public final class Session implements AutoCloseable {
      *
      * @param startupSettings by lower-case name
      * @param isGone returns whether the client has closed its connection
+     * @param activityByRole returns what the user sees of the cluster with a role
      */
     public record Client(
             User user,
@@ -85,7 +90,8 @@ public final class Session implements AutoCloseable {
             Map<String, String> startupSettings,
             BooleanSupplier isGone,
             CopyInput copyInput,
-            StatementAudit audit) {}
+            StatementAudit audit,
+            Function<String, ClusterActivity> activityByRole) {}
 
     /** The client's side of COPY FROM STDIN. */
     @FunctionalInterface
@@ -105,6 +111,7 @@ public final class Session implements AutoCloseable {
         transaction = new SessionTransaction(settings, relations, portals);
         clusterQueries = new ClusterQueries(service, client.user(), settings, transaction, client.isGone());
         tableCommands = new TableCommands(service, relations, clusterQueries, client.copyInput());
+        activity = SessionActivity.createIdle(settings);
     }
 
     /** Throws the error of SET unless a session accepts all of the values as a user's defaults. */
@@ -147,6 +154,22 @@ public final class Session implements AutoCloseable {
     /** Returns the settings that ParameterStatus messages report. */
     public Map<String, String> getReportedSettings() {
         return settings.getValues(true);
+    }
+
+    public SessionActivity getActivity() {
+        return activity;
+    }
+
+    /** Names the statement that runs next, for pg_stat_activity and the history. */
+    public void startStatement(StatementSource source) {
+        activity = activity.startStatement(settings, source.messageSql());
+        clusterQueries.setLabel(
+                QueryLabel.of(activity.applicationName(), source.leadingComments(), source.trailingComments()));
+    }
+
+    /** Call it when the session starts to wait for its client. */
+    public void markIdle() {
+        activity = activity.awaitClient(settings, getStatus());
     }
 
     /** Cancels the running statement. */
@@ -198,22 +221,23 @@ public final class Session implements AutoCloseable {
 
     /** Parses and describes one statement, without running it. */
     public PreparedQuery prepareStatement(String sql, List<@Nullable WireType> declaredTypes) {
-        List<SessionStatement> parsed = StatementParser.parseAll(sql);
+        List<StatementSource> parsed = StatementParser.parseSources(sql);
         if (parsed.size() > 1) {
             throw new CarpoolException(
                     ErrorCode.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
         }
-        return describeStatement(parsed.getFirst(), declaredTypes, sql.length());
+        return describeStatement(parsed.getFirst(), declaredTypes);
     }
 
     /** Returns the fields of a new portal. Those of FETCH and EXECUTE are the current ones of their target. */
     public @Nullable List<Field> getCurrentFields(PreparedQuery prepared) {
         return prepared.statement() instanceof Fetch || prepared.statement() instanceof Execute
-                ? describeStatement(prepared.statement(), List.of(), 0).fields()
+                ? describeStatement(prepared.source(), List.of()).fields()
                 : prepared.fields();
     }
 
-    PreparedQuery describeStatement(SessionStatement statement, List<@Nullable WireType> declaredTypes, int sqlLength) {
+    PreparedQuery describeStatement(StatementSource source, List<@Nullable WireType> declaredTypes) {
+        SessionStatement statement = source.statement();
         checkUsable(statement);
         List<Argument> placeholders =
                 declaredTypes.stream().map(type -> new Argument(null, type)).toList();
@@ -255,11 +279,10 @@ public final class Session implements AutoCloseable {
             parameterTypes.add(Objects.requireNonNullElse(allDeclaredTypes.get(index), inferred));
         }
         return new PreparedQuery(
-                statement,
+                source,
                 allDeclaredTypes,
                 parameterTypes,
                 signature.fields(),
-                sqlLength,
                 getTimeZone(),
                 clusterQueries.getNowMicros());
     }
@@ -372,7 +395,7 @@ public final class Session implements AutoCloseable {
         statements.add(
                 prepare.name(),
                 describeStatement(
-                        prepare.query(), declaredTypes, prepare.query().sql().length()));
+                        new StatementSource(prepare.query(), prepare.query().sql()), declaredTypes));
     }
 
     private Result executePreparedQuery(Execute execute) {
@@ -411,7 +434,8 @@ public final class Session implements AutoCloseable {
                 settings.getValues(false),
                 clusterQueries.createContext(List.of()),
                 relations.getVisibleSchema(),
-                CatalogRoles.createTables(query.sql(), relations::getRelations));
+                CatalogRoles.createTables(query.sql(), relations::getRelations),
+                client.activityByRole().apply(settings.getRoleName()));
     }
 
     private void assignSettings(Map<String, Optional<String>> values, boolean isLocal) {

@@ -3,6 +3,7 @@ package dev.carpool.gateway.session;
 import dev.carpool.coordinator.query.QueryRequest;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.Lists;
 import dev.carpool.core.syntax.Lexer;
 import dev.carpool.core.syntax.Token;
 import dev.carpool.gateway.session.SessionStatement.Assign;
@@ -46,40 +47,45 @@ public final class StatementParser {
 
     /** Returns at least one statement. */
     public static List<SessionStatement> parseAll(String sql) {
+        return Lists.map(parseSources(sql), StatementSource::statement);
+    }
+
+    /** Like {@link #parseAll}, with each statement's comments. */
+    public static List<StatementSource> parseSources(String sql) {
         QueryRequest.checkSqlLength(sql);
         return parseStatements(sql);
     }
 
     /** Parses a text above {@link QueryRequest#MAX_SQL_LENGTH}, which must be one INSERT with a VALUES list, as bulk loaders send it. */
-    public static SessionStatement parseLargeInsert(String sql) {
-        List<SessionStatement> statements = parseStatements(sql);
+    public static StatementSource parseLargeInsert(String sql) {
+        List<StatementSource> statements = parseStatements(sql);
         if (statements.size() != 1
-                || !(statements.getFirst() instanceof Insert insert)
+                || !(statements.getFirst().statement() instanceof Insert insert)
                 || insert.rows().isEmpty()) {
             QueryRequest.checkSqlLength(sql);
         }
         return statements.getFirst();
     }
 
-    private static List<SessionStatement> parseStatements(String sql) {
+    private static List<StatementSource> parseStatements(String sql) {
         List<Token> tokens = Lexer.tokenize(sql);
-        List<SessionStatement> statements = new ArrayList<>();
+        List<StatementSource> statements = new ArrayList<>();
         int start = 0;
         for (int end = 0; end <= tokens.size(); end++) {
             if (end == tokens.size() || tokens.get(end).is(";")) {
                 if (end > start) {
                     List<Token> statementTokens = tokens.subList(start, end);
-                    statements.add(
-                            AccessStatements.matches(statementTokens)
-                                    ? new SessionStatement.ChangeAccess(sql.substring(
-                                            tokens.get(start).start(),
-                                            tokens.get(end - 1).end()))
-                                    : new StatementParser(statementTokens, sql).parseStatement());
+                    SessionStatement statement = AccessStatements.matches(statementTokens)
+                            ? new SessionStatement.ChangeAccess(sql.substring(
+                                    tokens.get(start).start(),
+                                    tokens.get(end - 1).end()))
+                            : new StatementParser(statementTokens, sql).parseStatement();
+                    statements.add(StatementSource.of(statement, sql, tokens, start, end));
                 }
                 start = end + 1;
             }
         }
-        return statements.isEmpty() ? List.of(new Empty()) : statements;
+        return statements.isEmpty() ? List.of(new StatementSource(new Empty(), sql)) : statements;
     }
 
     private SessionStatement parseStatement() {

@@ -16,6 +16,9 @@ CREATE FUNCTION session_user() RETURN coalesce((SELECT setting FROM pg_session_s
 CREATE FUNCTION current_role() RETURN (SELECT user_name FROM pg_session);
 CREATE FUNCTION user() RETURN (SELECT user_name FROM pg_session);
 CREATE FUNCTION pg_backend_pid() RETURN (SELECT process_id FROM pg_session);
+-- SignalCalls replaces these results.
+CREATE FUNCTION pg_cancel_backend(target) RETURN target::int4;
+CREATE FUNCTION pg_terminate_backend(target) RETURN target::int4;
 CREATE FUNCTION current_setting(setting_name, is_optional DEFAULT false) RETURN coalesce(
     (SELECT setting FROM pg_session_settings WHERE lower(name) = lower(setting_name)),
     CASE WHEN NOT is_optional THEN pg_raise_error('UNDEFINED_OBJECT', 'unrecognized configuration parameter "' || setting_name || '"') END);

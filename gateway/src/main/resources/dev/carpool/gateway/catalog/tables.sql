@@ -250,3 +250,20 @@ CREATE TABLE information_schema.triggers (
 
 -- Not in PostgreSQL. The functions find names and definitions here. The class is a type such as regclass, or a column number.
 CREATE TABLE pg_object (class text NOT NULL, oid oid NOT NULL, name text NOT NULL, definition text);
+
+-- ActivityTables supplies the rows of these tables to each query.
+
+CREATE TABLE pg_stat_activity (
+    datid oid, datname text, pid int4, leader_pid int4, usesysid oid, usename text, application_name text, client_addr text,
+    client_hostname text, client_port int4, backend_start timestamptz, xact_start timestamptz, query_start timestamptz,
+    state_change timestamptz, wait_event_type text, wait_event text, state text, backend_xid xid, backend_xmin xid, query_id int8,
+    query text, backend_type text);
+CREATE TABLE carpool.queries (
+    query_id int8, submitted_at timestamptz, finished_at timestamptz, user_name text, role_name text, application_name text,
+    comment text, sql text, normalized_sql text, parameters text, state text, error_code text, error_message text, row_count int8,
+    snapshot_version int8, staleness_ms int8, bytes int8, hub_cpu_ms float8, site_cpu_ms float8, wait_ms int8, queue_ms int8,
+    planning_ms int8, transfer_ms int8, execution_ms int8, site_wait_ms int8, retry_ms int8, awaited_sites int4[]);
+CREATE TABLE carpool.sites (
+    site_id int4, region text, state text, unavailable_since timestamptz, stall_cause text, lag_ms int8, hubs text[],
+    absent_tables text[], bandwidth_mbit float8, bytes_sent int8, bytes_received int8, bytes_sent_per_second int8,
+    bytes_received_per_second int8, bytes_counted_since timestamptz);

@@ -1,7 +1,10 @@
 // The coordinator's HTTP API. The session's token stays in this tab's session storage and travels only in a header.
 
 import { isServerTimeKnown, setServerTime } from "./clock.js";
-import { clearSession, getSession, startSession } from "./session.js";
+import { getSession, startSession } from "./session.js";
+
+/** The window gets this event when the coordinator refuses the tab's session. */
+export const SESSION_END_EVENT = "carpool-session-end";
 
 const STATUS_PATH = "/v1/status";
 const DEFAULT_TIMEOUT_MS = 40_000;
@@ -19,17 +22,32 @@ const EXPLANATIONS = new Map([
   [503, "The cluster is not available at the moment, perhaps because it is electing a leader."],
 ]);
 
+/** @type {string[]} */
+let peerUrls = [];
+
 export class ApiError extends Error {
   /**
    * @param {number} status
    * @param {{code: string, message: string, position?: number}} error
    */
   constructor(status, error) {
-    super(EXPLANATIONS.get(error.code.startsWith("XX") ? 500 : status) ?? error.message);
+    const peerHint = status === 0 && peerUrls.length > 0 ? ` The others are at ${peerUrls.join(" and ")}` : "";
+    super((EXPLANATIONS.get(error.code.startsWith("XX") ? 500 : status) ?? error.message) + peerHint);
     this.status = status;
     this.details = this.message === error.message ? `SQLSTATE ${error.code}` : `${error.code} ${error.message}`;
     this.position = error.position;
   }
+}
+
+/**
+ * Learns the other coordinators' addresses, which this one cannot tell once it is lost.
+ * @returns {Promise<void>}
+ */
+export async function loadPeerUrls() {
+  const peers = await sendRequest("GET", "/v1/peers").catch(() => []);
+  peerUrls = peers.map(
+    ({ host, http_port }) => `${location.protocol}//${host.includes(":") ? `[${host}]` : host}:${http_port}`,
+  );
 }
 
 /** @returns {boolean} */
@@ -97,8 +115,7 @@ export async function sendRequest(
     throw new ApiError(0, { code: error.name, message: error.message });
   }
   if (response.status === 401 && getSession()) {
-    clearSession();
-    location.replace("/");
+    dispatchEvent(new Event(SESSION_END_EVENT));
   }
   if (!response.ok) {
     // A refused statement, unlike a refused page, has a message that the user needs.

@@ -41,7 +41,17 @@ export const QUERY_COLUMNS = [
         entry.parameters ? `\n-- parameters: ${entry.parameters}` : null,
       ),
   },
-  createNumberColumn("Wait", (entry) => entry.wait_ms, formatDuration),
+  {
+    ...createNumberColumn("Wait", (entry) => entry.wait_ms),
+    getCell: (entry) =>
+      typeof entry.wait_ms === "number"
+        ? createElement(
+            "a",
+            { href: `#waits/${entry.query_id}/${entry.time_ms}`, title: "Show where the time went" },
+            formatDuration(entry.wait_ms),
+          )
+        : "–",
+  },
   createNumberColumn("Transferred", (entry) => entry.bytes, formatBytes),
 ];
 
@@ -70,10 +80,11 @@ const AUDIT_COLUMNS = [
 ];
 
 /**
- * Shows a search form and its results, and returns a function that searches again.
- * @type {<T>(container: HTMLElement, title: string, path: string, columns: Column<T>[]) => () => Promise<void>}
+ * Returns a page with a search form and its results. It outlives navigation, so Back finds the same search and order.
+ * @type {<T>(title: string, path: string, columns: Column<T>[]) =>
+ *   {show: (container: HTMLElement) => void, searchRecords: () => Promise<void>}}
  */
-function showRecords(container, title, path, columns) {
+function createRecordPage(title, path, columns) {
   const table = new SortableTable(title, columns, "Time", "descending");
   const user = createElement("input", { placeholder: "all" });
   const until = createElement("input", { type: "datetime-local", step: 1 });
@@ -87,7 +98,12 @@ function showRecords(container, title, path, columns) {
     try {
       const { records, unreachable_coordinators } = await sendRequest("GET", `${path}?${parameters}`);
       table.setRows(records);
-      const extent = records.length === RECORD_LIMIT ? `The newest ${formatNumber(RECORD_LIMIT)}` : "All";
+      const extent =
+        records.length === RECORD_LIMIT
+          ? `The newest ${formatNumber(RECORD_LIMIT)}`
+          : records.length > 0
+            ? "All"
+            : "Nothing found among the";
       message.replaceChildren(
         createNote(`${extent} records of the 24 hours until ${until.value.replace("T", " ") || "now"}.`),
       );
@@ -102,34 +118,43 @@ function showRecords(container, title, path, columns) {
     event.preventDefault();
     searchRecords();
   };
-  container.append(
-    createElement("h1", {}, title),
-    createElement(
-      "form",
-      { class: "toolbar", submit },
-      isOperator() ? createElement("label", {}, "User ", user) : null,
-      createElement("label", {}, "Until ", until),
-      createElement("button", { class: "primary" }, "Search"),
-    ),
-    message,
-    table.element,
-  );
-  searchRecords();
-  return searchRecords;
+  const show = (container) => {
+    container.append(
+      createElement("h1", {}, title),
+      createElement(
+        "form",
+        { class: "toolbar", submit },
+        isOperator() ? createElement("label", {}, "User ", user) : null,
+        createElement("label", {}, "Until ", until),
+        createElement("button", { class: "primary" }, "Search"),
+      ),
+      message,
+      table.element,
+    );
+    searchRecords();
+  };
+  return { show, searchRecords };
 }
+
+const historyPage = createRecordPage("History", "/v1/history", [
+  TIME_COLUMN,
+  ...QUERY_COLUMNS,
+  createNumberColumn(
+    "CPU time",
+    (entry) => (entry.hub_cpu_ms === null ? null : entry.hub_cpu_ms + entry.site_cpu_ms),
+    formatDuration,
+  ),
+  createNumberColumn("Rows", (entry) => entry.row_count),
+  OUTCOME_COLUMN,
+]);
+const auditPage = createRecordPage("Audit log", "/v1/audit", AUDIT_COLUMNS);
 
 /** @param {HTMLElement} container */
 export function showHistory(container) {
-  const columns = [
-    TIME_COLUMN,
-    ...QUERY_COLUMNS,
-    createNumberColumn("Rows", (entry) => entry.row_count),
-    OUTCOME_COLUMN,
-  ];
-  const searchRecords = showRecords(container, "History", "/v1/history", columns);
+  historyPage.show(container);
   container.addEventListener("click", ({ target }) => {
     if (target.dataset.queryId) {
-      sendRequest("DELETE", `/v1/queries/${target.dataset.queryId}`).then(searchRecords, (error) =>
+      sendRequest("DELETE", `/v1/queries/${target.dataset.queryId}`).then(historyPage.searchRecords, (error) =>
         target.after(createErrorAlert(error)),
       );
     }
@@ -138,5 +163,5 @@ export function showHistory(container) {
 
 /** @param {HTMLElement} container */
 export function showAudit(container) {
-  showRecords(container, "Audit log", "/v1/audit", AUDIT_COLUMNS);
+  auditPage.show(container);
 }

@@ -14,7 +14,7 @@ import { createRandomId } from "./session.js";
  * @typedef {{sql: string, idempotencyKey: string, submittedAtMs?: number, queryId?: string}} QueryRequest
  */
 
-const SQL_KEY = "carpool.sql";
+export const SQL_KEY = "carpool.sql";
 const REQUEST_KEY = "carpool.request";
 const POLL_WAIT_MS = 1000;
 const POLL_TIMEOUT_MS = 12_000;
@@ -38,6 +38,7 @@ const editor = createElement(
 );
 const runButton = createElement("button", { class: "primary", title: "Ctrl+Enter" }, "Run");
 const cancelButton = createButton("Cancel", cancelQuery);
+const cancelFailure = createElement("div");
 const output = createElement("section", { "aria-label": "Answer" });
 const schema = createElement("aside", { "aria-label": "Tables" });
 const form = createElement(
@@ -52,7 +53,12 @@ cancelButton.disabled = true;
 export function showQuery(container) {
   container.append(
     createElement("h1", {}, "Query"),
-    createElement("div", { class: "workspace" }, createElement("div", {}, form, downloadFailure, output), schema),
+    createElement(
+      "div",
+      { class: "workspace" },
+      createElement("div", {}, form, cancelFailure, downloadFailure, output),
+      schema,
+    ),
   );
   editor.focus();
   loadSchema();
@@ -130,6 +136,7 @@ async function submitStatement(event) {
  */
 async function followQuery(request) {
   runButton.disabled = true;
+  cancelFailure.replaceChildren();
   output.replaceChildren(createNote("Submitting…"));
   try {
     storeRequest(request);
@@ -140,6 +147,7 @@ async function followQuery(request) {
     storeRequest(request);
     cancelButton.disabled = false;
     const query = await awaitOutcome(request);
+    cancelFailure.replaceChildren();
     if (query.state === "failed") {
       throw new ApiError(200, query.error);
     }
@@ -154,7 +162,7 @@ async function followQuery(request) {
       output.append(
         createNote(
           "The query may still be running. ",
-          createButton("Reconnect", () => followQuery(request)),
+          createButton("Reconnect", () => Promise.all([loadSchema(), followQuery(request)])),
         ),
       );
     } else {
@@ -184,10 +192,11 @@ async function awaitOutcome(request) {
 
 /** @returns {Promise<void>} */
 async function cancelQuery() {
+  cancelFailure.replaceChildren();
   try {
     await sendWithRetries("DELETE", `/v1/queries/${readRequest().queryId}`);
   } catch (error) {
-    output.append(createErrorAlert(error));
+    cancelFailure.replaceChildren(createErrorAlert(error, "The query was not cancelled. "));
   }
 }
 

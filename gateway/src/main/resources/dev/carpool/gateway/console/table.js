@@ -1,6 +1,6 @@
 // Tables that hold only one page of their rows in the document, whatever the number of rows.
 
-import { createButton, createElement, updateChildren } from "./dom.js";
+import { createButton, createElement, createNote, updateChildren } from "./dom.js";
 import { formatNumber } from "./format.js";
 
 /** @import { Content } from "./dom.js" */
@@ -99,6 +99,7 @@ export class SortableTable {
     input: () => this.#showPage(0),
   });
   #toolbar = createElement("p", { class: "toolbar" }, this.#filter, this.#pager.element);
+  #emptyNote = createNote("Nothing found.");
   #columns;
   #headings;
   #sortColumn;
@@ -126,6 +127,7 @@ export class SortableTable {
       { "aria-label": label },
       this.#toolbar,
       createTableElement(this.#headings, this.#body),
+      this.#emptyNote,
     );
     this.#showPage(0);
   }
@@ -164,6 +166,7 @@ export class SortableTable {
     });
     const page = rows.slice(this.#pager.start, this.#pager.start + PAGE_SIZE);
     updateChildren(this.#body, createRowElements(this.#columns, page));
+    this.#emptyNote.hidden = rows.length > 0 || this.#filter.value === "";
   }
 }
 

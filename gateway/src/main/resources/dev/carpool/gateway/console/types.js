@@ -10,7 +10,11 @@
  *   stale: boolean, lagging_sites: number[], columns: SqlColumn[], rows: Row[],
  *   row_count: number, next_url: string | null, error: {code: string, message: string} | null}} Answer
  * @typedef {{time_ms: number, query_id: string, user: string, sql: string, parameters: string | null, state: string,
- *   wait_ms: number, row_count: number | null, bytes: number | null, error_message: string | null}} HistoryEntry
+ *   wait_ms: number, row_count: number | null, bytes: number | null, error_message: string | null, role?: string,
+ *   application_name?: string, hub_cpu_ms: number | null, site_cpu_ms: number | null,
+ *   waits: (Record<string, number> & {awaited_sites?: number[]}) | null}} HistoryEntry
+ * @typedef {{key: string | null, cpu_ms: number, bytes: number, wait_ms: number, query_count: number,
+ *   unanswered_count: number}} CostTotals
  * @typedef {{time_ms: number, node: string, action: string, user: string | null, address: string,
  *   detail: string}} AuditEvent
  * @typedef {{site_id: number, region: string, bandwidth_mbit: number, connected: boolean, stall_cause: string | null,

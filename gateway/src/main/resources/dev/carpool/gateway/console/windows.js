@@ -6,6 +6,7 @@ import { formatBytes, formatDuration, formatTime } from "./format.js";
 import { createPlanView } from "./plan-view.js";
 import { showLivePage } from "./refresh.js";
 import { SortableTable, createNumberColumn } from "./table.js";
+import { findHistoryEntry } from "./waits.js";
 
 /**
  * @import { Column } from "./table.js"
@@ -66,8 +67,27 @@ export async function showPlanOfQuery(container, signal, queryId) {
     return showWindow(container, windows.at(-1).window_id, queryId);
   }
   container.append(
-    createNote(`No recent window planned query ${queryId}. It shared an identical query's result, or it is too old.`),
+    createNote(
+      `Query ${queryId} has no plan to show. ${await explainMissingPlan(queryId)} `,
+      createElement("a", { href: `#waits/${queryId}` }, "Show where its time went"),
+    ),
   );
+}
+
+/** @type {(queryId: string) => Promise<string>} */
+async function explainMissingPlan(queryId) {
+  const [entry, status, windows] = await Promise.all([
+    findHistoryEntry(queryId),
+    sendRequest("GET", "/v1/status"),
+    sendRequest("GET", "/v1/windows"),
+  ]);
+  if (entry && entry.time_ms < status.leader_since_ms) {
+    return `Only the leader holds plans, and ${status.leader} has led since ${formatTime(status.leader_since_ms)}, after that query.`;
+  }
+  if (!entry || (windows.length > 0 && entry.time_ms < windows[0].closed_at_ms)) {
+    return "It is older than the windows that the leader keeps.";
+  }
+  return entry.state === "succeeded" ? "It shared an identical query's result." : "No window has planned it.";
 }
 
 /**

@@ -75,7 +75,10 @@ class CatalogAgreementTest {
 
     /** The types that stand for PostgreSQL's in the emulated catalog. */
     private static final Map<String, String> SUBSTITUTE_TYPES = Map.of(
-            "name|char|varchar|regproc|pg_node_tree|anyarray|aclitem|int2vector|oidvector", "text", "oid|xid", "int4");
+            "name|char|inet|varchar|regproc|pg_node_tree|anyarray|aclitem|int2vector|oidvector",
+            "text",
+            "oid|xid",
+            "int4");
 
     private static final CatalogDatabase CATALOG = new CatalogDatabase(Duration.ofMinutes(10));
     private static final VisibleSchema SCHEMA = new VisibleSchema(
@@ -122,7 +125,7 @@ class CatalogAgreementTest {
                 .matcher(CatalogSchema.readResource("tables.sql") + CatalogSchema.readResource("functions.sql"))
                 .results()
                 .map(match -> match.group(1))
-                .filter(name -> !name.equals("pg_object"));
+                .filter(name -> !name.equals("pg_object") && !name.startsWith("carpool."));
     }
 
     @ParameterizedTest

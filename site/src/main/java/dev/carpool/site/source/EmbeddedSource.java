@@ -23,6 +23,7 @@ import io.micrometer.core.instrument.Metrics;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -70,8 +71,8 @@ public final class EmbeddedSource implements SiteSource {
             new SynchronousQueue<>(),
             Thread.ofPlatform().name("commit-", 0).daemon().factory());
 
-    /** The tables to which the import gave no rows. */
-    private volatile List<TableSchema> emptyTables = List.of();
+    /** The tables to which the import gave no rows; null until the store is available. */
+    private volatile @Nullable List<TableSchema> emptyTables;
 
     private volatile boolean hasUnconvertedRows;
 
@@ -119,7 +120,14 @@ public final class EmbeddedSource implements SiteSource {
 
     @Override
     public List<String> getAbsentTables() {
-        return emptyTables.stream()
+        if (emptyTables == null && catalogLock.readLock().tryLock()) {
+            try {
+                inspectTables();
+            } finally {
+                catalogLock.readLock().unlock();
+            }
+        }
+        return Objects.requireNonNullElse(emptyTables, List.<TableSchema>of()).stream()
                 .filter(table -> !store.hasCommits(table.name()))
                 .map(TableSchema::declaredName)
                 .toList();
@@ -185,7 +193,7 @@ public final class EmbeddedSource implements SiteSource {
 
     private void inspectTables() {
         try {
-            emptyTables = store.findEmptyTables();
+            emptyTables = findUnavailableReason().isPresent() ? null : store.findEmptyTables();
         } catch (CarpoolException e) {
             // The site must still start, so that it can be recovered.
             if (e.getCode() != ErrorCode.DATA_CORRUPTED) {

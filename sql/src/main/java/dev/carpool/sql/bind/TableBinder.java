@@ -165,6 +165,9 @@ final class TableBinder {
     }
 
     private Optional<Reference> findRelation(RelationName name) {
+        if (name.isSystemTable()) {
+            throw RelationName.createSystemTableError();
+        }
         for (String schemaName : name.getSearchedSchemas(namespace.searchPath())) {
             Optional<View> view = name.findIn(schemaName, namespace.views())
                     .filter(found -> namespace.roles() == null
@@ -191,7 +194,7 @@ final class TableBinder {
     }
 
     private Optional<Reference> findSystemRelation(SystemObjects objects, List<String> parts) {
-        String name = String.join(".", parts).replaceFirst("^(carpool\\.)?(pg_catalog\\.)?", "");
+        String name = String.join(".", parts).replaceFirst("^(carpool\\.(?=.*\\.))?(pg_catalog\\.)?", "");
         Query view = objects.views().get(name);
         return view == null
                 ? findTable(name)

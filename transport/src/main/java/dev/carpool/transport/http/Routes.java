@@ -59,6 +59,7 @@ public final class Routes {
     }
 
     private final List<Route> routes = new CopyOnWriteArrayList<>();
+    private final List<Runnable> scrapeListeners = new CopyOnWriteArrayList<>();
 
     private volatile TokenResolver tokenResolver = token -> Optional.of(Credentials.digestToken(token));
     private volatile Function<String, Optional<User>> roleResolver = _ -> Optional.empty();
@@ -146,14 +147,18 @@ public final class Routes {
     /** Adds {@code GET /metrics}: Micrometer's global registry in Prometheus text format. Counting starts now. */
     public Routes addMetrics() {
         PrometheusMeterRegistry registry = Prometheus.REGISTRY;
-        return add(
-                "GET",
-                "/metrics",
-                Access.AUTHENTICATED,
-                _ -> HttpResponse.of(
-                        200,
-                        "text/plain; version=0.0.4; charset=utf-8",
-                        registry.scrape().getBytes(StandardCharsets.UTF_8)));
+        return add("GET", "/metrics", Access.AUTHENTICATED, _ -> {
+            scrapeListeners.forEach(Runnable::run);
+            return HttpResponse.of(
+                    200,
+                    "text/plain; version=0.0.4; charset=utf-8",
+                    registry.scrape().getBytes(StandardCharsets.UTF_8));
+        });
+    }
+
+    /** Runs listener before each {@code GET /metrics}. */
+    public void addScrapeListener(Runnable listener) {
+        scrapeListeners.add(listener);
     }
 
     /** Returns the routes of any method that match rawPath. */

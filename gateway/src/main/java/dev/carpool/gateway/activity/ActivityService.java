@@ -1,0 +1,110 @@
+package dev.carpool.gateway.activity;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.carpool.coordinator.CoordinatorNode;
+import dev.carpool.coordinator.audit.AuditLog;
+import dev.carpool.coordinator.audit.QueryHistory;
+import dev.carpool.coordinator.audit.RecordFilter;
+import dev.carpool.coordinator.log.QueryTable;
+import dev.carpool.coordinator.query.SchedulerReports;
+import dev.carpool.coordinator.roles.RoleDirectory;
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import dev.carpool.core.config.Privileges;
+import dev.carpool.core.config.User;
+import dev.carpool.gateway.catalog.ClusterActivity;
+import dev.carpool.gateway.catalog.ClusterActivity.Partition;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Reads the cluster's queries, sites and sessions with a user's privileges. */
+public final class ActivityService {
+    /** A record has the time of another coordinator's clock, which may be ahead. */
+    public static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(10);
+
+    private final CoordinatorNode.Services services;
+    private final SessionRegistry sessions;
+
+    public ActivityService(CoordinatorNode.Services services) {
+        this.services = services;
+        sessions = new SessionRegistry(services.peers());
+    }
+
+    public SessionRegistry getSessions() {
+        return sessions;
+    }
+
+    /** Returns the activity that a client of the user sees with its current role. */
+    public ClusterActivity getActivity(User user, String roleName, String address) {
+        Viewer viewer = Viewer.of(user, roleName);
+        return new ClusterActivity() {
+            @Override
+            public List<Partition> readTable(String tableName) {
+                return switch (tableName) {
+                    case "carpool.queries" -> ActivityRows.mapQueries(scanHistory(user, viewer));
+                    case "carpool.sites" ->
+                        ActivityRows.mapSites(getClusterStatus(user, roleName).path("sites"));
+                    default -> ActivityRows.mapSessions(sessions.listSessions(viewer));
+                };
+            }
+
+            @Override
+            public boolean signalSession(int processId, boolean terminates) {
+                boolean exists = sessions.signalSession(new SessionRegistry.Signal(viewer, processId, terminates));
+                if (exists && terminates) {
+                    services.audit()
+                            .recordEvent(
+                                    new AuditLog.Actor(user.name(), address), "session_terminated", "pid " + processId);
+                }
+                return exists;
+            }
+        };
+    }
+
+    /** Returns the first query id that is not of an earlier user of this name, or of one with other privileges. */
+    public long getFirstQueryId(User user) {
+        QueryTable table = services.log().getTable();
+        return Math.max(table.getFirstQueryId(user), table.getRoles().getFirstRoleQueryId(user.name()));
+    }
+
+    /** Returns the leader's status, with only the sites that a user may read with a role. */
+    public ObjectNode getClusterStatus(User user, String roleName) {
+        RoleDirectory directory = services.queries().getRoles().getDirectory();
+        // A login role has its sites from its grants, and none from a definition.
+        Privileges privileges = roleName.equals(user.name())
+                        && directory.getState().findLoginRole(user.name()).isEmpty()
+                ? user.privileges()
+                : directory.getRights(user.name(), roleName).getPrivileges();
+        ObjectNode status = (ObjectNode) services.queries().getReports().getReport(SchedulerReports.Topic.STATUS, 0);
+        status.withArrayProperty("sites")
+                .removeIf(site -> !privileges.allowsSite(site.path("site_id").asInt()));
+        return status;
+    }
+
+    private QueryHistory.Scan scanHistory(User user, Viewer viewer) {
+        Map<String, String> fields = new HashMap<>();
+        if (!viewer.seesAll()) {
+            fields.put("user", user.name());
+            Optional.ofNullable(viewer.roleName()).ifPresent(roleName -> fields.put("role", roleName));
+        }
+        long nowMs = System.currentTimeMillis();
+        long toMs = nowMs + MAX_CLOCK_SKEW.toMillis();
+        RecordFilter filter = new RecordFilter(
+                toMs - RecordFilter.MAX_PERIOD.toMillis(),
+                toMs,
+                viewer.seesAll() ? 0 : getFirstQueryId(user),
+                Long.MAX_VALUE,
+                fields,
+                RecordFilter.MAX_LIMIT);
+        try {
+            return services.history()
+                    .scanQueries(filter, services.log().getTable().getActiveQueriesAfter(0), nowMs);
+        } catch (IOException e) {
+            throw new CarpoolException(ErrorCode.IO_ERROR, "Cannot read the history: " + e, e);
+        }
+    }
+}

@@ -1,0 +1,31 @@
+package dev.carpool.gateway.session;
+
+import dev.carpool.core.syntax.Token;
+import java.util.List;
+
+/**
+ * One statement of a message, with the comments around it.
+ *
+ * @param messageSql the text of the whole message
+ */
+public record StatementSource(
+        SessionStatement statement, String messageSql, String leadingComments, String trailingComments) {
+    /** Creates a statement without comments. */
+    StatementSource(SessionStatement statement, String sql) {
+        this(statement, sql, "", "");
+    }
+
+    /**
+     * Takes the comments between the statement of tokens[start, end) and the semicolons around it. Those after the last
+     * semicolon belong to the last statement.
+     */
+    static StatementSource of(SessionStatement statement, String sql, List<Token> tokens, int start, int end) {
+        String leading = sql.substring(
+                start == 0 ? 0 : tokens.get(start - 1).end(), tokens.get(start).start());
+        String trailing = sql.substring(
+                tokens.get(end - 1).end(),
+                end >= tokens.size() - 1 ? sql.length() : tokens.get(end).start());
+        return new StatementSource(
+                statement, sql, leading.stripLeading(), trailing.strip().equals(";") ? "" : trailing.stripTrailing());
+    }
+}
