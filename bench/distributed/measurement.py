@@ -5,7 +5,9 @@ import json
 import re
 import statistics
 import sys
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from urllib.parse import urlsplit
 
 from cluster_driver import ClusterDriver
 
@@ -48,7 +50,7 @@ def subtract_counters(before: Counters, after: Counters) -> Counters:
     return usage
 
 
-def print_usage(usage_by_node: dict[str, Counters]) -> None:
+def print_usage(usage_by_node: dict[str, Counters], hosts_by_node: dict[str, str]) -> None:
     print(f"\n{'CPU seconds':<24} {'nodes':>7} {'total':>9} {'median':>9} {'max':>9}")
     for role in ("coordinator", "hub", "site"):
         seconds = {name: usage["cpu_seconds"] for name, usage in usage_by_node.items() if name.startswith(role)}
@@ -57,12 +59,17 @@ def print_usage(usage_by_node: dict[str, Counters]) -> None:
             figures = (sum(seconds.values()), statistics.median(seconds.values()), seconds[busiest])
             print(f"  {role:<22} {len(seconds):>7}", *(f"{figure:>9.1f}" for figure in figures), busiest)
     # Site 0 often shares its machine with a coordinator, whose traffic its interface would count.
-    sites = [usage for name, usage in usage_by_node.items() if name.startswith("site-") and name != "site-0"]
+    sites = {name: usage for name, usage in usage_by_node.items() if name.startswith("site-") and name != "site-0"}
+    # The sites of one machine each report the same interfaces.
+    site_counts_by_host = Counter(hosts_by_node[name] for name in sites)
     print(f"\n{'Bytes, without site 0':<34} {'total':>15} {'of ledger':>10}")
     for direction in ("sent", "received"):
-        ledger_bytes = sum(usage[f"ledger {direction}"] for usage in sites)
-        for key in sorted({key for usage in sites for key in usage if key.endswith(direction) and usage[key]}):
-            byte_count = sum(usage.get(key, 0) for usage in sites)
+        ledger_bytes = sum(usage[f"ledger {direction}"] for usage in sites.values())
+        for key in sorted({key for usage in sites.values() for key in usage if key.endswith(direction) and usage[key]}):
+            byte_count = sum(
+                usage.get(key, 0) / (site_counts_by_host[hosts_by_node[name]] if key.startswith("interface") else 1)
+                for name, usage in sites.items()
+            )
             print(f"  {key:<32} {byte_count:>15,.0f} {byte_count / max(1, ledger_bytes):>10.1%}")
     if restarted_names := [name for name, usage in usage_by_node.items() if "restarted" in usage]:
         print(f"The CPU time of {restarted_names} counts from their last restart.")
@@ -78,7 +85,7 @@ def replay_workload(arguments: argparse.Namespace) -> None:
     after = read_counters(cluster)
     usage_by_node = {name: subtract_counters(before[name], after[name]) for name in before if name in after}
     (arguments.output_directory / "nodes.json").write_text(json.dumps(usage_by_node, indent=2))
-    print_usage(usage_by_node)
+    print_usage(usage_by_node, {node["name"]: urlsplit(node["http_url"]).netloc.rpartition(":")[0] for node in cluster.get_nodes()})
     if unread_names := sorted(set(cluster.get_names()) - set(usage_by_node)):
         print(f"The figures leave out {unread_names}, whose counters could not be read.")
     sys.exit(exit_status)
