@@ -16,7 +16,7 @@ import time
 from collections.abc import Iterator
 
 from load_generator import UserClient, summarize_outcomes
-from local_cluster import Json, LocalCluster, add_cluster_arguments, print_figures
+from local_cluster import Json, LocalCluster, add_cluster_arguments, parse_settings, print_figures
 
 DASHBOARD_COUNT = 25
 DASHBOARDS_PER_S = 5
@@ -42,8 +42,12 @@ class Scenario:
         self.chain = json.loads((arguments.data / "chain.json").read_text())["chain"]
         _, *trace = cluster.generate_trace("--workload=dashboards", "--duration=60")
         self.dashboards = list({query["sql"]: query for query in trace if query["class"] == "roll-up"})[:DASHBOARD_COUNT]
-        urls = [node["http_url"] for node in cluster.get_nodes("coordinator")]
-        self.heavy = UserClient(urls, cluster.add_analysts("heavy")[0], self.generate_heavy_queries(), timeout_ms=90_000)
+        self.heavy_token = cluster.add_analysts("heavy")[0]
+        self.heavy = self.create_heavy_client()
+
+    def create_heavy_client(self) -> UserClient:
+        urls = [node["http_url"] for node in self.cluster.get_nodes("coordinator")]
+        return UserClient(urls, self.heavy_token, self.generate_heavy_queries(), timeout_ms=self.arguments.timeout_seconds * 1000)
 
     def choose_date(self, min_age_days: int) -> datetime.date:
         age = datetime.timedelta(self.random.randrange(min_age_days, self.chain["day_count"]))
@@ -90,12 +94,15 @@ class Scenario:
 
     def run_phases(self) -> None:
         self.replay_queries(self.arguments.warm_up_seconds)
+        for prefix, cpus in parse_settings(self.arguments.pin).items():
+            self.cluster.confine_nodes([name for name in self.cluster.get_names() if name.startswith(prefix)], cpus)
         normal = self.summarize_report("no flood", self.replay_queries(self.arguments.seconds))
         flooded = self.summarize_report("flood", asyncio.run(self.run_flood()))
         for kind in CLASSES:
             limit_ms = max(2 * normal[kind]["p99"], normal[kind]["p99"] + 200)
             self.cluster.require(flooded[kind]["p99"] <= limit_ms, f"The p99 of {kind} is at most {limit_ms} ms")
         self.check_history()
+        self.check_limit()
 
     def summarize_report(self, name: str, report: Json) -> Json:
         waits_ms = {kind: report["waits_ms"][query_class] for kind, query_class in CLASSES.items()}
@@ -112,6 +119,12 @@ class Scenario:
         print_figures("cost of the flood", query_count=len(records), **totals)
         self.cluster.require(totals["hub_cpu_ms"] + totals["site_cpu_ms"] > 0, "The history has the flood's CPU time")
 
+    def check_limit(self) -> None:
+        self.cluster.run_command("set-user", "heavy", "--role=analyst", "--set=carpool.max_query_cpu_ms=10")
+        client = self.create_heavy_client()
+        asyncio.run(client.run_query())
+        self.cluster.require(client.outcomes[0].result == "54000", "A query fails at its user's limit on CPU time")
+
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
@@ -119,7 +132,9 @@ def main() -> int:
     parser.add_argument("--materialization", default="adaptive", help="always floods the hubs, and never the sites")
     parser.add_argument("--rate", type=float, default=10, help="the heavy queries of each second")
     parser.add_argument("--seconds", type=int, default=60, help="the length of each phase")
+    parser.add_argument("--timeout-seconds", type=int, default=90, help="the timeout of a heavy query")
     parser.add_argument("--warm-up-seconds", type=int, default=60)
+    parser.add_argument("--pin", action="append", default=[], metavar="PREFIX=CPUS", help="confines the nodes whose names start so")
     arguments = parser.parse_args()
     cluster = LocalCluster(arguments)
     with cluster.run_nodes({"retention.materialization": arguments.materialization}, "--hubs=2"):

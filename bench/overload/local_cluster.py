@@ -4,9 +4,10 @@ import argparse
 import contextlib
 import json
 import os
+import subprocess
 import sys
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[1]))
@@ -52,6 +53,12 @@ class LocalCluster(ClusterDriver):
 
     def start_nodes(self, settings: Mapping[str, object], *options: object) -> None:
         super().start_nodes({**settings, **self.settings}, *options)
+
+    def confine_nodes(self, names: Iterable[str], cpus: str) -> None:
+        for name in names:
+            pid = self.get_pid(name)
+            # A thread that ends meanwhile makes taskset fail.
+            wait_until(lambda: subprocess.run(["taskset", "-apc", cpus, str(pid)], capture_output=True).returncode == 0, f"cpus={cpus}")
 
     def add_analysts(self, *names: str) -> list[str]:
         """Returns their tokens."""

@@ -37,13 +37,6 @@ def count_events(cluster: LocalCluster) -> dict[str, int]:
     return counts
 
 
-def confine_nodes(cluster: LocalCluster, cpus: str) -> None:
-    for name in cluster.get_names():
-        # A thread that ends meanwhile makes taskset fail.
-        while subprocess.run(["taskset", "-apc", cpus, str(cluster.get_pid(name))], capture_output=True).returncode != 0:
-            pass
-
-
 def get_answer_times(cluster: LocalCluster) -> list[float]:
     """Returns the seconds from the first submission to each outcome, in order."""
     records = cluster.get_json("coordinator-1", "/v1/history?limit=1000")["records"]
@@ -56,12 +49,12 @@ def run_burst(cluster: LocalCluster, arguments: argparse.Namespace, name: str, c
         time.sleep(arguments.settle_seconds)
         events_before = count_events(cluster)
         cpu_before = cluster.get_cpu_seconds_by_node()
-        confine_nodes(cluster, cpus)
+        cluster.confine_nodes(cluster.get_names(), cpus)
         report_file = cluster.directory / "report.json"
         options = [f"--burst-size={arguments.burst_size}", "--seed=2", "--timeout=900", "--skip-check", f"--report={report_file}"]
         cluster.start_replay("--workload=cold-burst", *options, output=sys.stderr).wait()
         cpu_s = {node: seconds - cpu_before[node] for node, seconds in cluster.get_cpu_seconds_by_node().items()}
-        confine_nodes(cluster, arguments.cpus)
+        cluster.confine_nodes(cluster.get_names(), arguments.cpus)
         report = json.loads(report_file.read_text())
         times = get_answer_times(cluster)
         events = {event: count - events_before[event] for event, count in count_events(cluster).items()}

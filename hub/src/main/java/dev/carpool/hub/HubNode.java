@@ -2,6 +2,7 @@ package dev.carpool.hub;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ComponentStack;
+import dev.carpool.core.CpuStarvation;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Node;
 import dev.carpool.core.catalog.LiveCatalog;
@@ -119,7 +120,13 @@ public final class HubNode implements Node {
         HubExecutor executor = components.push(new HubExecutor(
                 config,
                 topology,
-                new HubExecutor.Resources(database, parallelDatabase, workers, memory, System::nanoTime),
+                new HubExecutor.Resources(
+                        database,
+                        parallelDatabase,
+                        workers,
+                        memory,
+                        System::nanoTime,
+                        () -> CpuStarvation.getFactor() > 1),
                 new HubExecutor.Sources(gateway, references, store, shards),
                 peers));
         executor.registerMethods(handlers, processFile.getPreviousExit());

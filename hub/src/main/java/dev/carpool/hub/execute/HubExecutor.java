@@ -27,6 +27,7 @@ import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /** Builds the hub's end of {@link HubMethods}: the handlers of heartbeats, windows, filters and results. */
@@ -58,7 +59,12 @@ public final class HubExecutor implements AutoCloseable {
      * @param parallel holds nothing, and runs large residuals on several threads
      */
     public record Resources(
-            Database serial, Database parallel, WorkerPool workers, MemoryPool memory, LongSupplier nanoClock) {}
+            Database serial,
+            Database parallel,
+            WorkerPool workers,
+            MemoryPool memory,
+            LongSupplier nanoClock,
+            BooleanSupplier isShortOfCpu) {}
 
     public HubExecutor(
             NodeConfig config, LiveTopology topology, Resources resources, Sources sources, HubCaller peers) {
@@ -95,7 +101,8 @@ public final class HubExecutor implements AutoCloseable {
                 new ResidualCache(config.catalog(), resources.memory),
                 results.getReplicator(),
                 new PartitionedMerge(config.name(), peers, sources.references, loader, runner),
-                nanoClock);
+                nanoClock,
+                resources.isShortOfCpu);
         filters = new FilterEvaluator(config.catalog(), sources.references, resources);
         windowHandler = new WindowHandler(windows, windowServices, services);
         heartbeatHandler = new HeartbeatHandler(

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -45,7 +46,8 @@ final class QueryExecution {
             ResidualCache cache,
             ResultReplicator results,
             PartitionedMerge partitions,
-            LongSupplier nanoClock) {}
+            LongSupplier nanoClock,
+            BooleanSupplier isShortOfCpu) {}
 
     QueryExecution(Services services, HubWindow window, RunQuery request) {
         this.services = services;
@@ -165,11 +167,12 @@ final class QueryExecution {
 
     /**
      * While a site is unreachable, a newer version cannot make up for a slow run. An old confirmation still counts: it may
-     * come from the disk of a hub that has just restarted, to which the site is about to reconnect.
+     * come from the disk of a hub that has just restarted, to which the site is about to reconnect. A hub that is short of CPU
+     * time answers at any age, since a second run would discard the first and be as slow.
      */
     private boolean isOutdated(Freshness freshness, long nowNanos) {
         RunQuery.AgeLimit limit = request.ageLimit();
-        if (limit == null) {
+        if (limit == null || services.isShortOfCpu.getAsBoolean()) {
             return false;
         }
         long confirmationAgeNanos = window.dispatchedAtNanos - freshness.completeAtNanos();

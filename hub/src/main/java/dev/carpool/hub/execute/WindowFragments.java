@@ -1,6 +1,7 @@
 package dev.carpool.hub.execute;
 
 import dev.carpool.core.CarpoolException;
+import dev.carpool.core.CpuStarvation;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.query.WindowPlan;
 import dev.carpool.protocol.FragmentGroup;
@@ -56,7 +57,8 @@ final class WindowFragments {
             return future.join();
         }
         return Optional.ofNullable(future.copy()
-                        .completeOnTimeout(null, ARRIVAL_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                        .completeOnTimeout(
+                                null, ARRIVAL_TIMEOUT.toMillis() * CpuStarvation.getFactor(), TimeUnit.MILLISECONDS)
                         .join())
                 .orElseThrow(() -> new CarpoolException(
                         ErrorCode.CANNOT_CONNECT_NOW, "The hub has not received the window's tasks"));

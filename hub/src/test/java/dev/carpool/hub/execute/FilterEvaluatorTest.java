@@ -32,7 +32,8 @@ class FilterEvaluatorTest {
             FilterEvaluator evaluator = new FilterEvaluator(
                     Catalog.of(List.of()),
                     _ -> new CompletableFuture<>(),
-                    new HubExecutor.Resources(database, database, workers, new MemoryPool(1 << 20), nanos::get));
+                    new HubExecutor.Resources(
+                            database, database, workers, new MemoryPool(1 << 20), nanos::get, () -> false));
             ResolveFilters request = new ResolveFilters(
                     1,
                     SITES,

@@ -216,6 +216,18 @@ class HubExecutorTest {
     }
 
     @Test
+    void hubThatIsShortOfCpuTimeAnswersAnOutdatedQueryWithItsAge() {
+        hubs.values().forEach(hub -> hub.isShortOfCpu = true);
+        openWindow(1, IntRanges.of(3));
+        RunQuery.AgeLimit limit = new RunQuery.AgeLimit(0, TimeUnit.MINUTES.toNanos(2), true);
+
+        RunQuery.Completed completed =
+                (RunQuery.Completed) startQuery(1, SUM_SQL, limit).join();
+
+        assertThat(-completed.confirmation().completeAtOffsetNanos()).isGreaterThan(limit.maxAgeNanos());
+    }
+
+    @Test
     void anOldConfirmationOfAnUnreachableSiteIsOutdated() {
         hubs.values().forEach(hub -> hub.unreachableSites = IntRanges.of(3));
         openWindow(1, IntRanges.of(3));

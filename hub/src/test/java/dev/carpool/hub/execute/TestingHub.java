@@ -75,6 +75,8 @@ final class TestingHub implements AggregateStore, ReferenceStore, SiteGateway, A
 
     private final long startNanos = System.nanoTime();
     private final Database database = Database.openInMemory();
+    volatile boolean isShortOfCpu;
+
     private final HubExecutor executor;
     private final RpcServer server;
 
@@ -82,7 +84,7 @@ final class TestingHub implements AggregateStore, ReferenceStore, SiteGateway, A
         executor = new HubExecutor(
                 config,
                 new LiveTopology(config),
-                new HubExecutor.Resources(database, database, workers, memory, this::getNanoTime),
+                new HubExecutor.Resources(database, database, workers, memory, this::getNanoTime, () -> isShortOfCpu),
                 new HubExecutor.Sources(new ObservedSiteGateway(this), this, this, new LiveShards(config.name())),
                 peers);
         RpcHandlers handlers = new RpcHandlers();

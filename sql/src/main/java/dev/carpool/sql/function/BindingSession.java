@@ -10,6 +10,7 @@ import dev.carpool.core.query.QueryContext;
 import dev.carpool.core.query.RoleContext;
 import dev.carpool.sql.plan.ClockUse;
 import dev.carpool.sql.value.DateTimes;
+import dev.carpool.sql.value.EvaluationBudget;
 import dev.carpool.sql.value.LegacyZones;
 import dev.carpool.sql.value.TimeZones;
 import dev.carpool.sql.value.Types;
@@ -188,13 +189,13 @@ public final class BindingSession {
                     MAX_FOLDED_LENGTH,
                     MAX_FOLDING_TIME.toSeconds());
         }
-        long startNanos = System.nanoTime();
+        long startNanos = EvaluationBudget.readCpuNanos();
         try {
             Literal result = evaluation.get();
             session.foldedLength += String.valueOf(result.text()).length();
             return result;
         } finally {
-            session.foldingNanos += System.nanoTime() - startNanos;
+            session.foldingNanos += EvaluationBudget.readCpuNanos() - startNanos;
         }
     }
 

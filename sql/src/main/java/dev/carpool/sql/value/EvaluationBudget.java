@@ -89,8 +89,8 @@ public final class EvaluationBudget {
         deadlineNanos = System.nanoTime() + remainingNanos;
     }
 
-    /** A virtual thread has no CPU clock, and uses the wall clock. */
-    private static long readCpuNanos() {
+    /** Returns the CPU time of the calling thread. A virtual thread has no CPU clock, and uses the wall clock. */
+    public static long readCpuNanos() {
         long cpuNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
         return cpuNanos >= 0 ? cpuNanos : System.nanoTime();
     }
