@@ -75,6 +75,7 @@ def main() -> int:
     parser.add_argument("--burst-size", type=int, default=2000)
     parser.add_argument("--duration", type=int, default=60, help="the seconds of the mixed workload")
     parser.add_argument("--sample", type=float, default=0.05, help="the share of answers to compare with the oracle")
+    parser.add_argument("--without-bursts", action="store_true", help="leaves the burst of 2,000 out of the mixed workload")
     arguments = parser.parse_args()
     _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
@@ -86,9 +87,10 @@ def main() -> int:
         print_figures("start", sites=arguments.sites, seconds=round(time.monotonic() - start), **measure_memory(cluster))
         # A store of 20 lines a day would hardly commit at the rate of its own peak hour.
         options = ["--seed=2", "--write-multiplier=200", "--timeout=900"]
+        mixed_options = [f"--duration={arguments.duration}", *(["--without-bursts"] if arguments.without_bursts else [])]
         results = [
             replay_workload(cluster, arguments, "cold-burst", f"--burst-size={arguments.burst_size}", *options),
-            replay_workload(cluster, arguments, "mixed", f"--duration={arguments.duration}", *options),
+            replay_workload(cluster, arguments, "mixed", *mixed_options, *options),
         ]
         start = time.monotonic()
     print_figures("stop", seconds=round(time.monotonic() - start))
