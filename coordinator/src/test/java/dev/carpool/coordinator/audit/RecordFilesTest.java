@@ -11,9 +11,11 @@ import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -42,6 +44,27 @@ class RecordFilesTest {
                         "1970-01-01T00.v1-000002.jsonl.gz",
                         "1970-01-01T01.v1.jsonl");
         assertThat(findTimes(restarted, 10)).containsExactly(HOUR_MS, 5L, 4L, 2L, 1L);
+    }
+
+    @Test
+    void scanReturnsEachQueryOnceAtEveryReadAndAcrossCompression() throws IOException {
+        RecordFiles files = new RecordFiles(directory, 1 << 20);
+        LongFunction<JsonNode> createQuery =
+                id -> Json.MAPPER.createObjectNode().put("time_ms", 1).put("query_id", Long.toString(id));
+        files.append(LongStream.of(1, 2, 2).mapToObj(createQuery).toList(), false);
+        files.compressAndExpire(HOUR_MS);
+        files.append(LongStream.of(2, 1L << 50).mapToObj(createQuery).toList(), false);
+
+        RecordScan scan = files.openScan(new RecordFilter(0, HOUR_MS, 0, Long.MAX_VALUE, Map.of(), 1));
+        files.compressAndExpire(HOUR_MS);
+
+        for (List<RecordScan.Part> parts :
+                List.of(scan.getParts(), scan.getParts().reversed())) {
+            List<Long> ids = new ArrayList<>();
+            parts.forEach(part ->
+                    part.readRecords(record -> ids.add(record.path("query_id").asLong())));
+            assertThat(ids).containsExactlyInAnyOrder(1L, 2L, 1L << 50);
+        }
     }
 
     @Test

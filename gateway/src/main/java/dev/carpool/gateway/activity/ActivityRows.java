@@ -9,6 +9,7 @@ import dev.carpool.core.Json;
 import dev.carpool.core.Lists;
 import dev.carpool.gateway.catalog.ClusterActivity.Partition;
 import dev.carpool.gateway.catalog.ClusterActivity.Row;
+import dev.carpool.storage.value.ArrayText;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -37,7 +38,7 @@ final class ActivityRows {
         scan.finished().getParts().stream()
                 .collect(Collectors.groupingBy(RecordScan.Part::getHourMs, TreeMap::new, Collectors.toList()))
                 .forEach((hourMs, parts) -> partitions.add(new Partition(
-                        "finished_at >= '%s' AND finished_at < '%s' AND submitted_at < '%2$s'"
+                        "finished_at >= '%s' AND finished_at < '%s' AND submitted_at < '%2$s' AND state <> 'running'"
                                 .formatted(Instant.ofEpochMilli(hourMs), Instant.ofEpochMilli(hourMs + HOUR_MS)),
                         Lists.map(
                                 parts,
@@ -93,7 +94,9 @@ final class ActivityRows {
 
     private static @Nullable String getText(JsonNode record, String name) {
         JsonNode value = record.path(name);
-        return value.isArray() ? value.toString() : value.asText(null);
+        return value.isArray()
+                ? ArrayText.format(value.valueStream().map(JsonNode::asText).toList(), Object::toString)
+                : value.asText(null);
     }
 
     private static @Nullable String getTime(JsonNode record, String name) {

@@ -25,7 +25,7 @@ final class ActivityTables implements AutoCloseable {
     static final Set<String> NAMES = Set.of("carpool.queries", "carpool.sites", "pg_stat_activity");
 
     /** The columns that a partition's condition may read. */
-    private static final Set<String> PARTITION_COLUMN_NAMES = Set.of("submitted_at", "finished_at");
+    private static final Set<String> PARTITION_COLUMN_NAMES = Set.of("submitted_at", "finished_at", "state");
 
     private static final int ESTIMATED_BATCH_ROW_COUNT = 10_000;
 
