@@ -92,7 +92,15 @@ class Scenario:
     def count_admitted_queries(self) -> float:
         return sum(self.cluster.read_metric(name, "carpool_queries_admitted") for name in self.cluster.get_names("coordinator"))
 
+    def copy_columns(self) -> None:
+        """A flood of the hubs needs them to hold the columns that both users read."""
+        columns = ("product_id", "receipt_id", "customer_id", "sold_at", "line_number", "net_amount", "quantity", "channel")
+        outcome = self.cluster.run_query(f"SELECT {', '.join(f'max({name})' for name in columns)} FROM sales", timeout_ms=600_000)
+        self.cluster.require(outcome.get("state") == "succeeded", "The hubs copy the columns")
+
     def run_phases(self) -> None:
+        if self.arguments.materialization == "always":
+            self.copy_columns()
         self.replay_queries(self.arguments.warm_up_seconds)
         for prefix, cpus in parse_settings(self.arguments.pin).items():
             self.cluster.confine_nodes([name for name in self.cluster.get_names() if name.startswith(prefix)], cpus)

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class FairExecutor implements AutoCloseable {
     private final ExecutorService threads;
     private final FairQueue<Task<?>> queue = new FairQueue<>(System::nanoTime);
-    private int workerCount;
+    private final int workerCount;
 
     private record Task<T>(WorkOwner owner, Supplier<T> work, CompletableFuture<T> result) {
         void run() {
@@ -47,11 +47,12 @@ public final class FairExecutor implements AutoCloseable {
     }
 
     public synchronized int getWorkerCount() {
-        return workerCount;
+        return workerCount + queue.getExtraWorkerCount();
     }
 
-    public synchronized void setWorkerCount(int count) {
-        workerCount = count;
+    /** See {@link FairQueue#setExtraWorkerCount}. */
+    public synchronized void setExtraWorkerCount(int count) {
+        queue.setExtraWorkerCount(count);
         startThreads();
     }
 

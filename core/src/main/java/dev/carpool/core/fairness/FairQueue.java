@@ -44,6 +44,7 @@ public final class FairQueue<T> {
     private final List<Lane> runningLanes = new ArrayList<>();
     private int waitingCount;
     private int runningCount;
+    private int extraWorkerCount;
     private long addedCount;
     private long updatedAtNanos;
 
@@ -155,9 +156,21 @@ public final class FairQueue<T> {
         return findFirst(lane -> filter.test(lane.account.share), (_, _) -> true);
     }
 
+    /**
+     * Adds workers beyond the cores, for tasks that would otherwise wait behind long ones. A user that another recent user overtakes
+     * does not get them, since its threads would take that user's part of the cores.
+     */
+    public void setExtraWorkerCount(int count) {
+        extraWorkerCount = count;
+    }
+
+    public int getExtraWorkerCount() {
+        return extraWorkerCount;
+    }
+
     /** Returns the first waiting task that passes the filter and for which a thread is free, or null. */
     public @Nullable Entry findStartable(int workerCount, BiPredicate<Share, T> filter) {
-        return findFirst(lane -> hasFreeThread(lane, workerCount), filter);
+        return findFirst(lane -> hasFreeThread(lane, countWorkers(lane, workerCount)), filter);
     }
 
     /** Counts a waiting task as running. */
@@ -206,7 +219,7 @@ public final class FairQueue<T> {
     /** Returns how many more tasks of a user would start at once, without the reserved threads. */
     public int countIdleWorkers(Share share, boolean isBulk, int workerCount) {
         Lane lane = getLane(share, isBulk);
-        int idleCount = workerCount - countCompetingTasks(lane);
+        int idleCount = countWorkers(lane, workerCount) - countCompetingTasks(lane);
         for (Lane other : waitingLanes) {
             idleCount -= lane.overtakes(other) ? 0 : other.waiting.size();
             if (idleCount <= 0) {
@@ -236,6 +249,14 @@ public final class FairQueue<T> {
         int reservedCount = countReservedThreads(workerCount);
         int usableCount = lane.runningCount < reservedCount ? reservedCount : 0;
         return runningCount < 2 * workerCount + usableCount && countCompetingTasks(lane) < workerCount + usableCount;
+    }
+
+    private int countWorkers(Lane lane, int workerCount) {
+        boolean getsExtraWorkers = extraWorkerCount > 0
+                && accounts.values().stream()
+                        .noneMatch(other ->
+                                other != lane.account && other.share.isUser() && other.interactive.overtakes(lane));
+        return workerCount + (getsExtraWorkers ? extraWorkerCount : 0);
     }
 
     private int countCompetingTasks(Lane lane) {

@@ -29,4 +29,8 @@ public record Share(int id, int weight) {
         checksum.update(userName.getBytes(StandardCharsets.UTF_8));
         return new Share((int) checksum.getValue() & Integer.MAX_VALUE, weight);
     }
+
+    boolean isUser() {
+        return id >= 0;
+    }
 }

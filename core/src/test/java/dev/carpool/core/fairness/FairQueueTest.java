@@ -37,6 +37,20 @@ class FairQueueTest {
     }
 
     @Test
+    void heavyUserGetsExtraWorkersOnlyWhileNoLightUserIsActive() {
+        queue.setExtraWorkerCount(8);
+        queue.charge(getShare("heavy"), Duration.ofSeconds(10).toNanos());
+        queue.charge(Share.MAINTENANCE, Duration.ofMillis(100).toNanos());
+        addTasks("heavy", false, 100);
+        assertThat(startTasks()).hasSize(WORKER_COUNT + 8);
+        finishTasks();
+
+        queue.charge(getShare("light"), Duration.ofMillis(10).toNanos());
+
+        assertThat(startTasks()).hasSize(WORKER_COUNT);
+    }
+
+    @Test
     void overtakenUserKeepsAQuarterOfTheWorkers() {
         addTasks("heavy", false, 100);
         startTasks();

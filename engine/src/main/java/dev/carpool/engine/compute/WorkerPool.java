@@ -146,7 +146,7 @@ public final class WorkerPool implements AutoCloseable {
 
     private synchronized void addLongTasks(int count) {
         longTaskCount += count;
-        executor.setWorkerCount(Math.min(workerCount + longTaskCount, MAX_GROWTH_FACTOR * workerCount));
+        executor.setExtraWorkerCount(Math.min(longTaskCount, (MAX_GROWTH_FACTOR - 1) * workerCount));
     }
 
     private static boolean isCallerBulk() {
