@@ -59,6 +59,12 @@ final class HttpConnection implements AutoCloseable {
         connection.bind(socket);
     }
 
+    /** After a failure, HttpCore closes only tcpSocket. Closing tlsSocket would wait for a silent server for another timeout. */
+    private HttpConnection(SSLSocket tlsSocket, Socket tcpSocket, String authority) throws IOException {
+        this.authority = authority;
+        connection.bind(tlsSocket, tcpSocket);
+    }
+
     /** A null {@code sslContext} trusts the JDK's authorities. */
     static HttpConnection open(URI node, @Nullable SSLContext sslContext, Duration timeout) throws IOException {
         boolean isSecure = node.getScheme().equals("https");
@@ -79,7 +85,7 @@ final class HttpConnection implements AutoCloseable {
             parameters.setEndpointIdentificationAlgorithm("HTTPS");
             secure.setSSLParameters(parameters);
             secure.startHandshake();
-            return new HttpConnection(secure, node.getRawAuthority());
+            return new HttpConnection(secure, socket, node.getRawAuthority());
         } catch (IOException e) {
             socket.close();
             throw e;
