@@ -24,7 +24,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Connects the evaluator to the materialized aggregates. docs/internals/materialized-aggregates.md describes them. It is thread-safe. */
@@ -79,7 +78,7 @@ final class Materialization {
                 rowsBySite);
     }
 
-    /** Records a request that has read aggregate rows because some columns are not held. */
+    /** Records the dates on which a request has read aggregate rows, because some columns are not held. */
     void deferRead(ComputeContext context, FragmentEvaluator.Request request) {
         ReplicaSource replicas = request.replicas();
         AggregateDefinition fragment = request.fragment();
@@ -93,11 +92,9 @@ final class Materialization {
             IntRanges siteIds = IntRanges.from(IntStream.concat(
                     request.rows().stream().mapToInt(FragmentEvaluator.RowInput::siteId),
                     request.aggregateRows().stream().mapToInt(FragmentEvaluator.AggregateRowInput::siteId)));
-            IntRanges dates = Stream.concat(
-                            request.rows().stream().map(input -> input.getRows(source.name())),
-                            request.aggregateRows().stream().map(FragmentEvaluator.AggregateRowInput::aggregateRows))
-                    .map(SiteRows::dates)
-                    .reduce(IntRanges.EMPTY, IntRanges::union);
+            IntRanges dates = IntRanges.unionAll(request.aggregateRows().stream()
+                    .map(input -> input.aggregateRows().dates())
+                    .toList());
             deferredReads.addRead(
                     new Inputs(table, database, 0, Map.of(), replicas),
                     fragment,

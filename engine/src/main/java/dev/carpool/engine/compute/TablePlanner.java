@@ -72,8 +72,7 @@ final class TablePlanner implements ScanPlan.Planner, AutoCloseable {
         DateGroups dateGroups = new DateGroups(table, fragment);
         ReadPlan plan = ReadPlan.create(
                 inputs, aggregates.getAggregates(table.table()), fragment, shape, dateGroups::selectPeriods, regions);
-        List<SiteBlocks> remaining =
-                plan.listRemainingBlocks(table, siteId -> Objects.requireNonNull(rowsBySite.get(siteId)));
+        List<SiteBlocks> remaining = plan.listRemainingBlocks(table, this::getRows);
         long cost =
                 plan.reads().stream().mapToLong(ReadPlan.AggregateRead::getCost).sum()
                         + remaining.stream().mapToLong(SiteBlocks::countRows).sum();
@@ -140,10 +139,34 @@ final class TablePlanner implements ScanPlan.Planner, AutoCloseable {
                         .add(siteId);
             }
         });
-        return sitesByDates.entrySet().stream()
+        List<ReadPlan.Region> regions = sitesByDates.entrySet().stream()
                 .map(entry ->
                         new ReadPlan.Region(IntRanges.from(entry.getValue().build()), entry.getKey()))
                 .toList();
+        return regions.size() > 1 ? separateCommonDates(regions) : regions;
+    }
+
+    /**
+     * Returns a region of all sites on their common dates, and those of the other dates that have rows. While columns
+     * arrive, the sites' dates differ, and only a region of all sites can read an aggregate that sums them.
+     */
+    private List<ReadPlan.Region> separateCommonDates(List<ReadPlan.Region> regions) {
+        ReadPlan.Region common = new ReadPlan.Region(
+                IntRanges.unionAll(
+                        regions.stream().map(ReadPlan.Region::siteIds).toList()),
+                regions.stream().map(ReadPlan.Region::dates).reduce(IntRanges.ALL, IntRanges::intersect));
+        Stream<ReadPlan.Region> others = regions.stream()
+                .map(region ->
+                        new ReadPlan.Region(region.siteIds(), region.dates().subtract(common.dates())))
+                .filter(region -> !new ReadPlan(List.of(), List.of(region))
+                        .listRemainingBlocks(table, this::getRows)
+                        .isEmpty());
+        return Stream.concat(Stream.of(common).filter(_ -> !common.dates().isEmpty()), others)
+                .toList();
+    }
+
+    private SiteRows getRows(int siteId) {
+        return Objects.requireNonNull(rowsBySite.get(siteId));
     }
 
     /** Returns true only if no value of a column occurs on two dates. It also counts the values of removed rows. */

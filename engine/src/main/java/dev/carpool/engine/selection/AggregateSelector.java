@@ -40,7 +40,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides in the background which aggregates to build. While many reads are queued, it builds only those that repay their
- * cost on these reads, ahead of them. Otherwise it builds those that the past reads suggest, on a few workers. It is
+ * cost on these reads, ahead of them. Otherwise it builds those that the past reads suggest, on half of the workers. It is
  * thread-safe.
  */
 public final class AggregateSelector {
@@ -130,7 +130,7 @@ public final class AggregateSelector {
 
     /** Builds what the reads so far suggest, unless it is stopped. It blocks. */
     public void buildForHistory(BooleanSupplier isStopped) {
-        int workerCount = Math.ceilDiv(builder.workers().getWorkerCount(), 4);
+        int workerCount = Math.ceilDiv(builder.workers().getWorkerCount(), 2);
         while (!requests.isEmpty() && !isStopped.getAsBoolean()) {
             buildRequested(requests.remove(), workerCount, isStopped);
         }

@@ -3,15 +3,19 @@ package dev.carpool.engine.compute;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.config.Settings;
 import dev.carpool.engine.aggregate.Inputs;
 import dev.carpool.engine.aggregate.ReadPlan;
 import dev.carpool.engine.compute.FragmentEvaluator.Request;
+import dev.carpool.engine.compute.FragmentEvaluator.RowInput;
 import dev.carpool.engine.compute.TestingReads.Read;
 import dev.carpool.engine.memory.MemoryPool;
 import dev.carpool.engine.scan.ComputeContext;
 import dev.carpool.engine.scan.ScanSource;
+import dev.carpool.engine.scan.Shape;
 import dev.carpool.engine.selection.DeferredReads;
 import dev.carpool.engine.selection.SelectionLimits;
 import dev.carpool.engine.table.SiteSnapshot;
@@ -23,6 +27,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -207,7 +212,7 @@ class MaterializedAggregateTest {
     }
 
     @Test
-    void readOfAggregateRowsBuildsItsAggregateOnceTheColumnsArrive() {
+    void readOfAggregateRowsBuildsItsAggregateAsTheColumnsArrive() {
         replaceEvaluator(256 << 20, TaskSizes.DEFAULT, NEVER);
         Read read = createRead("SELECT day, channel, sum(amount) FROM sales GROUP BY 1, 2", ALL_SITES);
         long version = replicas.getVersion();
@@ -219,7 +224,8 @@ class MaterializedAggregateTest {
                 () -> false);
         reads.evaluator.advance(replicas, version);
         reads.evaluator.materialization.selector.buildForHistory(() -> false);
-        assertThat(reads.evaluator.getAggregateBytes()).isZero();
+        long partialBytes = reads.evaluator.getAggregateBytes();
+        assertThat(partialBytes).isPositive();
 
         replicas.replaceSegment(2, 1, Set.of());
         reads.evaluator.advance(replicas, version);
@@ -228,6 +234,25 @@ class MaterializedAggregateTest {
         double scannedCount = reads.countScannedRows("segment");
         assertMatchesSql(read, version);
         assertThat(reads.countScannedRows("segment")).isEqualTo(scannedCount);
+        assertThat(reads.evaluator.getAggregateBytes()).isGreaterThan(partialBytes);
+    }
+
+    @Test
+    void sitesWithDifferentDatesReadAnAggregateThatSumsThemOnTheirCommonDates() {
+        replaceEvaluator(256 << 20, TaskSizes.DEFAULT, NEVER);
+        Read read = createRead("SELECT day, product, sum(amount) FROM sales GROUP BY 1, 2", ALL_SITES);
+        assertMatchesSql(read, replicas.getVersion());
+        reads.evaluator.materialization.selector.buildForHistory(() -> false);
+        assertThat(reads.evaluator.describeAggregates(ALL_SITES))
+                .isNotEmpty()
+                .noneMatch(aggregate -> aggregate.definition().keys().contains(AggregateRows.SITE));
+        double summaryCount = reads.countScannedRows("summary");
+
+        List<byte[]> chunks =
+                evaluateInParts(replicas.findRequest(read, replicas.getVersion()), TestingSites.FIRST_DATE + 10);
+
+        reads.assertMatchesSql(read, replicas.getSnapshot(replicas.getVersion()), chunks);
+        assertThat(reads.countScannedRows("summary")).isGreaterThan(summaryCount);
     }
 
     @Test
@@ -281,6 +306,39 @@ class MaterializedAggregateTest {
         assertThat(reads.evaluator.getAggregateBytes()).isPositive();
     }
 
+    /** Evaluates the first site's dates before firstDate apart, as a hub does while it lacks their columns. */
+    private List<byte[]> evaluateInParts(Request request, int firstDate) {
+        RowInput first = request.rows().getFirst();
+        SiteRows sales = first.getRows("sales");
+        Function<IntRanges, RowInput> selectDates = dates -> new RowInput(
+                first.siteId(),
+                Map.of(
+                        "sales",
+                        new SiteRows(
+                                sales.segments(), sales.changes(), sales.dates().intersect(dates))),
+                first.snapshot());
+        IntRanges heldDates = IntRanges.range(firstDate, Integer.MAX_VALUE);
+        List<RowInput> heldRows = new ArrayList<>(request.rows());
+        heldRows.set(0, selectDates.apply(heldDates));
+        return Stream.of(heldRows, List.of(selectDates.apply(IntRanges.ALL.subtract(heldDates))))
+                .map(rows -> new Request(
+                        request.fragment(), rows, request.fragment(), List.of(), request.references(), replicas))
+                .flatMap(part -> reads.evaluator.evaluate(part, () -> false).stream())
+                .toList();
+    }
+
+    /** A quarter of the reads whose dates add up are evaluated in parts. */
+    private List<byte[]> evaluateRequest(Request request, long version) {
+        AggregateDefinition fragment = request.fragment();
+        int choice =
+                Math.floorMod(fragment.keys().size() + 3 * fragment.measures().size() + version, 4);
+        return choice == 0
+                        && request.rows().getFirst().tables().keySet().equals(Set.of("sales"))
+                        && fragment.measures().stream().noneMatch(Shape::isDistinct)
+                ? evaluateInParts(request, TestingSites.FIRST_DATE + 11 * (int) version % TestingSites.DATE_COUNT)
+                : reads.evaluator.evaluate(request, () -> false);
+    }
+
     private Read createRead(String sql, IntRanges siteIds) {
         return new Read(sql, reads.compileFragment(sql), siteIds, IntRanges.ALL);
     }
@@ -331,7 +389,7 @@ class MaterializedAggregateTest {
                     concurrency > 1 ? Thread::startVirtualThread : Runnable::run);
             Iterator<List<byte[]>> results = calls.stream()
                     .gather(Gatherers.mapConcurrent(
-                            concurrency, call -> reads.evaluator.evaluate(call.request(), () -> false)))
+                            concurrency, call -> evaluateRequest(call.request(), call.version())))
                     .toList()
                     .iterator();
             selection.join();
