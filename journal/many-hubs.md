@@ -9,7 +9,7 @@ remaining hubs are on their own machines? The run uses 6 hubs in two zones and 1
 ## Run at 7090449b
 
 180 stores and 12 warehouses, 16 on each machine of 8 cores, with 40 ms and 0.1% loss. The `dashboards` workload ran from empty hubs, with its bursts 140 s apart instead of 900.
-The nodes took 91 core-hours. No query of 35,262 failed or was refused.
+The nodes took 80 core-hours. No query of 35,262 failed or was refused. The oracle agreed with the 354 answers that it compared, of which 80 are chain-wide.
 
 | Phase | Median, s | p90, s | p99, s | Limit |
 | --- | --- | --- | --- | --- |
