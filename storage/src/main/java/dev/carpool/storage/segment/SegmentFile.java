@@ -25,6 +25,9 @@ final class SegmentFile {
     /** A process has a limited number of mappings, so smaller files are held on the heap. */
     private static final long MIN_MAPPED_BYTES = 64 << 10;
 
+    /** The headers of a file of one segment are smaller, unless it has very many blocks or columns. */
+    private static final int PREFETCHED_BYTES = 16 << 10;
+
     /** A channel copies a heap buffer through a direct one of the same size. */
     private static final int WRITE_BYTES = 1 << 20;
 
@@ -48,10 +51,12 @@ final class SegmentFile {
     /** Throws DATA_CORRUPTED if the file is truncated or a header is damaged. Other damage shows when it is read. */
     static List<Segment> readSegments(Path path) throws IOException {
         try (FileChannel channel = FileChannel.open(path)) {
-            MemorySegment content = channel.size() >= MIN_MAPPED_BYTES
-                    ? mapFile(channel)
-                    : MemorySegment.ofArray(Files.readAllBytes(path));
-            return openSegments(path, content);
+            if (channel.size() < MIN_MAPPED_BYTES) {
+                return openSegments(path, MemorySegment.ofArray(Files.readAllBytes(path)));
+            }
+            // A page fault on the header would read the device's whole read-ahead window, which can be most of the file.
+            channel.read(ByteBuffer.allocate(PREFETCHED_BYTES), 0);
+            return openSegments(path, mapFile(channel));
         }
     }
 
