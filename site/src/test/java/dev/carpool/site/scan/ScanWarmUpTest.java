@@ -2,7 +2,10 @@ package dev.carpool.site.scan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.carpool.site.scan.TestingScanSite.Task;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -20,6 +23,25 @@ class ScanWarmUpTest {
                     .isGreaterThan(49 * 40);
             assertThat(warmUp.runScans(site.getIncarnation(), "sales", () -> false))
                     .isZero();
+        }
+    }
+
+    @Test
+    void scansAndDiffsAfterTheWarmUpEqualSql(@TempDir Path directory) {
+        try (TestingScanSite site = new TestingScanSite(directory)) {
+            long earlier = site.commitChanges(100);
+            site.runMaintenance();
+            site.createWarmUp().runScans(site.getIncarnation(), "sales", () -> false);
+            long later = site.moveProduct(1, 100);
+            List<Task> tasks = Stream.of(0L, earlier)
+                    .flatMap(from -> Stream.generate(
+                                    () -> site.createTask(site.chooseDefinition(), site.chooseDates(), from, later))
+                            .limit(20))
+                    .toList();
+
+            site.runTasks(tasks);
+
+            tasks.forEach(site::verifyAggregateRows);
         }
     }
 }

@@ -226,6 +226,12 @@ class SiteSegmentsTest {
                     .toList();
             site.runTasks(diffs);
             diffs.forEach(site::verifyAggregateRows);
+            // These ranges cover whole periods, with and without the dates around them.
+            List<Task> scans = Stream.of(IntRanges.ALL, IntRanges.range(0, 4), IntRanges.range(2, 9))
+                    .map(dates -> site.createTask(site.chooseDefinition(), dates, 0, fromVersion))
+                    .toList();
+            site.runTasks(scans);
+            scans.forEach(site::verifyAggregateRows);
         }
     }
 

@@ -54,7 +54,8 @@ final class SegmentFile {
             if (channel.size() < MIN_MAPPED_BYTES) {
                 return openSegments(path, MemorySegment.ofArray(Files.readAllBytes(path)));
             }
-            // A page fault on the header would read the device's whole read-ahead window, which can be most of the file.
+            // A page fault on the header would read the device's whole read-ahead window, which can be most of the
+            // file.
             channel.read(ByteBuffer.allocate(PREFETCHED_BYTES), 0);
             return openSegments(path, mapFile(channel));
         }
