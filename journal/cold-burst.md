@@ -68,6 +68,31 @@ The targets of 8 s and 20 s are missed on this machine. The hub and the coordina
   and a hub that had just started, and behind nine reference columns of one table, copied in turn.
 - A diff after a product moves still reads its pre-aggregate at both versions.
 
+## A new process
+
+With [segments](site-segments.md), a typical store still took 12 CPU-seconds for a cold burst at 112b7a6f. The test bed was one store of
+`bench-shard`'s chain on one core, with a burst of 2,000 `dashboards` queries (about 730 scans of 150 million rows), no commits, and a
+load average of 100 to 190. These are single runs, and equal ones differed by up to 15%.
+
+The profile was flat, and the scan kernels had only 2.2 s of it. The decisive experiment was to empty the hub and keep the site's process: the same
+scans then took **4.1 and 4.0 s**. So half of the cost was that of a new JVM: 2.1 s of compilers, and 3.2 s in interpreted or profiling code.
+
+| Step, with a warm coordinator | The burst's CPU-s | The start's CPU-s |
+| --- | --- | --- |
+| Before, with the monthly periods | 8.6 | 12 |
+| 1,600 warm-up scans instead of 320, smaller and more varied | 7.1 | 15 |
+| The same with 4,800 | 6.2 | 21 |
+| 1,600, and the JVM's own C1 thresholds | 5.9 | 16 |
+| The same with the JVM's own C2 thresholds, and compile tasks that do not expire | 6.4 | 17 |
+
+A site now runs 2,000 scans, with the JVM's C1 thresholds. That moves work to the start and saves none, which suits a store that is up for weeks. It
+costs about 50 MiB at such a store, and the thresholds cost every site's start 0.5 CPU-s.
+
+- **The C2 options above were partly a mistake.** `LoopOptsCount=5` and `LoopMaxUnroll=4` each stop vectorization: a loop that widens or adds integers took 0.33 ns a
+  value instead of 0.08. Both are removed; [the full-size store](full-size-store.md) has the gain. Decoding is scalar, and did not change.
+- *Class loading and linking*, a guess, were 0.1 s, so an AOT cache does not help here.
+- The rest of the gap to 4 s is the first requests through TLS and the spool, the reference columns, the column costs of small tables and a heap that starts at 12 MB.
+
 ## The planner
 
 Three windows of 100, 1,000 and 900 queries at 640 sites, in a new JVM with 8 cores, at a load average of 23, or 90 in the last run:

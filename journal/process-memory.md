@@ -15,7 +15,7 @@ The figures are single runs on a busy machine. Variants ran side by side, as sit
 | Read PKCS #8 keys with the JDK instead of Bouncy Castle, configure Logback in code, skip the other commands' options | 185 to 165 MiB after a restart; not measured apart | Yes |
 | No relocation of the class archive, and native heap trimming | 165 to 148 MiB after a restart; 193 to 176 MiB after an import | Yes |
 | C2 thresholds 10 to 20 times higher | C2 takes 0.4 s instead of 2.7 s in the start, and 1.2 s instead of 5.0 s up to the end of a burst of 600. Hot loops still reach them at once. | Yes |
-| C1 thresholds 5 times higher | C1 takes 0.6 s instead of 1.1 s in the start | Yes |
+| C1 thresholds 5 times higher | C1 takes 0.6 s instead of 1.1 s in the start | No longer: they cost [a cold burst](cold-burst.md#a-new-process) 1.2 s |
 | C1 alone | 8 MiB, and 1.6 s less than the higher C2 thresholds up to the end of that burst | No: scans and the codec need C2 |
 | One jemalloc arena in DuckDB | 169 to 150-158 MiB | Yes |
 | jemalloc without decay time and thread cache | 32 MiB, but the scans' CPU time doubles | No |

@@ -44,7 +44,7 @@ copying columns 3.4, the scan kernels 2.6, encoding 1.7, garbage collection 1.2,
 ## A dense store
 
 `generate --stores 1 --days 730 --lines-per-day 300000 --products 40000`: 220 million rows, on two cores with a heap of 1 GiB. The
-hub, the coordinator and the client shared two others. **A store of 1.1 billion rows was not run.**
+hub, the coordinator and the client shared two others. [A store of 1.1 billion rows](full-size-store.md) followed later.
 
 | | Result |
 | --- | --- |
@@ -72,6 +72,5 @@ hub, the coordinator and the client shared two others. **A store of 1.1 billion 
 - Sampling by a hash of `rowid`: DuckDB reads every row group for it, which took 6 to 7 s.
 - A warm-up that hashed any key built a dictionary of 300,000 customers. It now uses keys with few values.
 - A round that rebuilt each changed date until none was left never reached the older dates under steady writes.
-- Not built: aggregates of a whole partition without the date, for an estimated 4 to 5 of 35 CPU-s, and a build on several threads.
 - A site's aggregates are chosen from the schema and a sample. It does not add any for its workload, as a hub does.
 - Adding a column builds the table's segments again.
