@@ -49,4 +49,8 @@ public record ClusterView(
             Map<Integer, Map<String, TableStatistics>> statistics) {
         this(topology, connectedSites, statistics, List.of());
     }
+
+    public ClusterView withoutHeldColumns() {
+        return new ClusterView(topology, connectedSites, siteAssignment, statistics, List.of());
+    }
 }

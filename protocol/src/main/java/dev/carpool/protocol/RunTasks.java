@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>All ages and confirmations of a window are relative to its <i>dispatch</i>, when the leader sent its first request.
  *
+ * @param isPast whether the queries have an as_of_version, and so read the sites instead of the retained data
  * @param isBurst whether the work of other windows overtakes this one's
  * @param elapsedNanos the time from the dispatch until this request was sent
  * @param dispatchedAt an instant on the receiver's clock that is not after the dispatch; null if the leader knows none
@@ -28,6 +29,7 @@ public record RunTasks(
         long term,
         long windowId,
         long version,
+        boolean isPast,
         boolean isBurst,
         long elapsedNanos,
         @Nullable ClockReading dispatchedAt,

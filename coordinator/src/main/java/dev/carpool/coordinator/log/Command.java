@@ -102,8 +102,11 @@ public sealed interface Command {
      * Ends a suspension and starts an epoch, if the change of the membership applies. See {@link RestoreState}.
      *
      * @param removedSites the sites that the preview has named, and that the new topology omits
+     * @param confirmedAtMicros the lost answers and commits have earlier versions; 0 in entries that predate it
      */
-    record ConfirmRestore(ChangeMembership change, boolean confirmsSites, IntRanges removedSites) implements Command {}
+    record ConfirmRestore(
+            ChangeMembership change, boolean confirmsSites, IntRanges removedSites, long confirmedAtMicros)
+            implements Command {}
 
     /** Records that sites have connected in the epoch of epochVersion, and have no later catalog than the log. */
     record ReportSites(long epochVersion, IntRanges sites) implements Command {}

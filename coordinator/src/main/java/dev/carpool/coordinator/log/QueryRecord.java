@@ -36,7 +36,7 @@ public sealed interface QueryRecord {
                                     queryId(),
                                     requestDigest() == null
                                             ? "which predates the upgrade and cannot be compared. Read that query if this is a retry, or use a new key"
-                                            : "which has another sql, min_version or unavailable_sites"));
+                                            : "which has another sql, min_version, as_of_version or unavailable_sites"));
         }
     }
 
@@ -56,8 +56,9 @@ public sealed interface QueryRecord {
 
         @Override
         public UUID requestDigest() {
-            return Submission.computeDigest(
+            UUID digest = Submission.computeDigest(
                     submission.sql(), submission.explainMode(), submission.minVersion(), submission.exclusion());
+            return submission.isPast() ? Submission.computePastDigest(digest, submission.pinnedVersion()) : digest;
         }
     }
 

@@ -47,6 +47,7 @@ public final class QueryTable {
     private ViewState views = ViewState.INITIAL;
     private volatile RestoreState restoreState = RestoreState.createInitial(0);
     private volatile CopyOrder copyOrder = CopyOrder.INITIAL;
+    private volatile Redefinitions redefinitions = Redefinitions.INITIAL;
     private long expiredCount;
     private long latestAnsweredVersion;
     private @Nullable Membership membership;
@@ -64,6 +65,7 @@ public final class QueryTable {
             @Nullable UserState users,
             @Nullable SessionState sessions,
             @Nullable ViewState views,
+            @Nullable Redefinitions redefinitions,
             @Nullable RoleState roles,
             @Nullable CopyOrder copyOrder,
             @Nullable RestoreState restoreState,
@@ -233,6 +235,14 @@ public final class QueryTable {
         return views;
     }
 
+    public Redefinitions getRedefinitions() {
+        return redefinitions;
+    }
+
+    public synchronized long getLatestAnsweredVersion() {
+        return latestAnsweredVersion;
+    }
+
     public CopyOrder getCopyOrder() {
         return copyOrder;
     }
@@ -269,6 +279,7 @@ public final class QueryTable {
                 users,
                 sessions,
                 views,
+                redefinitions,
                 roles,
                 copyOrder,
                 restoreState,
@@ -288,6 +299,7 @@ public final class QueryTable {
         users = Objects.requireNonNullElse(snapshot.users(), UserState.INITIAL);
         sessions = Objects.requireNonNullElse(snapshot.sessions(), SessionState.INITIAL);
         views = Objects.requireNonNullElse(snapshot.views(), ViewState.INITIAL);
+        redefinitions = Objects.requireNonNullElse(snapshot.redefinitions(), Redefinitions.INITIAL);
         roles = Objects.requireNonNullElse(snapshot.roles(), RoleState.INITIAL);
         copyOrder = Objects.requireNonNullElse(snapshot.copyOrder(), CopyOrder.INITIAL);
         expiredCount = snapshot.expiredCount();
@@ -378,6 +390,7 @@ public final class QueryTable {
         ViewState previous = views;
         views = views.apply(change, Math.max(latestAnsweredVersion, 1) + 1);
         if (views.definitionVersion() != previous.definitionVersion()) {
+            redefinitions = redefinitions.addViewChanges(previous, views, latestAnsweredVersion + 1);
             followObjects(previous);
         }
     }
@@ -448,6 +461,8 @@ public final class QueryTable {
         if (change.expectedVersion() == getMembershipVersion()) {
             changeMembership(change);
             restoreState = restoreState.startEpoch(confirmation, term);
+            redefinitions =
+                    redefinitions.raiseMinVersion(Math.max(confirmation.confirmedAtMicros(), latestAnsweredVersion));
             sessions = sessions.removeAllSessions();
         }
     }
@@ -456,6 +471,7 @@ public final class QueryTable {
         if (catalog == null) {
             catalog = next;
         } else if (membership != null && next.version() > catalog.version() && next.descendsFrom(catalog.computeId())) {
+            redefinitions = redefinitions.addCatalogChanges(catalog, next, latestAnsweredVersion + 1);
             catalog = next;
             changeMembership(new Command.ChangeMembership(
                     membership.version(),

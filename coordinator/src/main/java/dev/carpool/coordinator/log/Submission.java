@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param idempotencyKey unique for the user; generated if the client sent none, so that forwarding can be retried
  * @param sql the statement without its EXPLAIN prefix
  * @param pinnedVersion the exact snapshot version to read, or 0 for the newest
+ * @param isPast whether pinnedVersion is the user's as_of_version
  * @param authorization null while no role exists and none is set, when the namespace has the privileges of the user's definition
  */
 public record Submission(
@@ -30,6 +31,7 @@ public record Submission(
         QueryContext context,
         long minVersion,
         long pinnedVersion,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean isPast,
         SiteExclusion exclusion,
         long timeoutMs,
         long submittedAtMs,
@@ -67,6 +69,7 @@ public record Submission(
                 context,
                 minVersion,
                 pinnedVersion,
+                false,
                 exclusion,
                 timeoutMs,
                 submittedAtMs,
@@ -84,6 +87,11 @@ public record Submission(
                         : List.of(sql, explainMode, minVersion, exclusion));
     }
 
+    /** Returns the digest of a request with an as_of_version, from its {@link #computeDigest}. */
+    public static UUID computePastDigest(UUID digest, long asOfVersion) {
+        return Json.computeDigest(List.of(digest, asOfVersion));
+    }
+
     /** Returns this submission with other revisions of its saved tables, and the snapshot to which they belong. */
     Submission withTables(Namespace namespace, long newPinnedVersion) {
         return new Submission(
@@ -94,6 +102,7 @@ public record Submission(
                 context.withNamespace(namespace),
                 minVersion,
                 newPinnedVersion,
+                isPast,
                 exclusion,
                 timeoutMs,
                 submittedAtMs,
@@ -112,6 +121,7 @@ public record Submission(
                 context,
                 minVersion,
                 pinnedVersion,
+                isPast,
                 exclusion,
                 newLimits.limitTimeoutMs(timeoutMs),
                 submittedAtMs,

@@ -4,14 +4,19 @@ import dev.carpool.core.config.Privileges;
 import dev.carpool.core.query.Namespace;
 import dev.carpool.core.query.SavedTable;
 import dev.carpool.core.query.Schema;
+import dev.carpool.core.query.TableFile;
 import dev.carpool.core.query.View;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /**
@@ -79,6 +84,42 @@ public record ViewState(
             }
         }
         return Optional.of(namespace.withViews(namespace.viewVersion(), views));
+    }
+
+    /** Returns whether a namespace has a committed table with rows that were replaced since. */
+    public boolean hasReplacedRows(Namespace namespace) {
+        return !findRevisions(namespace, Long.MAX_VALUE).equals(Optional.of(namespace));
+    }
+
+    /** Returns the replaced files that snapshots from minVersion on have: for each owner the newest, up to its maxBytes. */
+    public Set<TableFile> selectPastFiles(long minVersion, ToLongFunction<String> getMaxBytes) {
+        record ReplacedFiles(String ownerName, long endVersion, List<TableFile> files) {}
+        List<ReplacedFiles> revisions = new ArrayList<>();
+        Set<TableFile> seenFiles = new HashSet<>();
+        for (View view : viewsByName.values()) {
+            if (view.isTable()) {
+                seenFiles.addAll(view.getFiles());
+                long endVersion = view.getTable().version();
+                for (SavedTable.Revision revision : view.getTable().history()) {
+                    if (endVersion > minVersion) {
+                        revisions.add(new ReplacedFiles(view.ownerName(), endVersion, revision.files()));
+                    }
+                    endVersion = revision.version();
+                }
+            }
+        }
+        revisions.sort(Comparator.comparingLong(ReplacedFiles::endVersion).reversed());
+        Set<TableFile> selected = new HashSet<>();
+        Map<String, Long> bytesByOwner = new HashMap<>();
+        for (ReplacedFiles revision : revisions) {
+            List<TableFile> files =
+                    revision.files().stream().filter(seenFiles::add).toList();
+            if (bytesByOwner.merge(revision.ownerName(), TableFile.countBytes(files), Long::sum)
+                    <= getMaxBytes.applyAsLong(revision.ownerName())) {
+                selected.addAll(files);
+            }
+        }
+        return selected;
     }
 
     /** Gives newOwnerName each object whose owner is not in remainingNames, so that no later user of that name owns it. */

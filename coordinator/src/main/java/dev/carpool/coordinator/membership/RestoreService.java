@@ -135,7 +135,7 @@ public final class RestoreService {
                 current.map(logged -> logged.getCoordinatorsOutside(requested)).orElse(List.of());
         Command.ChangeMembership change = new Command.ChangeMembership(
                 current.map(Membership::version).orElse(0L), minVersion, requested, leaving, sites);
-        log.commit(new Command.ConfirmRestore(change, confirmsSites, removedSites));
+        log.commit(new Command.ConfirmRestore(change, confirmsSites, removedSites, clock.millis() * 1000));
         RestoreState result = log.getTable().getRestoreState();
         if (result.nonces().getFirst() != change.nonce()) {
             throw new CarpoolException(

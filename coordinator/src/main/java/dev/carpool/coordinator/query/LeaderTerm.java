@@ -125,9 +125,25 @@ final class LeaderTerm implements AutoCloseable {
                         LOG.warn("Query {} failed", query.queryId(), failure);
                     }
                     QueryScheduler.Usage usage = meter.getUsage();
-                    return createFailure(query, failure, usage.cost(), usage.waits());
+                    return createFailure(
+                            query, translateMissingFile(query.submission(), failure), usage.cost(), usage.waits());
                 })
                 .thenAccept(finish -> commitOutcome(query, finish, watch));
+    }
+
+    /** The replaced rows of a saved table are kept only within a limit. */
+    private CarpoolException translateMissingFile(Submission submission, CarpoolException error) {
+        return error.getCode() == ErrorCode.IO_ERROR
+                        && submission.pinnedVersion() != 0
+                        && log.getTable()
+                                .getViews()
+                                .hasReplacedRows(submission.context().namespace())
+                ? new CarpoolException(
+                        ErrorCode.SNAPSHOT_TOO_OLD,
+                        "The rows of a saved table at snapshot version %d are no longer stored"
+                                .formatted(submission.pinnedVersion()),
+                        error)
+                : error;
     }
 
     private static CarpoolException createTimeoutError(QueryRecord.Active query) {
@@ -161,6 +177,10 @@ final class LeaderTerm implements AutoCloseable {
                     createFinish(query, membershipVersion, new Outcome.Cancelled(clock.millis(), null, null)));
         }
         Submission submission = query.submission();
+        if (submission.isPast()) {
+            new PastVersionCheck(log.getTable().getRedefinitions(), compiler.getCatalog(), submission.pinnedVersion())
+                    .checkQuery(submission.context().namespace(), compiled);
+        }
         boolean hidesPlan =
                 submission.explainMode() != QueryScheduler.ExplainMode.NONE && GrantedViews.hasGrantedView(submission);
         long tableVersion = submission.pinnedVersion() != 0
@@ -179,6 +199,7 @@ final class LeaderTerm implements AutoCloseable {
                 hidesPlan ? QueryScheduler.ExplainMode.NONE : submission.explainMode(),
                 Math.max(submission.minVersion(), needsSnapshot ? tableVersion : 0),
                 submission.pinnedVersion(),
+                submission.isPast(),
                 submission
                         .exclusion()
                         .restrictTo(submission.context().namespace().privileges()),
@@ -236,7 +257,8 @@ final class LeaderTerm implements AutoCloseable {
             } else if (log.getTable().findQuery(query.queryId()).orElse(null) instanceof QueryRecord.Active current) {
                 RETRY_EXECUTOR.execute(() -> startQuery(current, watch));
             } else {
-                QueryMetrics.recordOutcome(command.outcome(), duration);
+                QueryMetrics.recordOutcome(
+                        command.outcome(), duration, query.submission().isPast());
             }
         });
     }

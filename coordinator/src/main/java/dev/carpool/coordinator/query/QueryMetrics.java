@@ -20,7 +20,7 @@ final class QueryMetrics {
 
     private QueryMetrics() {}
 
-    static void recordOutcome(Outcome outcome, Duration duration) {
+    static void recordOutcome(Outcome outcome, Duration duration, boolean isPast) {
         String sqlState = switch (outcome) {
             case Outcome.Succeeded _ -> "00000";
             case Outcome.Failed failure -> failure.code().getSqlState();
@@ -29,8 +29,10 @@ final class QueryMetrics {
         Metrics.counter("carpool.queries.finished", "sqlstate", sqlState).increment();
         if (outcome instanceof Outcome.Succeeded success) {
             getHistogram("carpool.answer.wait").record(duration);
-            getHistogram("carpool.answer.staleness")
-                    .record(Math.min(success.answer().stalenessMs(), MAX_STALENESS_MS), TimeUnit.MILLISECONDS);
+            if (!isPast) {
+                getHistogram("carpool.answer.staleness")
+                        .record(Math.min(success.answer().stalenessMs(), MAX_STALENESS_MS), TimeUnit.MILLISECONDS);
+            }
         }
     }
 

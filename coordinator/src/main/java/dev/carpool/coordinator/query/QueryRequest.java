@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * A client's query.
  *
  * @param pinnedVersion the exact snapshot version to read, or 0 for the newest
+ * @param isPast whether pinnedVersion is the user's as_of_version
  */
 public record QueryRequest(
         String sql,
@@ -19,6 +20,7 @@ public record QueryRequest(
         long timeoutMs,
         long minVersion,
         long pinnedVersion,
+        boolean isPast,
         SiteExclusion exclusion,
         @Nullable QueryLabel label) {
     public static final long DEFAULT_TIMEOUT_MS = 300_000;
@@ -34,6 +36,9 @@ public record QueryRequest(
         }
         checkRange("timeout_ms", timeoutMs, 1, MAX_TIMEOUT_MS);
         checkRange("min_version", minVersion, 0, Long.MAX_VALUE);
+        if (isPast) {
+            checkRange("as_of_version", pinnedVersion, Math.max(1, minVersion), Long.MAX_VALUE);
+        }
         if (pinnedVersion != 0 && pinnedVersion < minVersion) {
             throw new CarpoolException(
                     ErrorCode.SERIALIZATION_FAILURE,

@@ -16,7 +16,6 @@ import dev.carpool.coordinator.schedule.ResultReader;
 import dev.carpool.coordinator.table.TableFileService;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
-import dev.carpool.core.config.ClusterStateSettings;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.QueryLogSettings;
 import dev.carpool.core.config.Settings;
@@ -117,7 +116,7 @@ public final class QueryService implements AutoCloseable {
                 new QueryAdmission(admission, retentionLimit, rawRowAdmission),
                 canceller,
                 clock,
-                settings.get(ClusterStateSettings.QUERY_MAX_CLOCK_SKEW));
+                settings);
         recomputer = new ResultRecomputer(log, archive, submitter::commitRecomputation, clock);
         LoadPoller loadPoller = new LoadPoller(log, reports, admission, runner);
         Metrics.gauge(

@@ -9,6 +9,9 @@ import dev.carpool.coordinator.membership.CatalogService;
 import dev.carpool.coordinator.roles.ResultScope;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.config.ClusterStateSettings;
+import dev.carpool.core.config.Settings;
+import dev.carpool.core.config.SiteSettings;
 import dev.carpool.core.config.User;
 import dev.carpool.core.fairness.UserLimits;
 import dev.carpool.core.query.CompiledQuery;
@@ -26,6 +29,9 @@ import java.util.concurrent.TimeUnit;
 
 /** Admits submissions and commits them to the query log, once for each idempotency key. */
 final class QuerySubmitter {
+    /** Allows for the commit_version of a site whose clock is slightly ahead. */
+    private static final Duration MAX_PAST_VERSION_LEAD = Duration.ofSeconds(1);
+
     private final QueryLog log;
     private final CatalogService catalog;
     private final CompilerPool compiler;
@@ -34,6 +40,7 @@ final class QuerySubmitter {
     private final QueryCanceller canceller;
     private final InstantSource clock;
     private final Duration maxClockSkew;
+    private final Duration historyRetention;
 
     /** The end of the last pending attempt with each idempotency key. */
     private final Map<UserKey, CompletableFuture<Boolean>> lastAttempts = new ConcurrentHashMap<>();
@@ -48,7 +55,7 @@ final class QuerySubmitter {
             QueryAdmission admission,
             QueryCanceller canceller,
             InstantSource clock,
-            Duration maxClockSkew) {
+            Settings settings) {
         this.log = log;
         this.catalog = catalog;
         this.compiler = compiler;
@@ -56,7 +63,8 @@ final class QuerySubmitter {
         this.admission = admission;
         this.canceller = canceller;
         this.clock = clock;
-        this.maxClockSkew = maxClockSkew;
+        maxClockSkew = settings.get(ClusterStateSettings.QUERY_MAX_CLOCK_SKEW);
+        historyRetention = settings.get(SiteSettings.SITE_HISTORY_RETENTION);
     }
 
     long submitQuery(Requester requester, QueryRequest request) {
@@ -81,7 +89,8 @@ final class QuerySubmitter {
                 Submission.computeDigest(prefix.query(), prefix.mode(), request.minVersion(), request.exclusion());
         // The check follows the commit, because another coordinator may have admitted the same key meanwhile.
         log.getTable().findQuery(queryId).ifPresent(query -> {
-            query.checkRetry(key, digest);
+            query.checkRetry(
+                    key, request.isPast() ? Submission.computePastDigest(digest, request.pinnedVersion()) : digest);
             String roleName = Optional.ofNullable(query.getScope())
                     .map(ResultScope::roleName)
                     .orElse(query.getUserName());
@@ -139,6 +148,9 @@ final class QuerySubmitter {
     }
 
     private long admitQuery(Requester requester, QueryRequest request, String key) {
+        if (request.isPast()) {
+            checkPastVersion(request.pinnedVersion());
+        }
         return namespaceCompiler.callInNamespace(
                 requester, request.sql(), resolution -> commitQuery(requester.user(), request, resolution, key));
     }
@@ -161,6 +173,7 @@ final class QuerySubmitter {
                         request.context().withNamespace(resolution.namespace()),
                         request.minVersion(),
                         request.pinnedVersion(),
+                        request.isPast(),
                         request.exclusion(),
                         request.timeoutMs(),
                         clock.millis(),
@@ -178,6 +191,24 @@ final class QuerySubmitter {
         }
         Metrics.counter("carpool.queries.admitted").increment();
         return log.getTable().findQueryId(user.name(), key).orElseThrow(() -> explainIgnoredSubmission(submission));
+    }
+
+    /** Reading a version closes it at the sites, so one that is ahead of the clock must be that of an answer. */
+    private void checkPastVersion(long version) {
+        long nowMicros = ChronoUnit.MICROS.between(Instant.EPOCH, clock.instant());
+        if (version < nowMicros - TimeUnit.MICROSECONDS.convert(historyRetention)) {
+            throw new CarpoolException(
+                    ErrorCode.SNAPSHOT_TOO_OLD,
+                    "as_of_version=%d is older than site.history_retention_s=%d"
+                            .formatted(version, historyRetention.toSeconds()));
+        }
+        if (version > nowMicros + TimeUnit.MICROSECONDS.convert(MAX_PAST_VERSION_LEAD)) {
+            catalog.synchronizeWithLeader();
+            if (version > log.getTable().getLatestAnsweredVersion()) {
+                throw new CarpoolException(
+                        ErrorCode.SNAPSHOT_TOO_OLD, "as_of_version=%d is in the future".formatted(version));
+            }
+        }
     }
 
     private CarpoolException explainIgnoredSubmission(Submission submission) {

@@ -104,6 +104,7 @@ final class ResultRecomputer {
                 original.context().withNamespace(namespace.withViews(0, namespace.views())),
                 0,
                 lost.snapshotVersion(),
+                original.isPast(),
                 SiteExclusion.ofSites(lost.excludedSites()),
                 original.timeoutMs(),
                 clock.millis(),

@@ -3,6 +3,7 @@ package dev.carpool.coordinator.schedule;
 import dev.carpool.coordinator.cluster.ClusterState;
 import dev.carpool.coordinator.loop.EventLoop;
 import dev.carpool.coordinator.schedule.QueryScheduler.QueryOutcome;
+import dev.carpool.core.IntRanges;
 import dev.carpool.core.config.Membership;
 import dev.carpool.protocol.ResultPage;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -49,13 +50,19 @@ final class AnswerWriter {
         metrics.counter("carpool.links.estimated_unshared.bytes").increment((double) attempt.unsharedBytes);
         // The age is measured after the completion time, so that it holds at that time whatever pauses in between.
         long completedAtMs = loop.getEpochMicros() / 1000;
-        long stalenessMs = Math.ceilDiv(attempt.getAgeNanos(query, loop.getNanos()), TimeUnit.MILLISECONDS.toNanos(1));
+        long stalenessMs = attempt.key.isPast()
+                ? Math.max(0, completedAtMs - attempt.key.version() / 1000)
+                : Math.ceilDiv(attempt.getAgeNanos(query, loop.getNanos()), TimeUnit.MILLISECONDS.toNanos(1));
         return new QueryScheduler.Completion(
                 new QueryOutcome(
                         attempt.key.version(),
                         stalenessMs,
-                        attempt.getLaggingSites(query)
-                                .union(cluster.getClock().getSitesAhead().intersect(attempt.getSites())),
+                        attempt.key.isPast()
+                                ? IntRanges.EMPTY
+                                : attempt.getLaggingSites(query)
+                                        .union(cluster.getClock()
+                                                .getSitesAhead()
+                                                .intersect(attempt.getSites())),
                         attempt.key.excludedSites(),
                         result,
                         query.siteLinkBytes),

@@ -69,6 +69,7 @@ final class Attempt {
             ExplainMode explainMode,
             boolean isSizeChecked,
             long version,
+            boolean isPast,
             IntRanges excludedSites,
             boolean allowsRerun) {}
 

@@ -368,6 +368,7 @@ final class DispatchedWindow implements Attempt.Execution {
                 context.term,
                 placed.windowId,
                 placed.version,
+                placed.isPast,
                 placed.isBurst,
                 context.loop.getNanos() - dispatchedAtNanos,
                 context.clocks.findLowerBound(hub, dispatchedAtNanos).orElse(null),

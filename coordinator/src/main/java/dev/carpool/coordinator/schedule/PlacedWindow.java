@@ -33,6 +33,7 @@ final class PlacedWindow {
     final Catalog catalog;
     final List<Long> reusedQueryIds;
 
+    final boolean isPast;
     final boolean isBurst;
     private final long closedAtMs;
     private final double planningMs;
@@ -70,6 +71,7 @@ final class PlacedWindow {
         this.catalog = catalog;
         version = window.version();
         kind = window.kind();
+        isPast = window.isPast();
         isBurst = window.isBurst();
         planningMs = TimeUnit.NANOSECONDS.toMicros(loop.getNanos() - window.closedAtNanos()) / 1000.0;
         closedAtMs = loop.getEpochMicros() / 1000 - (long) planningMs;

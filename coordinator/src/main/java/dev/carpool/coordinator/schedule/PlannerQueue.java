@@ -2,6 +2,7 @@ package dev.carpool.coordinator.schedule;
 
 import dev.carpool.coordinator.loop.EventLoop;
 import dev.carpool.coordinator.schedule.QueryScheduler.ExplainMode;
+import dev.carpool.core.SharingMode;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.query.WindowPlan;
@@ -39,6 +40,11 @@ final class PlannerQueue {
         this.planner = planner;
         this.options = options;
         advisor = new ReductionAdvisor(planner, options.minReductionBytes());
+    }
+
+    /** Returns a queue on the same executor, whose planner gives each fragment its own transfer. */
+    PlannerQueue createUnsharedQueue() {
+        return new PlannerQueue(loop, executor, new Planner(planner.getCatalog(), SharingMode.NONE), kind, options);
     }
 
     boolean isBusy() {

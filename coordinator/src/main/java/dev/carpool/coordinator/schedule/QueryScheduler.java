@@ -112,6 +112,7 @@ public interface QueryScheduler extends AutoCloseable {
      * A query to run.
      *
      * @param pinnedVersion the exact snapshot version to read, or 0 for the newest
+     * @param isPast whether the user has named pinnedVersion, which may then be of any age
      * @param timeout the time left until the query fails
      * @param requestedTimeout the query's whole timeout, which its error names
      */
@@ -122,6 +123,7 @@ public interface QueryScheduler extends AutoCloseable {
             ExplainMode explainMode,
             long minVersion,
             long pinnedVersion,
+            boolean isPast,
             SiteExclusion exclusion,
             Duration timeout,
             Duration requestedTimeout,
@@ -145,6 +147,7 @@ public interface QueryScheduler extends AutoCloseable {
                     explainMode,
                     minVersion,
                     pinnedVersion,
+                    false,
                     exclusion,
                     timeout,
                     requestedTimeout,

@@ -27,6 +27,11 @@ record Window(
         }
     }
 
+    /** Returns whether its queries have an as_of_version. */
+    boolean isPast() {
+        return !attempts.isEmpty() && attempts.getFirst().key.isPast();
+    }
+
     /** Returns a window that was split off this one. */
     Window split(List<Attempt> subset) {
         return new Window(version, closedAtNanos, subset, List.of(), kind, isBurst);

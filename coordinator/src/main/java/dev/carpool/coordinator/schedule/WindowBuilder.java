@@ -39,9 +39,9 @@ final class WindowBuilder {
         this.tracker = tracker;
     }
 
-    /** Gives each query an attempt, and returns those to plan: one window for each version, and EXPLAIN apart. */
+    /** Gives each query an attempt, and returns those to plan: one window for each version, with EXPLAIN and past versions apart. */
     List<Window> createWindows(List<PendingQuery> queries, Window.Kind kind, boolean isBurst) {
-        record Group(long version, boolean isPlanOnly) {}
+        record Group(long version, boolean isPast, boolean isPlanOnly) {}
         List<PendingQuery> planned = new ArrayList<>();
         for (PendingQuery query : queries) {
             if (!query.stages.getKeyAttempts().stream()
@@ -66,6 +66,7 @@ final class WindowBuilder {
                 .collect(Collectors.groupingBy(
                         query -> new Group(
                                 query.getFixedVersion() == 0 ? newestVersion : query.getFixedVersion(),
+                                query.request.isPast(),
                                 query.stages.getCurrent().getExplainMode() == ExplainMode.PLAN),
                         LinkedHashMap::new,
                         Collectors.toList()))
@@ -134,6 +135,7 @@ final class WindowBuilder {
                 stage.getExplainMode(),
                 stage.isSizeChecked(),
                 version,
+                query.request.isPast(),
                 query.excludedSites,
                 query.retries.allowsRerun());
     }

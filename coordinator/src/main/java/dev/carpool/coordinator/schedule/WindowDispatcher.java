@@ -82,11 +82,11 @@ final class WindowDispatcher implements DispatchedWindow.Listener {
         }
         Map<Attempt, QueryDemand> demands = new LinkedHashMap<>();
         window.attempts().forEach(attempt -> demands.put(attempt, attempt.toDemand()));
-        planners.getPlanner(window.kind())
+        planners.getPlanner(window.kind(), window.isPast())
                 .plan(
                         demands,
-                        cluster.getView(),
-                        cluster.getRetained(),
+                        window.isPast() ? cluster.getView().withoutHeldColumns() : cluster.getView(),
+                        window.isPast() ? List.of() : cluster.getRetained(),
                         result -> applyPlan(window, result),
                         error -> bisectWindow(window, error));
     }
@@ -174,7 +174,7 @@ final class WindowDispatcher implements DispatchedWindow.Listener {
     }
 
     private void applyPlan(Window window, PlannerQueue.Result result) {
-        if (window.kind() == Window.Kind.WARM) {
+        if (window.kind() == Window.Kind.WARM && !window.isPast()) {
             batcher.observeWarmWindow(
                     window.attempts().size(),
                     result.decisions().values().stream()

@@ -163,7 +163,7 @@ final class WindowReleases {
     }
 
     private void finishRelease(ReleaseWindow request) {
-        PlannerQueue planner = context.planners().getPlanner(placed.kind);
+        PlannerQueue planner = context.planners().getPlanner(placed.kind, placed.isPast);
         for (int sharedAggregateIndex : request.sharedAggregateIndexes()) {
             WindowPlan.SharedAggregate sharedAggregate =
                     placed.plan.sharedAggregates().get(sharedAggregateIndex);

@@ -9,6 +9,7 @@ import dev.carpool.core.Lists;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.QueryLogSettings;
 import dev.carpool.core.config.Settings;
+import dev.carpool.core.config.SiteSettings;
 import dev.carpool.core.config.Topology;
 import dev.carpool.core.query.TableFile;
 import dev.carpool.core.query.View;
@@ -273,6 +274,9 @@ public final class TableFileService implements AutoCloseable {
             Set<UUID> usedIds = getFileIds(log.getTable().getActiveQueriesAfter(0).stream()
                     .flatMap(query -> query.submission().context().namespace().views().values().stream()));
             usedIds.addAll(savedIds);
+            long minVersion = log.getTable().getLatestAnsweredVersion()
+                    - TimeUnit.MICROSECONDS.convert(settings.get(SiteSettings.SITE_HISTORY_RETENTION));
+            state.selectPastFiles(minVersion, this::getQuotaBytes).forEach(file -> usedIds.add(file.id()));
             store.deleteUnusedFiles(usedIds, state.version(), settings.get(QueryLogSettings.TABLES_FILE_RETENTION));
         }
     }

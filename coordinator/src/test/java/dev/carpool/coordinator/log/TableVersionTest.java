@@ -22,6 +22,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Every answer has the rows that its saved tables have at its snapshot version. */
@@ -98,6 +100,40 @@ class TableVersionTest {
         assertThat(restored).isEqualTo(log.getViews());
         assertThat(restored.findOutcome(winner)).contains(true);
         assertThat(restored.findOutcome(loser)).contains(false);
+    }
+
+    @Test
+    void newestReplacedFilesAreKeptWithinThePeriodAndTheQuota() {
+        for (int rowCount = 1; rowCount <= 4; rowCount++) {
+            finishQuery(submitQuery(Namespace.TABLES, 0), 100L * rowCount);
+            writeRows(rowCount);
+        }
+
+        assertThat(log.getViews().selectPastFiles(200, _ -> 100))
+                .extracting(TableFile::rowCount)
+                .containsOnly(1, 2, 3);
+        assertThat(log.getViews().selectPastFiles(201, _ -> 100))
+                .extracting(TableFile::rowCount)
+                .containsOnly(2, 3);
+        assertThat(log.getViews().selectPastFiles(0, _ -> 15))
+                .extracting(TableFile::rowCount)
+                .containsOnly(3);
+    }
+
+    @Test
+    void forgottenRedefinitionsRaiseTheVersionOfEveryName() {
+        Map<String, Long> versions = LongStream.rangeClosed(1, Redefinitions.MAX_NAME_COUNT)
+                .boxed()
+                .collect(Collectors.toMap(version -> "v" + version, version -> version));
+        writeRows(1);
+
+        Redefinitions next = new Redefinitions(0, versions).addViewChanges(log.getViews(), ViewState.INITIAL, 50_000);
+
+        assertThat(next.getVersion("budget")).isEqualTo(50_000);
+        assertThat(next.versionsByName()).hasSizeLessThanOrEqualTo(Redefinitions.MAX_NAME_COUNT);
+        assertThat(versions)
+                .allSatisfy((name, version) -> assertThat(Math.max(next.minVersion(), next.getVersion(name)))
+                        .isGreaterThanOrEqualTo(version));
     }
 
     private Command.ChangeViews createChange(int rowCount) {

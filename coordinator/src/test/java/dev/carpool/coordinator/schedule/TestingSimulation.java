@@ -179,6 +179,7 @@ final class TestingSimulation {
                 mode,
                 minVersion,
                 pinnedVersion,
+                false,
                 exclusion,
                 TIMEOUT,
                 REQUESTED_TIMEOUT,

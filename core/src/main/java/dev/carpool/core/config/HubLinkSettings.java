@@ -8,8 +8,11 @@ import java.time.Duration;
 public final class HubLinkSettings {
     static final SettingGroup GROUP = new SettingGroup();
 
-    public static final Setting<Duration> REFERENCE_RETENTION =
-            GROUP.define("reference.retention_s", ofSeconds(0), "86400");
+    public static final Setting<Duration> REFERENCE_RETENTION = GROUP.define(
+            "reference.retention_s",
+            ofSeconds(0),
+            "site.history_retention_s",
+            settings -> settings.get(SiteSettings.SITE_HISTORY_RETENTION));
     public static final Setting<Duration> HUB_HIGH_WATER_INTERVAL =
             GROUP.define("hub.high_water_interval_s", ofSeconds(1), "20");
 

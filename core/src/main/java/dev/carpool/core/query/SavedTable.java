@@ -20,6 +20,9 @@ public record SavedTable(
         long version,
         List<Revision> history) {
     public static final int MAX_ROW_COUNT = 10_000_000;
+    /** The version of the empty revision that precedes a table's creation. */
+    public static final long BEFORE_CREATION_VERSION = 1;
+
     private static final int MAX_HISTORY_SIZE = 64;
 
     /** The files of the snapshots from {@code version} up to the next revision. */
@@ -42,8 +45,9 @@ public record SavedTable(
         if (previous != null && previous.files.equals(files)) {
             return previous;
         }
-        Stream<Revision> revisions =
-                previous == null ? Stream.of(new Revision(1, List.of())) : previous.streamRevisions();
+        Stream<Revision> revisions = previous == null
+                ? Stream.of(new Revision(BEFORE_CREATION_VERSION, List.of()))
+                : previous.streamRevisions();
         return new SavedTable(
                 notNullIndexes,
                 keyIndexes,

@@ -49,6 +49,7 @@ public final class QueryRoutes {
             @Nullable String idempotencyKey,
             @Nullable Long timeoutMs,
             @Nullable Long minVersion,
+            @Nullable Long asOfVersion,
             @Nullable String unavailableSites,
             @Nullable String role,
             @Nullable String applicationName) {}
@@ -88,13 +89,15 @@ public final class QueryRoutes {
                     Requester.of(request.getUser()).withRole(roleName),
                     body.sql(),
                     activity.getActivity(request.getUser(), roleName, request.getAddress()));
+            long asOfVersion = Objects.requireNonNullElse(body.asOfVersion(), 0L);
             QueryRequest query = new QueryRequest(
                     submission.sql(),
-                    new QueryContext(service.getNowMicros(), "UTC", List.of()),
+                    new QueryContext(asOfVersion == 0 ? service.getNowMicros() : asOfVersion, "UTC", List.of()),
                     body.idempotencyKey(),
                     Objects.requireNonNullElse(body.timeoutMs(), QueryRequest.DEFAULT_TIMEOUT_MS),
                     Objects.requireNonNullElse(body.minVersion(), 0L),
-                    0,
+                    asOfVersion,
+                    asOfVersion != 0,
                     parseExclusion(body.unavailableSites()),
                     QueryLabel.of(
                             Lexer.checkCharacters(Objects.requireNonNullElse(body.applicationName(), "")), "", ""));

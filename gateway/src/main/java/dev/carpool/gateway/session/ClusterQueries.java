@@ -138,6 +138,7 @@ final class ClusterQueries {
 
     private Result runQuery(
             String sql, List<Argument> arguments, SiteExclusion exclusion, Supplier<QueryDescription> description) {
+        long asOfVersion = snapshotPolicy.getAsOfVersion();
         long queryId = service.submitQuery(
                 getRequester(),
                 new QueryRequest(
@@ -145,8 +146,11 @@ final class ClusterQueries {
                         createContext(arguments),
                         null,
                         settings.getTimeoutMs(),
-                        Math.max(Long.parseLong(settings.getValue("carpool.min_version")), transaction.getMinVersion()),
-                        transaction.getPinnedVersion(),
+                        Math.max(
+                                Long.parseLong(settings.getValue("carpool.min_version")),
+                                asOfVersion == 0 ? transaction.getMinVersion() : 0),
+                        asOfVersion == 0 ? transaction.getPinnedVersion() : asOfVersion,
+                        asOfVersion != 0,
                         exclusion,
                         label));
         QueryRecord.Finished finished = awaitFinished(queryId);
@@ -166,15 +170,16 @@ final class ClusterQueries {
 
     QueryContext createContext(List<Argument> arguments) {
         String timeZone = settings.getValue("timezone");
+        long nowMicros = snapshotPolicy.getAsOfVersion() == 0 ? getNowMicros() : snapshotPolicy.getAsOfVersion();
         return new QueryContext(
-                getNowMicros(),
+                nowMicros,
                 timeZone,
                 arguments.stream().map(this::toParameter).toList(),
                 Namespace.TABLES,
                 runningStatement == null || runningStatement.timeZone().equals(timeZone)
                         ? null
                         : runningStatement.timeZone(),
-                runningStatement == null || runningStatement.nowMicros() == getNowMicros()
+                runningStatement == null || runningStatement.nowMicros() == nowMicros
                         ? 0
                         : runningStatement.nowMicros(),
                 settings.getValue("bytea_output").equals("escape"));
@@ -280,7 +285,8 @@ final class ClusterQueries {
         long queryId = query.queryId();
         QueryOutcome answer = success.answer();
         String message = "snapshot version %d, query id %d".formatted(answer.snapshotVersion(), queryId);
-        boolean isOld = success.isStale() || snapshotPolicy.exceedsMaxStaleness(answer);
+        boolean isPast = snapshotPolicy.getAsOfVersion() != 0;
+        boolean isOld = !isPast && (success.isStale() || snapshotPolicy.exceedsMaxStaleness(answer));
         if (isOld) {
             message = "stale answer: %s, age %d ms, lagging sites %s"
                     .formatted(
@@ -297,7 +303,9 @@ final class ClusterQueries {
                             message,
                             answer.excludedSites().stream().boxed().toList());
         }
-        transaction.recordSnapshot(answer.snapshotVersion(), answer.excludedSites());
+        if (!isPast) {
+            transaction.recordSnapshot(answer.snapshotVersion(), answer.excludedSites());
+        }
         settings.setReadOnlyValue("carpool.snapshot_version", Long.toString(answer.snapshotVersion()));
         settings.setReadOnlyValue("carpool.query_id", Long.toString(queryId));
         // No setting hides the warning: a stale or partial answer must say so.

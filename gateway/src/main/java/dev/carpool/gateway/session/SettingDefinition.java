@@ -73,6 +73,7 @@ record SettingDefinition(
                             .map(DurationText::formatMilliseconds)),
             defineChoice("carpool.unavailable_sites", "wait", "wait|exclude"),
             defineChoice("carpool.min_version", "0", "\\d{1,18}"),
+            defineChoice(SnapshotPolicy.AS_OF_VERSION, "0", "\\d{1,18}"),
             new SettingDefinition("search_path", Requester.DEFAULT_SEARCH_PATH, false, Optional::of),
             defineIgnored("default_table_access_method", "heap"),
             defineIgnored("default_transaction_read_only", "off"),

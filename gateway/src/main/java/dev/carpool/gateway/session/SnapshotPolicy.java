@@ -13,11 +13,18 @@ import java.util.function.Supplier;
  * has asked for it, or if a column shows it. A query's description is computed only where that matters.
  */
 record SnapshotPolicy(SessionSettings settings, SessionTransaction transaction) {
+    static final String AS_OF_VERSION = "carpool.as_of_version";
+
     private static final String UNAVAILABLE_SITES = "carpool.unavailable_sites";
+
+    /** Returns the version that replaces the transaction's snapshot, or 0. */
+    long getAsOfVersion() {
+        return Long.parseLong(settings.getValue(AS_OF_VERSION));
+    }
 
     /** Throws if the transaction's snapshot leaves out sites, and the query may not. {@code isSaved} is true if a table receives its rows. */
     SiteExclusion chooseExclusion(boolean isSaved, Supplier<QueryDescription> description) {
-        if (transaction.getPinnedVersion() == 0) {
+        if (transaction.getPinnedVersion() == 0 || getAsOfVersion() != 0) {
             return !isSaved && allowsExclusion(description) ? SiteExclusion.UNAVAILABLE : SiteExclusion.NONE;
         }
         IntRanges sites = transaction.getPinnedExcludedSites();
@@ -39,7 +46,7 @@ record SnapshotPolicy(SessionSettings settings, SessionTransaction transaction) 
 
     /** Throws if the transaction's snapshot leaves out sites. */
     SiteExclusion chooseNoExclusion() {
-        if (!transaction.getPinnedExcludedSites().isEmpty()) {
+        if (!transaction.getPinnedExcludedSites().isEmpty() && getAsOfVersion() == 0) {
             throw createPinnedError(false);
         }
         return SiteExclusion.NONE;

@@ -102,7 +102,7 @@ public final class CheckpointReader {
     }
 
     private CompletableFuture<Void> readSites(SharedAggregate sharedAggregate, Slice fragment, long version) {
-        SiteReader reader = readerFactory.createSiteReader(
+        SiteInputReader reader = readerFactory.createSiteReader(
                 new SharedAggregateDemand(sharedAggregate, List.of(fragment)),
                 new ReadContext(version, List.of()),
                 SharedAggregateReads.createForCheckpoint(version),

@@ -32,11 +32,21 @@ public record ReaderFactory(
                 this, catalog, gateway, referenceStore, evaluator, sites, demand, version, reads, deferredSites);
     }
 
-    SiteReader createSiteReader(
+    /** Creates a lease for a demand that {@linkplain SharedAggregateDemand#isPast is past}. It belongs to no read group. */
+    public ShardReader.SharedAggregateLease createPastLease(
+            SiteRegistry sites, SharedAggregateDemand demand, long version) {
+        return createLease(sites, demand, version, SharedAggregateReads.createForCheckpoint(version), IntRanges.EMPTY);
+    }
+
+    SiteInputReader createSiteReader(
             SharedAggregateDemand demand,
             ReadContext context,
             SharedAggregateReads reads,
             boolean sharesAggregateRows) {
+        if (demand.isPast()) {
+            return new PastSiteReader(
+                    catalog, gateway, workers, demand.sharedAggregate().slice().definition(), context);
+        }
         return new SiteReader(
                 catalog,
                 gateway,

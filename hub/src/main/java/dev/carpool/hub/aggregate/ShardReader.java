@@ -33,11 +33,15 @@ public interface ShardReader {
      * A shared aggregate and the fragments that will read it, at the sites of all hubs.
      *
      * @param queryIdsBySite the queries that a site's transfers are charged to
+     * @param isPast whether it is transferred anew and dropped with its lease, in any mode. It is equal for all of one call.
      */
     record SharedAggregateDemand(
-            SharedAggregate sharedAggregate, List<Slice> fragments, IntFunction<List<Long>> queryIdsBySite) {
+            SharedAggregate sharedAggregate,
+            List<Slice> fragments,
+            IntFunction<List<Long>> queryIdsBySite,
+            boolean isPast) {
         public SharedAggregateDemand(SharedAggregate sharedAggregate, List<Slice> fragments) {
-            this(sharedAggregate, fragments, _ -> sharedAggregate.queryIds());
+            this(sharedAggregate, fragments, _ -> sharedAggregate.queryIds(), false);
         }
     }
 

@@ -63,8 +63,9 @@ final class SharedAggregateReader implements ShardReader.SharedAggregateLease {
     private final SiteRegistry sites;
     private final AggregateDefinition sharedAggregate;
     private final Slice sharedAggregateSlice;
+    private final boolean isPast;
     private final ReadContext context;
-    private final SiteReader siteReader;
+    private final SiteInputReader siteReader;
     private final SharedAggregateReads sharedAggregateReads;
 
     /** The sites that count as unavailable whether or not they are connected. */
@@ -91,6 +92,7 @@ final class SharedAggregateReader implements ShardReader.SharedAggregateLease {
         this.sites = sites;
         this.sharedAggregateSlice = demand.sharedAggregate().slice();
         this.sharedAggregate = sharedAggregateSlice.definition();
+        this.isPast = demand.isPast();
         this.context = new ReadContext(version, demand.queryIdsBySite());
         this.siteReader = readerFactory.createSiteReader(demand, context, sharedAggregateReads, true);
     }
@@ -159,7 +161,7 @@ final class SharedAggregateReader implements ShardReader.SharedAggregateLease {
                     fragment,
                     slice.definition(),
                     readerFactory.createSiteReader(
-                            new SharedAggregateDemand(ownSharedAggregate, List.of(slice)),
+                            new SharedAggregateDemand(ownSharedAggregate, List.of(slice), context::getQueryIds, isPast),
                             context,
                             sharedAggregateReads,
                             !isIsolated));
@@ -188,7 +190,7 @@ final class SharedAggregateReader implements ShardReader.SharedAggregateLease {
     }
 
     private FragmentAggregateRows readAggregateRows(
-            FragmentPlan fragment, AggregateDefinition readSharedAggregate, SiteReader reader) {
+            FragmentPlan fragment, AggregateDefinition readSharedAggregate, SiteInputReader reader) {
         Slice slice = fragment.slice();
         CompletableFuture<ReferenceSnapshot> referenceRequest = slice.definition().getReadColumns().keySet().stream()
                         .anyMatch(table -> catalog.getTable(table).isReference())
@@ -205,13 +207,20 @@ final class SharedAggregateReader implements ShardReader.SharedAggregateLease {
         List<AggregateRowInput> aggregateRows =
                 inputs.stream().flatMap(input -> input.aggregateRows().stream()).toList();
         FragmentEvaluator.Request request = new FragmentEvaluator.Request(
-                slice.definition(), rows, readSharedAggregate, aggregateRows, references, sites.getReplicas());
+                slice.definition(),
+                rows,
+                readSharedAggregate,
+                aggregateRows,
+                references,
+                isPast ? null : sites.getReplicas());
         List<byte[]> chunks = evaluator.evaluate(request, fragment.use(), context::isClosed);
         String source = inputs.stream().anyMatch(SiteInput::neededSite)
                 ? "site"
                 : aggregateRows.isEmpty() ? "columns" : "aggregate";
         Metrics.counter("carpool.store.reads", "source", source).increment(fragment.queryCount());
-        recordSavings(fragment, ChunkCodec.getByteCount(chunks), !rows.isEmpty());
+        if (!isPast) {
+            recordSavings(fragment, ChunkCodec.getByteCount(chunks), !rows.isEmpty());
+        }
         Freshness freshness = Stream.concat(
                         inputs.stream().map(SiteInput::freshness),
                         Stream.ofNullable(references).map(ReferenceSnapshot::getFreshness))
@@ -223,7 +232,7 @@ final class SharedAggregateReader implements ShardReader.SharedAggregateLease {
                 freshness.addUnreachableSites(slice.sites().subtract(connectedSites)));
     }
 
-    private List<SiteInput> readSites(SiteReader reader, Slice slice, IntRanges connectedSites) {
+    private List<SiteInput> readSites(SiteInputReader reader, Slice slice, IntRanges connectedSites) {
         ColumnDemand demand = ColumnDemand.of(slice.definition(), catalog);
         Map<Integer, CompletableFuture<SiteInput>> requests = new LinkedHashMap<>();
         slice.sites().stream()
@@ -253,7 +262,7 @@ final class SharedAggregateReader implements ShardReader.SharedAggregateLease {
 
     /** An unreachable site cannot replace a damaged segment, so only verified segments make a version readable. */
     private long findReadableVersion(
-            SiteReader reader, List<SiteStore> unreachableSites, ColumnDemand demand, IntRanges dates) {
+            SiteInputReader reader, List<SiteStore> unreachableSites, ColumnDemand demand, IntRanges dates) {
         LongSupplier findVersion = () -> reader.findReadableVersion(
                 unreachableSites.stream().map(SiteStore::getState).toList(), demand, dates);
         if (findVersion.getAsLong() == 0) {

@@ -46,7 +46,7 @@ import org.jspecify.annotations.Nullable;
  * Collects a site's input to the fragments of one shared aggregate: its columns on the dates where the hub holds them, and the
  * shared aggregate's rows on the others. Both come from one {@link SiteState}, and so from one incarnation. It is thread-safe.
  */
-final class SiteReader {
+final class SiteReader implements SiteInputReader {
     /** A read plans again after each transfer of columns. Past this many attempts, it takes only aggregates. */
     private static final int MAX_MATERIALIZING_ATTEMPTS = 16;
 
@@ -117,7 +117,8 @@ final class SiteReader {
     }
 
     /** A site whose columns or aggregates have reached the version is read at once, without a thread or a request. */
-    CompletableFuture<SiteInput> readSite(
+    @Override
+    public CompletableFuture<SiteInput> readSite(
             RetainedSite site, ColumnDemand demand, IntRanges dates, boolean isConnected) {
         site.store().observeIncarnation(gateway.getIncarnation(site.store().siteId));
         site.store().recordRead(context.version());
@@ -144,8 +145,8 @@ final class SiteReader {
         }
     }
 
-    /** Returns the newest version before the context's at which a fragment needs none of some sites, or 0. */
-    long findReadableVersion(List<SiteState> states, ColumnDemand demand, IntRanges dates) {
+    @Override
+    public long findReadableVersion(List<SiteState> states, ColumnDemand demand, IntRanges dates) {
         NavigableSet<Long> candidates = new TreeSet<>();
         for (SiteState state : states) {
             candidates.add(state.headVersion());

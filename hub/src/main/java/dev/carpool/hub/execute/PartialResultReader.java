@@ -137,7 +137,8 @@ final class PartialResultReader {
                         group.tasks().stream()
                                 .map(task -> task.fragment().slice())
                                 .toList(),
-                        siteId -> TransferAccounting.getQueryIds(group, siteId)))
+                        siteId -> TransferAccounting.getQueryIds(group, siteId),
+                        window.isPast()))
                 .toList();
         Iterator<ShardReader.SharedAggregateLease> acquired =
                 services.store().acquire(demands, window.version()).iterator();

@@ -3,6 +3,7 @@ package dev.carpool.hub.store;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.Lists;
 import dev.carpool.core.MonotonicClock;
 import dev.carpool.core.aggregate.HeldColumns;
 import dev.carpool.core.aggregate.Slice;
@@ -168,6 +169,9 @@ public final class HubStore implements AggregateStore, AutoCloseable {
 
     @Override
     public List<SharedAggregateLease> acquire(List<SharedAggregateDemand> sharedAggregates, long version) {
+        if (sharedAggregates.stream().anyMatch(SharedAggregateDemand::isPast)) {
+            return Lists.map(sharedAggregates, demand -> readerFactory.createPastLease(sites, demand, version));
+        }
         List<ReadGroups.SharedAggregateReads> reads =
                 readGroups.addSharedAggregates(sharedAggregates, version, heldVersions);
         return IntStream.range(0, sharedAggregates.size())

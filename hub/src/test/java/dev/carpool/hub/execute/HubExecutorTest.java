@@ -557,6 +557,7 @@ class HubExecutorTest {
                 windowId,
                 VERSION,
                 false,
+                false,
                 0,
                 clocksByHub.computeIfAbsent(
                         hub,

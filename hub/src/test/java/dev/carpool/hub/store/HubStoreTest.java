@@ -19,6 +19,7 @@ import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.query.WindowPlan;
 import dev.carpool.engine.compute.WorkerPool;
 import dev.carpool.engine.table.TableReplica;
+import dev.carpool.hub.aggregate.ShardReader;
 import dev.carpool.hub.aggregate.ShardReader.FragmentAggregateRows;
 import dev.carpool.hub.aggregate.ShardReader.SharedAggregateLease;
 import dev.carpool.hub.link.SitesUnavailableException;
@@ -90,6 +91,36 @@ class HubStoreTest {
 
         assertThat(hub.gateway.fetches).hasSize(6);
         assertThat(hub.store.getRetained()).isEmpty();
+    }
+
+    @Test
+    void pastReadChangesNothingThatIsRetained() {
+        startHub(TestingHub.COLUMNS);
+        long pastVersion = sources.insert(1, 3);
+        for (int index = 0; index < 30; index++) {
+            sources.change(1 + index % 3, index % 2 == 0);
+        }
+        hub.verifyRead(FINE_SLICE, sources.moveProduct());
+        hub.runMaintenance();
+        SiteState state = hub.store.getSites().getSite(1).store().getState();
+        List<Slice> retained = hub.store.getRetained();
+        hub.gateway.advances.clear();
+        hub.gateway.columnRequests.clear();
+
+        for (AggregateDefinition definition : List.of(FINE, BY_CATEGORY, DAILY_MAX)) {
+            Slice slice = new Slice(definition, SITES, IntRanges.range(2, 8));
+            ShardReader.SharedAggregateDemand demand = new ShardReader.SharedAggregateDemand(
+                    new WindowPlan.SharedAggregate(slice, List.of(1L), 0), List.of(slice), _ -> List.of(1L), true);
+            try (SharedAggregateLease lease =
+                    hub.store.acquire(List.of(demand), pastVersion).getFirst()) {
+                hub.verifyAggregateRows(lease.read(new WindowPlan.FragmentPlan(slice, 0)), slice, pastVersion);
+            }
+        }
+
+        assertThat(hub.store.getSites().getSite(1).store().getState()).isSameAs(state);
+        assertThat(hub.store.getRetained()).isEqualTo(retained);
+        assertThat(hub.gateway.advances).isEmpty();
+        assertThat(hub.gateway.columnRequests).isEmpty();
     }
 
     @Test
