@@ -17,13 +17,17 @@ import dev.carpool.engine.selection.AggregateSelector;
 import dev.carpool.engine.selection.DeferredReads;
 import dev.carpool.engine.selection.MaterializedAggregates;
 import dev.carpool.engine.table.SiteSnapshot;
+import dev.carpool.engine.table.TableReplica;
 import dev.carpool.storage.Database;
+import dev.carpool.storage.segment.Segment;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Connects the evaluator to the materialized aggregates. docs/internals/materialized-aggregates.md describes them. It is thread-safe. */
@@ -108,6 +112,14 @@ final class Materialization {
                 table -> createInputs(new ScanSource.StoredRows(context, new Source.Table(table)), replicas, version),
                 builder.workers());
         deferredReads.takeReadable(version).forEach(selector::addPastRead);
+        context.caches()
+                .setHeldSegments(IntRanges.unionAll(replicas.getShards()).stream()
+                        .boxed()
+                        .flatMap(siteId -> Stream.ofNullable(replicas.findSite(siteId, version)))
+                        .flatMap(site -> site.tables().values().stream())
+                        .flatMap(TableReplica::streamStoredSegments)
+                        .map(Segment::getId)
+                        .collect(Collectors.toSet()));
     }
 
     List<AggregateDescription> describeAggregates(IntRanges siteIds) {

@@ -15,6 +15,7 @@ import dev.carpool.storage.segment.Segment;
 import dev.carpool.storage.segment.SegmentBlock;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -80,6 +81,11 @@ public final class CachedBlock implements Block {
             }
         }
         return blocks;
+    }
+
+    /** Returns whether a cache key is that of a decoded column of one of some segments. */
+    static boolean isColumnKey(Object key, Set<Long> segmentIds) {
+        return key instanceof ColumnKey(SegmentBlockId block, ColumnForm _) && segmentIds.contains(block.segmentId());
     }
 
     /** Returns a block of some rows of other blocks. */

@@ -3,6 +3,7 @@ package dev.carpool.engine.scan;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Scheduler;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.engine.aggregate.ShardRows;
 import dev.carpool.engine.memory.MemoryPool;
@@ -12,8 +13,10 @@ import dev.carpool.storage.columnar.Sized;
 import dev.carpool.storage.columnar.UnsupportedAggregationException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.ToLongBiFunction;
 
@@ -61,6 +64,9 @@ public final class ComputeCaches implements ColumnAggregator.CacheFactory {
             .build();
 
     private final MemoryPool memory;
+
+    @GuardedBy("this")
+    private Set<Long> heldSegmentIds = Set.of();
 
     public ComputeCaches(MemoryPool memory, boolean isRetaining) {
         this.memory = memory;
@@ -135,6 +141,19 @@ public final class ComputeCaches implements ColumnAggregator.CacheFactory {
                     ShardRows.SiteVersion.of(site), site.headVersion(), site.getTable(table.name()), site.merges()));
         }
         return shardRows.get(key, _ -> new ShardRows(this, aggregator, table, sites));
+    }
+
+    /**
+     * Drops the decoded columns of the segments that the previous call listed, and this one does not. The cache prefers
+     * entries that were read often, so they would keep out those of the segments that replace them.
+     */
+    public synchronized void setHeldSegments(Set<Long> segmentIds) {
+        Set<Long> replacedIds = new HashSet<>(heldSegmentIds);
+        replacedIds.removeAll(segmentIds);
+        heldSegmentIds = segmentIds;
+        if (!replacedIds.isEmpty()) {
+            columns.asMap().keySet().removeIf(key -> CachedBlock.isColumnKey(key, replacedIds));
+        }
     }
 
     public void clear() {

@@ -10,6 +10,8 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +31,10 @@ public final class ValueDictionary {
     volatile boolean isEvicted;
 
     private final SqlType type;
+
+    /** Guards numberIndex and codesByNumberIndex. A writer also holds the monitor, which guards the texts. */
+    private final ReadWriteLock indexLock = new ReentrantReadWriteLock();
+
     private final LongIndex numberIndex = new LongIndex();
     private final Map<String, Integer> codesByText = new HashMap<>();
     private int[] codesByNumberIndex = {};
@@ -82,9 +88,42 @@ public final class ValueDictionary {
         }
     }
 
-    /** Like {@link #encodeNumbers}, but it holds the lock for every value. */
-    synchronized void encodeDistinctNumbers(long[] values) {
-        Arrays.setAll(values, index -> values[index] == PackedColumn.NULL ? addNull() : addNumber(values[index]));
+    /** Like {@link #encodeNumbers}, but it looks up every value. Several threads can look up known values at once. */
+    void encodeDistinctNumbers(long[] values) {
+        BitSet missing = new BitSet();
+        indexLock.readLock().lock();
+        try {
+            for (int row = 0; row < values.length; row++) {
+                int code = values[row] == PackedColumn.NULL ? nullCode : findCode(values[row]);
+                if (code < 0) {
+                    missing.set(row);
+                } else {
+                    values[row] = code;
+                }
+            }
+        } finally {
+            indexLock.readLock().unlock();
+        }
+        if (!missing.isEmpty()) {
+            addValues(() -> missing.stream()
+                    .forEach(row ->
+                            values[row] = values[row] == PackedColumn.NULL ? addNull() : addNumber(values[row])));
+        }
+    }
+
+    /** Returns -1 for an absent number. The caller holds indexLock. */
+    private int findCode(long number) {
+        int index = numberIndex.findIndex(number);
+        return index < 0 ? -1 : codesByNumberIndex[index];
+    }
+
+    private synchronized void addValues(Runnable addition) {
+        indexLock.writeLock().lock();
+        try {
+            addition.run();
+        } finally {
+            indexLock.writeLock().unlock();
+        }
     }
 
     /** Returns the codes that exist now, or null if the dictionary is empty, large or not dense. It takes no lock. */
@@ -169,13 +208,15 @@ public final class ValueDictionary {
         };
     }
 
-    private synchronized long[] encodeEachRow(ColumnVector vector) {
+    private long[] encodeEachRow(ColumnVector vector) {
         long[] codes = new long[vector.size()];
-        switch (vector) {
-            case ColumnVector.Longs longs ->
-                Arrays.setAll(codes, row -> longs.isNull(row) ? addNull() : addNumber(longs.get(row)));
-            case ColumnVector.Texts strings -> encodeTexts(strings, codes);
-        }
+        addValues(() -> {
+            switch (vector) {
+                case ColumnVector.Longs longs ->
+                    Arrays.setAll(codes, row -> longs.isNull(row) ? addNull() : addNumber(longs.get(row)));
+                case ColumnVector.Texts strings -> encodeTexts(strings, codes);
+            }
+        });
         return codes;
     }
 

@@ -89,9 +89,17 @@ final class PackedIntegers implements StoredIntegers {
         output.write(packed.array(), 0, packed.position());
     }
 
+    /** It decodes the whole group only if that holds differences. */
     @Override
     public long readValue(int index) {
-        return getGroup(index / GROUP_SIZE)[index % GROUP_SIZE];
+        int group = index / GROUP_SIZE;
+        int entryOffset = directoryOffset + group * ENTRY_BYTES;
+        if (group == decodedGroup || directory.readInt(entryOffset + Long.BYTES) >>> MODE_SHIFT != OFFSETS) {
+            return getGroup(group)[index % GROUP_SIZE];
+        }
+        long code = directory.readLong(entryOffset)
+                + readOffset(directory.readInt(entryOffset + Long.BYTES), index % GROUP_SIZE);
+        return (hasNulls && code == 0) ? PackedColumn.NULL : minimum + (hasNulls ? code - 1 : code) * divisor;
     }
 
     /** Any start is valid. */
@@ -182,6 +190,26 @@ final class PackedIntegers implements StoredIntegers {
         return (difference << 1) ^ (difference >> 63);
     }
 
+    private static int readWidth(int descriptor) {
+        return descriptor >>> WIDTH_SHIFT & ((1 << (MODE_SHIFT - WIDTH_SHIFT)) - 1);
+    }
+
+    private int getPageOffset(int descriptor) {
+        return groupsOffset + (descriptor & ((1 << WIDTH_SHIFT) - 1));
+    }
+
+    /** Returns one packed value of the group with a descriptor. */
+    private long readOffset(int descriptor, int index) {
+        int width = readWidth(descriptor);
+        if (width == 0) {
+            return 0;
+        }
+        int bit = index * width;
+        int start =
+                groups.loadRange(getPageOffset(descriptor) + (bit >>> 3), Math.ceilDiv((bit & 7) + width, Byte.SIZE));
+        return (long) WORDS.get(groups.getBuffer(), start) >>> (bit & 7) & (-1L >>> -width);
+    }
+
     private long[] getGroup(int group) {
         if (group != decodedGroup) {
             decodeGroup(group, groupValues, Math.min(GROUP_SIZE, size - group * GROUP_SIZE));
@@ -193,15 +221,14 @@ final class PackedIntegers implements StoredIntegers {
     private void decodeGroup(int group, long[] values, int count) {
         long base = directory.readLong(directoryOffset + group * ENTRY_BYTES);
         int descriptor = directory.readInt(directoryOffset + group * ENTRY_BYTES + Long.BYTES);
-        int width = descriptor >>> WIDTH_SHIFT & ((1 << (MODE_SHIFT - WIDTH_SHIFT)) - 1);
+        int width = readWidth(descriptor);
         int mode = descriptor >>> MODE_SHIFT;
         boolean isUnscaled = divisor == 1 && !hasNulls;
         long origin = isUnscaled ? base + minimum : base;
         if (width == 0) {
             Arrays.fill(values, 0, count, origin);
         } else {
-            int index = groups.loadRange(
-                    groupsOffset + (descriptor & ((1 << WIDTH_SHIFT) - 1)), Math.ceilDiv(count * width, Byte.SIZE));
+            int index = groups.loadRange(getPageOffset(descriptor), Math.ceilDiv(count * width, Byte.SIZE));
             unpackBits(groups.getBuffer(), index, width, mode == OFFSETS ? origin : 0, values, count);
         }
         if (mode != OFFSETS) {

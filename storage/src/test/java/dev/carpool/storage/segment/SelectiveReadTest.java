@@ -84,6 +84,10 @@ class SelectiveReadTest {
             assertThat(PackedColumn.toNumbers(
                             segment.readBlock(0, List.of("amount")).columns().getFirst()))
                     .isEqualTo(values);
+            int[] rows =
+                    random.ints(values.length / 20, 0, values.length).sorted().toArray();
+            assertThat(segment.readRows(0, "amount", rows).getStoredValues())
+                    .isEqualTo(Arrays.stream(rows).mapToLong(row -> values[row]).toArray());
         }
     }
 
