@@ -147,19 +147,24 @@ class UpgradeIT {
     }
 
     @ParameterizedTest
-    @CsvSource({"9749675, 08006", "77df4f52, [[\"3.50\"]]"})
-    void servesAnOfflineSiteOnlyFromDataOfTheLastRelease(String release, String expectedText) throws Exception {
+    @CsvSource({
+        "9749675, site-[12], SELECT sum(amount) FROM sales, 08006",
+        "77df4f52, site-[12], SELECT sum(amount) FROM sales, [[\"3.50\"]]",
+        // The hub copied the reference tables before their first row.
+        "77df4f52, site-0, SELECT count(*) FROM products, [[\"0\"]]"
+    })
+    void servesAnOfflineSiteOnlyFromDataOfTheLastRelease(String release, String offlineNames, String sql, String expectedText) throws Exception {
         extractCluster(release);
         try (TestingCluster chain = new TestingCluster(directory)) {
             ClusterFile nodes = chain.cluster.readClusterFile();
             ClusterFile.Node coordinator = nodes.getNode("coordinator-1");
             chain.cluster.startNodes(
-                    NODE_NAMES.subList(0, 3).stream().map(nodes::getNode).toList());
+                    NODE_NAMES.stream().filter(name -> !name.matches(offlineNames)).map(nodes::getNode).toList());
 
             String queryId = chain.send(
                             coordinator,
                             "/v1/queries",
-                            Map.of("sql", "SELECT sum(amount) FROM sales", "timeout_ms", 10_000))
+                            Map.of("sql", sql, "timeout_ms", 10_000))
                     .path("query_id")
                     .asText();
 

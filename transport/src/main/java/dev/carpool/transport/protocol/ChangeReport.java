@@ -1,5 +1,6 @@
 package dev.carpool.transport.protocol;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param tables only the tables that changed
  * @param merges those that contain the version from which the changes start, or a later one
  */
+@JsonIgnoreProperties("precedes_merge") // The stored reference copies of format 2 have it.
 public record ChangeReport(
         long latestCommitVersion,
         long omittedAgeMs,
