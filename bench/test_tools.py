@@ -1,4 +1,4 @@
-"""Runs the fault tool and the tool for separate machines, each on a small cluster on this machine."""
+"""Runs the fault tool, the promise check and the tool for separate machines, each on a small cluster on this machine."""
 
 import contextlib
 import json
@@ -42,6 +42,11 @@ class ToolTest(unittest.TestCase):
         output = self.run_tool("faults", "smoke")
 
         self.assertRegex(output, r"Compared (\d{3}) of \1 answers .* no violations")
+
+    def test_promises_hold_for_dashboards_saved_tables_and_roles(self):
+        output = self.run_tool("promises", "run", "--no-faults", "--psql", "--seconds=15", "--queries-per-second=2")
+
+        self.assertRegex(output, r"batch_outcomes={.*'succeeded': \d+")
 
     def test_sites_generate_their_own_data_and_report_their_usage(self):
         hosts = "--coordinators localhost --hubs localhost --head-office localhost --sites localhost localhost"

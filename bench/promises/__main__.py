@@ -5,6 +5,7 @@ import json
 import sys
 import threading
 import time
+from functools import partial
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[1]))
@@ -12,27 +13,37 @@ sys.path.append(str(Path(__file__).resolve().parents[1]))
 import fast_paths
 import model
 from api import ClusterApi
-from check import History, find_violations, print_report
+from check import find_violations, print_report
+from client import Client
 from cluster_driver import DEFAULT_LAUNCHER, ClusterDriver, parse_settings
+from combined_faults import CombinedFaultInjector
 from defects import check_defects
 from faults import FaultInjector
+from history import History
 from load import Load, LoadOptions
 from overlapping_faults import LINK_PROFILE, OverlappingFaultInjector
 from power_faults import PowerFaultInjector, move_nodes_to_images
 from queries import QUERY_MIXES
-from record import Exchange, Recorder, read_record
+from record import Recorder, read_record
 from retention_faults import RetentionFaultInjector
+from upgrade import Upgrade
 
 NODE_COUNT_PER_ROLE = 3
-INJECTORS = {"nodes": FaultInjector, "overlapping": OverlappingFaultInjector, "power": PowerFaultInjector}
+INJECTORS = {
+    "nodes": FaultInjector,
+    "retention": RetentionFaultInjector,
+    "overlapping": OverlappingFaultInjector,
+    "power": PowerFaultInjector,
+    "combined": CombinedFaultInjector,
+}
 
 
 def get_tuning(arguments: argparse.Namespace) -> dict[str, str]:
     return ({} if arguments.default_settings else fast_paths.SETTINGS) | parse_settings(arguments.set)
 
 
-def create_load(api: ClusterApi, recorder: Recorder, arguments: argparse.Namespace, has_shared_clock: bool) -> Load:
-    api.wait_until_healthy(list(api.roles))
+def create_load(client: Client, arguments: argparse.Namespace, has_shared_clock: bool) -> Load:
+    client.api.wait_until_healthy(list(client.api.roles))
     options = LoadOptions(
         arguments.seed,
         arguments.seconds,
@@ -42,7 +53,10 @@ def create_load(api: ClusterApi, recorder: Recorder, arguments: argparse.Namespa
         arguments.psql,
         has_shared_clock,
     )
-    return Load(api, recorder, options)
+    load = Load(client, options)
+    if not getattr(arguments, "upgrade_from", None):
+        load.has_current_release.set()
+    return load
 
 
 def generate_files(arguments: argparse.Namespace) -> bool:
@@ -69,8 +83,8 @@ def generate_files(arguments: argparse.Namespace) -> bool:
 
 
 def send_load(arguments: argparse.Namespace) -> bool:
-    api = ClusterApi(arguments.cluster, arguments.ca_file)
-    create_load(api, Recorder(arguments.record), arguments, has_shared_clock=False).run()
+    client = Client(ClusterApi(arguments.cluster, arguments.ca_file), Recorder(arguments.record))
+    create_load(client, arguments, has_shared_clock=False).run()
     return True
 
 
@@ -92,33 +106,26 @@ def run_locally(arguments: argparse.Namespace) -> bool:
     cluster = ClusterDriver(arguments.upgrade_from or arguments.launcher, directory / "cluster", directory / "data")
     tuning = get_tuning(arguments)
 
-    def upgrade_cluster() -> None:
-        if arguments.crash:
-            cluster.kill(*api.roles)
-        else:
-            cluster.run_command("down")
-        recorder.write_exchange(Exchange("upgrade"))
-        cluster.launcher = arguments.launcher
-        cluster.start_nodes(tuning)
-
-    settings = model.SCHEMA_SETTINGS | ({} if arguments.upgrade_from else tuning)
-    options = [f"--hubs={NODE_COUNT_PER_ROLE}", *([f"--wan={LINK_PROFILE}"] if arguments.faults == "overlapping" else [])]
+    settings = model.SCHEMA_SETTINGS | (parse_settings(arguments.set) if arguments.upgrade_from else tuning)
+    injector_class = INJECTORS[arguments.faults]
+    options = [f"--hubs={NODE_COUNT_PER_ROLE}"]
+    if issubclass(injector_class, OverlappingFaultInjector):
+        options.append(f"--wan={LINK_PROFILE}")
     with cluster.run_nodes(settings, *options, schema_file=directory / "schema.sql"):
-        if arguments.faults == "power":
+        if issubclass(injector_class, PowerFaultInjector):
             move_nodes_to_images(cluster)
-        api = ClusterApi(cluster.cluster_file)
-        recorder = Recorder(directory / "record.jsonl")
-        load = create_load(api, recorder, arguments, has_shared_clock=True)
+        client = Client(ClusterApi(cluster.cluster_file), Recorder(directory / "record.jsonl"))
+        load = create_load(client, arguments, has_shared_clock=True)
         load_thread = threading.Thread(target=load.run, daemon=True)
         load_thread.start()
-        injector = (
-            RetentionFaultInjector(cluster, api, recorder, arguments.seed, load)
-            if arguments.faults == "retention"
-            else INJECTORS[arguments.faults](cluster, api, recorder, arguments.seed)
-        )
+        injector = injector_class(cluster, client, arguments.seed)
         if arguments.upgrade_from:
             time.sleep(arguments.seconds / 3)
-            injector.run_fault("upgrade", upgrade_cluster, [])
+            upgrade = Upgrade(cluster, client, arguments.launcher, arguments.crash, load.has_current_release)
+            if arguments.offline_site is None:
+                injector.run_fault("upgrade", partial(upgrade.upgrade_all, tuning), [])
+            else:
+                injector.run_fault("upgrade", partial(upgrade.upgrade_with_offline_site, arguments.offline_site), [])
         elif not arguments.no_faults:
             injector.inject_faults(time.time() + arguments.seconds)
         load_thread.join()
@@ -138,16 +145,17 @@ def create_parser() -> argparse.ArgumentParser:
     traffic.add_argument("--seconds", type=float, default=600)
     traffic.add_argument("--queries-per-second", type=float, default=8, help="half of them arrive in bursts")
     traffic.add_argument("--query-mix", choices=QUERY_MIXES, default="all")
-    traffic.add_argument("--psql", action="store_true", help="also query over the PostgreSQL protocol; needs psql")
+    traffic.add_argument("--psql", action="store_true", help="add queries, saved tables and roles through psql")
 
     parser = argparse.ArgumentParser(prog="python3 bench/promises", description=__doc__)
     commands = parser.add_subparsers(required=True)
     run = commands.add_parser("run", parents=[data, setup, traffic], help="run everything on this machine")
     run.add_argument("--launcher", type=Path, default=DEFAULT_LAUNCHER, help="the bin/carpool to check")
-    run.add_argument("--faults", choices=(*INJECTORS, "retention"), default="nodes")
+    run.add_argument("--faults", choices=INJECTORS, default="nodes")
     run.add_argument("--no-faults", action="store_true")
     run.add_argument("--upgrade-from", type=Path, help="start on this older bin/carpool; the only fault is the upgrade")
     run.add_argument("--crash", action="store_true", help="kill the older version instead of stopping it")
+    run.add_argument("--offline-site", type=int, choices=(0, *model.SITE_IDS), help="upgrade this site after the others")
     run.set_defaults(handler=run_locally)
     generate = commands.add_parser("generate", parents=[data, setup], help="write the schema, data and topology")
     generate.add_argument("--hosts", nargs="+", required=True, help="3 coordinators, 3 hubs, site 0 and 4 sites")

@@ -18,7 +18,7 @@ class ClusterApi:
 
     def __init__(self, cluster_file: Path, ca_file: Path | None = None) -> None:
         cluster = json.loads(cluster_file.read_text())
-        self._headers = {"Authorization": f"Bearer {cluster['token']}"}
+        self._token = cluster["token"]
         self._context = ssl.create_default_context(cafile=ca_file or cluster["ca_file"])
         self._urls = {node["name"]: urlsplit(node["http_url"]) for node in cluster["nodes"]}
         self._idle_connections: dict[str, list[http.client.HTTPConnection]] = {name: [] for name in self._urls}
@@ -36,12 +36,13 @@ class ClusterApi:
         names = self.get_names("coordinator")
         return random.choice([name for name in names if self._failure_times[name] < time.time() - 1] or names)
 
-    def send_request(self, exchange: Exchange, path: str, method: str | None = None) -> Exchange:
-        """Sends exchange.body to exchange.node once, and returns exchange with the response."""
+    def send_request(self, exchange: Exchange, path: str, method: str | None = None, authorization: str = "") -> Exchange:
+        """Sends exchange.body to exchange.node once, by default as the operator, and returns exchange with the response."""
+        headers = {"Authorization": authorization or f"Bearer {self._token}"}
         connection = self._take_connection(exchange.node)
         payload = None if exchange.body is None else json.dumps(exchange.body).encode()
         try:
-            connection.request(method or ("POST" if payload else "GET"), path, payload, self._headers)
+            connection.request(method or ("POST" if payload else "GET"), path, payload, headers)
             response = connection.getresponse()
             content = response.read()
             exchange.status = response.status
@@ -57,6 +58,17 @@ class ClusterApi:
         if exchange.status in UNKNOWN_OUTCOME_STATUSES:
             self._failure_times[exchange.node] = exchange.end
         return exchange
+
+    def read_pages(self, read: Exchange, query_id: str, authorization: str = "") -> Exchange:
+        """Returns read with the rows of all pages, each from any coordinator, or the request that failed."""
+        page = self.send_request(read, f"/v1/queries/{query_id}?wait_ms=4000", authorization=authorization)
+        while page.status == 200 and (next_url := page.reply.get("next_url")):
+            page = Exchange(read.kind, self.choose_coordinator(), read.key, start=read.start)
+            if self.send_request(page, next_url, authorization=authorization).status != 200:
+                return page
+            read.reply["rows"] += page.reply["rows"]
+            read.reply["page_count"] = read.reply.get("page_count", 1) + 1
+        return read
 
     def wait_until_healthy(self, names: list[str], timeout_s: float = 240) -> None:
         deadline = time.monotonic() + timeout_s

@@ -3,20 +3,17 @@
 import bisect
 import itertools
 import math
-import os
 import re
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Iterator
-from concurrent.futures import ProcessPoolExecutor
-from dataclasses import dataclass
-from functools import partial
 
 import model
-from fast_paths import EXPLAIN_PREFIX
+from client import UNIQUE_VIOLATION
 from faults import LONG_OUTAGE_S
-from oracle import Oracle, TextRows
-from queries import FAILING_SQL, is_ordered
-from record import ACTIVE_STATES, REJECTION_STATUSES, UNKNOWN_OUTCOME_STATUSES, Exchange
+from history import Answer, History, Violation, get_commit_version, index_first, is_applied, is_finished
+from queries import FAILING_SQL
+from record import REJECTION_STATUSES, UNKNOWN_OUTCOME_STATUSES, Exchange
+from row_rules import check_rows
 
 STALE_AGE_MS = 60_000
 CLOCK_TOLERANCE_MS = 50
@@ -26,65 +23,17 @@ TIMEOUT_CODES = ("57014", "08006")
 STALE_CODE = "72000"
 # Over the PostgreSQL protocol, these stand for 429 and 503.
 RETRYABLE_CODES = ("53000", "57P03")
+CANCELLATION_CODE = "57014"
+CONFLICT_CODE = "40001"
+UNKNOWN_COMMIT_CODE = "08007"
+DENIAL_CODES = ("28000", "28P01", "42501", "42703", "42P01", "57P01")
+# After all nodes have become healthy, the leader may need this long to see every site.
+RECONNECTION_TIMEOUT_S = 10
 LOST_CONNECTION_PATTERN = re.compile("Connection refused|Connection reset|closed (the connection )?unexpectedly|EOF detected")
-OUTCOME_FIELDS = ("state", "snapshot_version", "completed_at_ms", "staleness_ms", "stale", "lagging_sites", "error")
-
-
-@dataclass(frozen=True)
-class Violation:
-    rule: str
-    exchange: Exchange
-    evidence: str = ""
-
-
-@dataclass(frozen=True)
-class Answer:
-    """A succeeded query. submit_time precedes its first submission."""
-
-    sql: str
-    min_version: int
-    submit_time: float
-    read: Exchange
-
-    @property
-    def version(self) -> int:
-        return int(self.read.reply["snapshot_version"])
-
-
-class History:
-    """A record, indexed by kind and by idempotency key."""
-
-    def __init__(self, record: list[Exchange]) -> None:
-        self.by_kind: dict[str, list[Exchange]] = defaultdict(list)
-        for exchange in record:
-            self.by_kind[exchange.kind].append(exchange)
-        self.begin = self.by_kind["begin"][0]
-        self.commits = index_first([commit for commit in self.by_kind["commit"] if commit.status == 200])
-        self.ordered_commits = sorted(self.commits.values(), key=get_commit_version)
-        self.acknowledgements = index_first([submit for submit in self.by_kind["submit"] if submit.status == 202])
-        self.reads = [read for read in record if read.kind in ("cancel", "poll", "reread")]
-        self.outcomes = index_first([read for read in self.by_kind["poll"] if is_finished(read)])
-        first_submits = index_first(self.by_kind["submit"])
-        self.answers = []
-        for key, read in self.outcomes.items():
-            if read.reply["state"] == "succeeded":
-                body = self.acknowledgements[key].body
-                self.answers.append(Answer(body["sql"], body["min_version"], first_submits[key].start, read))
-        self.postgres_answers = [
-            Answer(read.body["sql"], 0, read.start, read) for read in self.by_kind["postgres"] if "rows" in read.reply
-        ]
-
-
-def index_first(exchanges: list[Exchange]) -> dict[str, Exchange]:
-    return {exchange.key: exchange for exchange in reversed(exchanges)}
-
-
-def get_commit_version(commit: Exchange) -> int:
-    return int(commit.reply["commit_version"])
-
-
-def is_finished(read: Exchange) -> bool:
-    return read.status == 200 and read.reply["state"] not in ACTIVE_STATES
+OUTCOME_FIELDS = (
+    *("state", "error", "snapshot_version", "completed_at_ms"),
+    *("staleness_ms", "stale", "lagging_sites", "excluded_sites"),
+)
 
 
 def check_completeness(history: History) -> Iterator[Violation]:
@@ -150,7 +99,8 @@ def check_outcomes(history: History) -> Iterator[Violation]:
             first_poll = history.outcomes.get(read.key, read)
             fields = () if read.kind == "cancel" else ("columns", "row_count", "rows_digest")
             changed = [name for name in fields if read.reply.get(name) != first_poll.reply.get(name)]
-            changed += [name for name in OUTCOME_FIELDS if first and read.reply.get(name) != first.reply.get(name)]
+            # An earlier release omits excluded_sites, which equals an empty list.
+            changed += [name for name in OUTCOME_FIELDS if first and (read.reply.get(name) or 0) != (first.reply.get(name) or 0)]
             if changed:
                 yield Violation("two outcomes for one query", read, f"fields={changed}")
         elif read.status == 200:
@@ -181,7 +131,7 @@ class OmittedCommits:
 
     def check_age(self, answer: Answer, completion_time: float, staleness_ms: int) -> Iterator[Violation]:
         index = bisect.bisect_right(self._versions, answer.version)
-        for node in find_read_sites(answer.sql) & self._earliest_times.keys():
+        for node in {f"site-{site_id}" for site_id in answer.find_read_sites()} & self._earliest_times.keys():
             least_age_ms = 1000 * (completion_time - self._earliest_times[node][index])
             if staleness_ms < least_age_ms - CLOCK_TOLERANCE_MS:
                 evidence = f"staleness_ms={staleness_ms}, least_age_ms={least_age_ms:.0f}, site={node}"
@@ -193,7 +143,7 @@ def check_freshness(history: History) -> Iterator[Violation]:
     omitted_commits = OmittedCommits(history.ordered_commits)
     for answer in history.answers:
         reply = answer.read.reply
-        if answer.version < answer.min_version:
+        if answer.version < answer.request.get("min_version", 0):
             yield Violation("snapshot below min_version", answer.read)
         if reply["stale"] != (reply["staleness_ms"] > STALE_AGE_MS):
             yield Violation("wrong stale flag", answer.read, f"staleness_ms={reply['staleness_ms']}")
@@ -207,14 +157,14 @@ def check_freshness(history: History) -> Iterator[Violation]:
 
 
 def is_connection_lost_in_fault(history: History, read: Exchange) -> bool:
-    """A fault lasts until the next one starts. One without a node affects all, and `load` records none."""
-    faults = history.by_kind["fault"]
-    end_times = [*(fault.start for fault in faults[1:]), math.inf]
-    has_fault = not history.begin.body["has_shared_clock"] or any(
-        fault.start < read.end and read.start < end_time and (not fault.node or read.node in fault.node.split())
-        for fault, end_time in zip(faults, end_times)
-    )
+    has_fault = has_node_fault(history, read.node, read.start, read.end)
     return has_fault and bool(LOST_CONNECTION_PATTERN.search(read.reply["message"]))
+
+
+def has_node_fault(history: History, node: str, start_time: float, end_time: float) -> bool:
+    """A fault without a node affects all, and `load` records none."""
+    faults = history.find_faults(start_time - RECONNECTION_TIMEOUT_S, end_time)
+    return not history.begin.body["has_shared_clock"] or any(not each.node or node in each.node.split() for each in faults)
 
 
 def check_postgres_replies(history: History) -> Iterator[Violation]:
@@ -248,12 +198,56 @@ def check_lagging_sites(history: History) -> Iterator[Violation]:
             yield Violation("wrong lagging sites", answer.read, f"stale={reply['stale']}, {actual=}, {paused=}")
 
 
-def find_read_sites(sql: str) -> set[str]:
-    """Returns the sites that a query reads whatever the data. staleness_ms need not cover the others."""
-    site_ids = {0} if any(table in sql for table in model.REFERENCE_TABLES) else set()
-    if any(table in sql for table in model.SITE_TABLES) and not re.search(r"x\.(zone|tier) [=<>]", sql):
-        site_ids.update(map(int, re.findall(r"c\.exchange_id = (\d+)", sql) or model.SITE_IDS))
-    return {f"site-{site_id}" for site_id in site_ids}
+def check_exclusions(history: History) -> Iterator[Violation]:
+    for answer in history.answers + history.postgres_answers:
+        reply = answer.read.reply
+        is_requested = "unavailable_sites" in answer.request
+        for site_id in answer.excluded_site_ids:
+            is_offline = has_node_fault(history, f"site-{site_id}", answer.submit_time, answer.read.end)
+            if not is_requested or site_id == 0 or not is_offline:
+                yield Violation("site wrongly excluded", answer.read, f"{site_id=}, {is_requested=}, {is_offline=}")
+        if is_requested and reply.get("stale") and reply["lagging_sites"] != [0]:
+            yield Violation("stale despite exclusion", answer.read, f"{reply['lagging_sites']} {answer.sql}")
+
+
+def check_batches(history: History) -> Iterator[Violation]:
+    for sequence in history.batches.values():
+        for attempts in sequence.attempts.values():
+            codes = [attempt.reply.get("error_code", "") for attempt in attempts]
+            if not is_applied(attempts[-1]):
+                yield Violation("transaction never acknowledged", attempts[-1], attempts[-1].reply["message"])
+            if codes[-1] == UNIQUE_VIOLATION and not {None, UNKNOWN_COMMIT_CODE} & set(codes):
+                yield Violation("failed transaction was applied", attempts[-1], f"{codes=}")
+            for attempt, code in zip(attempts[:-1], codes):
+                is_retryable = code in (*RETRYABLE_CODES, CONFLICT_CODE, UNKNOWN_COMMIT_CODE)
+                if not is_retryable and not is_connection_lost_in_fault(history, attempt):
+                    yield Violation("valid request refused", attempt, attempt.reply["message"])
+
+
+def check_denials(history: History) -> Iterator[Violation]:
+    """A user's query fails for its rights only if it lacks one, or if they change meanwhile."""
+    for query in history.by_kind["role_query"]:
+        code = query.reply.get("error_code")
+        if "rows" in query.reply or code in RETRYABLE_CODES or is_connection_lost_in_fault(history, query):
+            continue
+        rights = history.find_rights(query.start, query.end)
+        # NOLOGIN cancels a running statement and closes its connection. psql has no SQLSTATE for that, or for a refused login.
+        is_denial = code in DENIAL_CODES or (code in (None, CANCELLATION_CODE) and not all(each.can_log_in for each in rights))
+        if not is_denial or (len(rights) == 1 and rights[0].find_sites(query.body["sql"]) is not None):
+            yield Violation("valid request refused", query, f"{query.reply}, {rights}, sql={query.body['sql']}")
+
+
+def check_offline_upgrade(history: History) -> Iterator[Violation]:
+    """While a site runs its old release, it commits, and the recurring queries are answered with its retained rows."""
+    for outage in history.by_kind["offline_upgrade"]:
+        if not any(commit.node == outage.node and outage.start < commit.start < outage.end for commit in history.commits.values()):
+            yield Violation("offline site did not commit", outage)
+        for key in outage.body["query_keys"]:
+            outcome = history.outcomes.get(key, outage)
+            if outcome is outage or outcome.reply["state"] != "succeeded":
+                yield Violation("offline site not served", outcome, f"{outcome.reply} {history.acknowledgements[key].body}")
+        if not any(answer.read.reply["lagging_sites"] == [outage.body["site_id"]] for answer in history.answers):
+            yield Violation("offline site not served", outage, "no stale answer names it")
 
 
 def check_ledgers(history: History) -> Iterator[Violation]:
@@ -270,49 +264,6 @@ def check_ledgers(history: History) -> Iterator[Violation]:
         last_totals[node] = totals[0]
 
 
-def check_rows(history: History) -> Iterator[Violation]:
-    """Divides the answers among processes, each with its own oracle."""
-    answers = [answer for answer in history.answers if not answer.sql.startswith(EXPLAIN_PREFIX)]
-    answers += history.postgres_answers
-    worker_count = min(len(os.sched_getaffinity(0)), len(answers) // 100 + 1)
-    shares: list[list[Answer]] = [[] for _ in range(worker_count)]
-    for answer in sorted(answers, key=lambda answer: answer.version):
-        shares[hash((answer.version, answer.sql)) % worker_count].append(answer)
-    with ProcessPoolExecutor(worker_count) as executor:
-        compare = partial(compare_answers, history.begin.body["scale"], history.ordered_commits)
-        yield from itertools.chain.from_iterable(executor.map(compare, shares))
-
-
-def compare_answers(scale: int, commits: list[Exchange], answers: list[Answer]) -> list[Violation]:
-    """commits and answers are in version order."""
-    oracle = Oracle(scale)
-    violations = []
-    commit_index = 0
-    for version, group in itertools.groupby(answers, lambda answer: answer.version):
-        while commit_index < len(commits) and get_commit_version(commits[commit_index]) <= version:
-            oracle.apply_changes(commits[commit_index].body["changes"])
-            commit_index += 1
-        expected_by_sql: dict[str, TextRows] = {}
-        for answer in group:
-            if answer.sql not in expected_by_sql:
-                expected_by_sql[answer.sql] = oracle.run_query(answer.sql)
-            if difference := describe_difference(answer, expected_by_sql[answer.sql]):
-                violations.append(Violation("wrong answer", answer.read, f"{difference}, sql={answer.sql}"))
-    return violations
-
-
-def describe_difference(answer: Answer, expected_rows: TextRows) -> str | None:
-    rows = answer.read.reply["rows"]
-    actual, expected = Counter(map(tuple, rows)), Counter(map(tuple, expected_rows))
-    if actual != expected:
-        return f"version={answer.version}, extra={list(actual - expected)[:3]}, missing={list(expected - actual)[:3]}"
-    if is_ordered(answer.sql) and rows != expected_rows:
-        return f"order={rows}, expected_order={expected_rows}"
-    if answer.read.reply["row_count"] != len(rows):
-        return f"row_count={answer.read.reply['row_count']}, received_count={len(rows)}"
-    return None
-
-
 def find_violations(history: History) -> list[Violation]:
     checks = (
         check_completeness,
@@ -323,6 +274,10 @@ def find_violations(history: History) -> list[Violation]:
         check_freshness,
         check_lagging_sites,
         check_postgres_replies,
+        check_exclusions,
+        check_batches,
+        check_denials,
+        check_offline_upgrade,
         check_ledgers,
         check_rows,
     )
@@ -344,6 +299,10 @@ def print_report(history: History, violations: list[Violation]) -> None:
         for read in history.by_kind["postgres"]
     )
     print(f"postgres_outcomes={dict(postgres_outcomes)}")
+    for kind in ("batch", "role_query"):
+        print(f"{kind}_outcomes={dict(Counter(each.reply.get('error_code', 'succeeded') for each in history.by_kind[kind]))}")
+    print(f"role_reread_statuses={dict(Counter(read.status for read in history.by_kind['role_reread']))}")
+    print(f"answers_by_excluded_sites={dict(Counter(each.excluded_site_ids for each in answers + history.postgres_answers))}")
     print(f"refusals={sum(submit.status == 429 for submit in history.by_kind['submit'])}")
     print(f"distinct_queries={len({answer.sql for answer in answers})}, versions={len({a.version for a in answers})}")
     print(f"stale_answers_by_lagging_sites={dict(stale_sites)}, ledger_samples={len(history.by_kind['ledger'])}")

@@ -5,9 +5,14 @@ import re
 from collections.abc import Callable
 from dataclasses import replace
 
-from check import DIVISION_BY_ZERO, Answer, History, find_violations, get_commit_version
+import dashboards
+import roles
+import saved_tables
+import team_defects
+from check import DIVISION_BY_ZERO, find_violations
 from fast_paths import EXPLAIN_PREFIX
-from queries import TABLE_DUMPS
+from history import Answer, History, get_commit_version
+from queries import EXCLUSION_SQL, TABLE_DUMPS
 from record import Exchange
 
 SAMPLE_SIZE = 60
@@ -84,12 +89,12 @@ def omit_lagging_site(history: History) -> None:
 
 
 def spread_error(history: History) -> None:
-    answer = history.answers.pop()
+    answer = history.answers.pop(0)
     answer.read.reply |= {"state": "failed", "error": {"code": DIVISION_BY_ZERO}}
 
 
 def accept_conflicting_key(history: History) -> None:
-    history.by_kind["conflicting_commit"].append(find_site_commit(history))
+    history.by_kind["conflicting_commit"].append(replace(find_site_commit(history), start=history.by_kind["end"][0].start))
 
 
 def return_stale_rows_to_psql(history: History) -> None:
@@ -100,7 +105,7 @@ def return_stale_rows_to_psql(history: History) -> None:
 
 def ignore_min_version(history: History) -> None:
     answer = find_answer(history)
-    history.answers.append(replace(answer, min_version=answer.version + 1))
+    history.answers.append(replace(answer, request=answer.request | {"min_version": answer.version + 1}))
 
 
 def lose_query(history: History) -> None:
@@ -135,10 +140,29 @@ def reset_ledger(history: History) -> None:
     history.by_kind["ledger"][-1].reply = [0, 0, 0, 0]
 
 
+def repeat_old_dashboard(history: History) -> None:
+    """Gives a panel's last answer the rows of its first, as an aggregate would that is not maintained."""
+    first, *_, last = (answer for answer in history.answers if answer.sql == dashboards.create_page(0)[0])
+    last.read.reply["rows"] = first.read.reply["rows"]
+
+
+def block_offline_commits(history: History) -> None:
+    (outage,) = history.by_kind["offline_upgrade"]
+    for commit in history.commits.values():
+        commit.start = max(commit.start, outage.end) if commit.node == outage.node else commit.start
+
+
+def fail_recurring_query(history: History) -> None:
+    key = history.by_kind["offline_upgrade"][0].body["query_keys"][0]
+    history.outcomes[key].reply |= {"state": "failed", "error": {"code": "08006"}}
+
+
+OFFLINE_UPGRADE_DEFECTS = {block_offline_commits: "offline site did not commit", fail_recurring_query: "offline site not served"}
 DEFECTS: dict[Callable[[History], None], str] = {
     lose_transaction: "wrong answer",
     mislabel_snapshot: "wrong answer",
     change_last_digit: "wrong answer",
+    repeat_old_dashboard: "wrong answer",
     drop_row: "wrong answer",
     duplicate_row: "wrong answer",
     reverse_order: "wrong answer",
@@ -162,18 +186,30 @@ DEFECTS: dict[Callable[[History], None], str] = {
 
 def check_defects(record: list[Exchange]) -> bool:
     """Returns whether a sample of the record's queries passes, and each defect then breaks its rule."""
-    answers = History(record).answers
+    history = History(record)
+    answers = history.answers
     keys = {answer.read.key for answer in answers[:: len(answers) // SAMPLE_SIZE + 1]}
-    keys.update(answer.read.key for answer in answers if answer.sql in TABLE_DUMPS[1:])
-    sample = [exchange for exchange in record if exchange.key in keys or not re.match(r"[pq]\d", exchange.key)]
+    kept_texts = (*TABLE_DUMPS[1:], *saved_tables.TABLE_DUMPS, EXCLUSION_SQL, roles.VIEW_SQL, *dashboards.create_page(0)[:1])
+    keys.update(answer.read.key for answer in answers if answer.sql in kept_texts)
+    keys.update(key for outage in history.by_kind["offline_upgrade"] for key in outage.body["query_keys"])
+    sample = [exchange for exchange in record if exchange.key in keys or not re.match(r"[pqr]\d", exchange.key)]
     if find_violations(History(sample)):
         print("The record has violations without a planted defect")
         return False
     missed_count = 0
-    for plant_defect, expected_rule in DEFECTS.items():
+    defects = DEFECTS | (OFFLINE_UPGRADE_DEFECTS if history.by_kind["offline_upgrade"] else {})
+    for plant_defect, expected_rule in defects.items():
         history = History(copy.deepcopy(sample))
         plant_defect(history)
-        is_caught = any(violation.rule == expected_rule for violation in find_violations(history))
-        missed_count += not is_caught
-        print("caught" if is_caught else "MISSED", plant_defect.__name__, f"({expected_rule})", flush=True)
+        missed_count += not report_defect(plant_defect.__name__, history, expected_rule)
+    for edit_record, expected_rule in team_defects.DEFECTS.items() if history.begin.body["uses_psql"] else ():
+        edited_sample = copy.deepcopy(sample)
+        edit_record(edited_sample, History(edited_sample))
+        missed_count += not report_defect(edit_record.__name__, History(edited_sample), expected_rule)
     return missed_count == 0
+
+
+def report_defect(name: str, history: History, expected_rule: str) -> bool:
+    is_caught = any(violation.rule == expected_rule for violation in find_violations(history))
+    print("caught" if is_caught else "MISSED", name, f"({expected_rule})", flush=True)
+    return is_caught

@@ -7,9 +7,9 @@ from collections.abc import Callable
 from functools import partial
 
 import model
-from api import ClusterApi
+from client import Client
 from cluster_driver import ClusterDriver
-from record import Exchange, Recorder
+from record import Exchange
 
 LONG_OUTAGE_S = 70
 
@@ -20,10 +20,11 @@ Fault = tuple[Callable[[list[str]], None], tuple[str, ...]]
 class FaultInjector:
     """Injects one fault at a time, and waits for the nodes to be healthy before the next."""
 
-    def __init__(self, cluster: ClusterDriver, api: ClusterApi, recorder: Recorder, seed: int) -> None:
+    def __init__(self, cluster: ClusterDriver, client: Client, seed: int) -> None:
         self._cluster = cluster
-        self._api = api
-        self._recorder = recorder
+        self._client = client
+        self._api = client.api
+        self._recorder = client.recorder
         self._random = random.Random(seed)
         self._command_lock = threading.Lock()
 
@@ -58,6 +59,7 @@ class FaultInjector:
         self._recorder.write_exchange(Exchange("fault", " ".join(names), description))
         action()
         self._api.wait_until_healthy(list(self._api.roles))
+        self._recorder.write_exchange(Exchange("recovery"))
 
     def _choose_node(self, target: str) -> str:
         if target == "leader":
@@ -68,17 +70,16 @@ class FaultInjector:
             return self._api.site_names[self._random.choice(model.SITE_IDS)]
         return self._api.site_names[0] if target == "site-0" else self._random.choice(self._api.get_names(target))
 
-    def _kill(self, names: list[str], deletes_data: bool = False) -> None:
+    def _kill(self, names: list[str], change_disk: Callable[[str], None] = lambda _: None) -> None:
         self._cluster.kill(*names)
         time.sleep(self._random.uniform(0, 6))
         for name in names:
-            if deletes_data:
-                self._cluster.wipe_disk(name)
+            change_disk(name)
             with self._command_lock:
                 self._cluster.start(name)
 
     def _wipe(self, names: list[str]) -> None:
-        self._kill(names, deletes_data=True)
+        self._kill(names, self._cluster.wipe_disk)
 
     def _kill_all(self, _: list[str]) -> None:
         self._cluster.kill(*self._api.roles)

@@ -1,30 +1,28 @@
-"""Sends queries and transactions, retries as the interface prescribes, and records every exchange."""
+"""The mix of queries, transactions and samples of one run."""
 
-import hashlib
-import itertools
-import json
 import random
 import threading
 import time
-import traceback
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
 from dataclasses import asdict, dataclass
 from functools import partial
 
+import dashboards
 import fast_paths
 import model
 import queries
-from api import ClusterApi
+import saved_tables
 from changes import SiteChanges, create_reference_changes, create_upsert
+from client import RETRY_DELAY_S, Client
 from postgres_client import run_psql
-from record import ACTIVE_STATES, UNKNOWN_OUTCOME_STATUSES, Exchange, Recorder
+from record import UNKNOWN_OUTCOME_STATUSES, Exchange
+from roles import RoleLoad
 
-RETRY_DELAY_S = 0.25
 DRAIN_TIMEOUT_S = 300
-MAX_ACTIVE_QUERIES = 600
-WRITERS_PER_SITE = 2
+
+# An interval in seconds, and the action to repeat.
+Step = tuple[float, Callable[[random.Random], None]]
 
 
 @dataclass(frozen=True)
@@ -41,27 +39,23 @@ class LoadOptions:
 class Load:
     """One run against a cluster that holds exactly the model's initial rows."""
 
-    def __init__(self, api: ClusterApi, recorder: Recorder, options: LoadOptions) -> None:
-        self._api = api
-        self._recorder = recorder
+    def __init__(self, client: Client, options: LoadOptions) -> None:
+        self._client = client
+        self._api = client.api
         self._options = options
-        self._ids = itertools.count(1)
-        self._threads: list[threading.Thread] = []
-        self._query_slots = threading.Semaphore(MAX_ACTIVE_QUERIES)
-        self._write_slots = {site_id: threading.Semaphore(WRITERS_PER_SITE) for site_id in api.site_names}
-        self._acknowledged_queries: list[tuple[str, model.Row]] = []
-        self._commits: list[Exchange] = []
         self._site_changes = {
             site_id: SiteChanges(site_id, rows)
             for site_id, table, rows in model.create_initial_rows(options.scale)
             if table == "calls"
         }
         self._end_time = time.time() + options.seconds
+        # Earlier releases have no exclusion of sites, saved tables or roles, so those steps wait for this event.
+        self.has_current_release = threading.Event()
 
     def run(self) -> None:
         """Sends the load, waits for its outcomes, reads every table, and then reads every answer again."""
-        self._recorder.write_exchange(Exchange("begin", body=asdict(self._options)))
-        steps: list[tuple[float, Callable[[random.Random], None]]] = [
+        self._client.recorder.write_exchange(Exchange("begin", body=asdict(self._options)))
+        steps: list[Step] = [
             *((0.3, partial(self._write_calls, site_id)) for site_id in model.SITE_IDS),
             (3, self._write_reference),
             (1, self._write_handover),
@@ -71,98 +65,81 @@ class Load:
             (10, lambda _: self._sample_nodes()),
             (2, self._send_invalid_requests),
             (2, self._start_failing_queries),
+            (1.5, self._start_dashboard),
         ]
+        dumps = list(queries.TABLE_DUMPS)
         if self._options.uses_psql:
             steps.append((1, self._start_postgres_query))
-        for index, (interval_s, step) in enumerate(steps):
-            generator = random.Random(f"{self._options.seed}/{index}")
-            self._start_thread(partial(self._repeat_step, interval_s, step, generator))
-        self._join_threads(self._end_time + DRAIN_TIMEOUT_S)
-        last_version = max(commit.reply["commit_version"] for commit in self._commits)
-        for sql in queries.TABLE_DUMPS:
-            self._start_thread(partial(self._run_query, sql, last_version))
-        self._join_threads(time.time() + DRAIN_TIMEOUT_S)
+            self._client.start_thread(self._start_team_steps)
+            dumps += saved_tables.TABLE_DUMPS
+        self._start_steps("", steps)
+        self._client.join_threads(self._end_time + DRAIN_TIMEOUT_S)
+        last_version = max(commit.reply["commit_version"] for commit in self._client.commits)
+        for sql in dumps:
+            self._client.start_query(sql, min_version=last_version)
+        self._client.join_threads(time.time() + DRAIN_TIMEOUT_S)
         with ThreadPoolExecutor(16) as executor:
-            list(executor.map(self._read_again, list(self._acknowledged_queries)))
+            list(executor.map(self._client.read_again, list(self._client.acknowledged_queries)))
         self._sample_nodes()
-        self._recorder.write_exchange(Exchange("end"))
+        self._client.recorder.write_exchange(Exchange("end"))
 
-    @contextmanager
-    def suspend_writes(self, site_id: int) -> Iterator[None]:
-        """Waits until the site has acknowledged every transaction, and sends it no new one inside the block."""
-        for _ in range(WRITERS_PER_SITE):
-            self._write_slots[site_id].acquire()
-        try:
-            yield
-        finally:
-            self._write_slots[site_id].release(WRITERS_PER_SITE)
+    def _start_team_steps(self) -> None:
+        self.has_current_release.wait()
+        tables = saved_tables.SavedTableLoad(self._client)
+        roles = RoleLoad(self._client, self._options.query_mix)
+        self._start_steps(
+            "team",
+            [
+                *((2, partial(tables.write_targets, writer)) for writer in saved_tables.WRITERS),
+                (5, tables.save_extract),
+                (0.5, tables.start_query),
+                (3, roles.change_rights),
+                (0.4, roles.start_query),
+                (0.2, roles.read_again),
+            ],
+        )
 
-    def _start_thread(self, target: Callable[[], None]) -> None:
-        def run_target() -> None:
-            try:
-                target()
-            except Exception:  # The check reports it, so that a dead thread cannot pass for a quiet one.
-                self._recorder.write_exchange(Exchange("client_error", reply=traceback.format_exc()))
-
-        thread = threading.Thread(target=run_target, daemon=True)
-        thread.start()
-        self._threads.append(thread)
-
-    def _join_threads(self, deadline: float) -> None:
-        for thread in self._threads:  # The iteration includes threads that are appended meanwhile.
-            thread.join(max(0, deadline - time.time()))
+    def _start_steps(self, seed_prefix: str, steps: list[Step]) -> None:
+        for index, (interval_s, step) in enumerate(steps):
+            generator = random.Random(f"{seed_prefix}{self._options.seed}/{index}")
+            self._client.start_thread(partial(self._repeat_step, interval_s, step, generator))
 
     def _repeat_step(self, interval_s: float, step: Callable[[random.Random], None], generator: random.Random) -> None:
         while time.time() < self._end_time:
             step(generator)
             time.sleep(interval_s)
 
-    def _send(self, exchange: Exchange, path: str, method: str | None = None) -> Exchange:
-        self._recorder.write_exchange(self._api.send_request(exchange, path, method))
-        return exchange
-
-    def _commit_changes(self, site_id: int, changes: list[model.Row], min_version: int = 0) -> int:
-        key = f"t{next(self._ids)}"
-        body = {"idempotency_key": key, "min_version": min_version, "changes": changes}
-        with self._write_slots[site_id]:
-            while True:
-                commit = self._send(Exchange("commit", self._api.site_names[site_id], key, body), "/v1/transactions")
-                if commit.status == 200:
-                    self._commits.append(commit)
-                    return int(commit.reply["commit_version"])
-                time.sleep(RETRY_DELAY_S)
-
     def _create_event(self, site_id: int, kind: str, handover_id: int | None = None) -> model.Row:
-        return create_upsert("events", model.create_event(site_id, next(self._ids), kind, handover_id))
+        return create_upsert("events", model.create_event(site_id, next(self._client.ids), kind, handover_id))
 
     def _write_calls(self, site_id: int, generator: random.Random) -> None:
         """Each transaction appends an event, so that its loss shows even if later ones overwrite its other rows."""
         is_late = time.time() > self._end_time - self._options.seconds * 0.4
         changes = self._site_changes[site_id].create_changes(generator, is_late and site_id == 1)
-        self._commit_changes(site_id, [self._create_event(site_id, "commit"), *changes])
+        self._client.commit_changes(site_id, [self._create_event(site_id, "commit"), *changes])
 
     def _write_reference(self, generator: random.Random) -> None:
-        self._commit_changes(0, create_reference_changes(generator))
+        self._client.commit_changes(0, create_reference_changes(generator))
 
     def _write_handover(self, generator: random.Random) -> None:
         """Commits at one site, then at another with min_version, and sometimes reads that write."""
         origin, target = generator.sample(model.SITE_IDS, 2)
-        handover_id = next(self._ids)
-        version = self._commit_changes(origin, [self._create_event(origin, "sent", handover_id)])
-        version = self._commit_changes(target, [self._create_event(target, "received", handover_id)], version)
+        handover_id = next(self._client.ids)
+        version = self._client.commit_changes(origin, [self._create_event(origin, "sent", handover_id)])
+        version = self._client.commit_changes(target, [self._create_event(target, "received", handover_id)], version)
         if generator.random() < 0.25:
             self._start_query(generator, version)
 
     def _repeat_transaction(self, generator: random.Random) -> None:
-        if self._commits:
-            commit = generator.choice(self._commits[-1000:])
-            self._send(Exchange("commit", commit.node, commit.key, commit.body), "/v1/transactions")
+        if self._client.commits:
+            commit = generator.choice(self._client.commits[-1000:])
+            self._client.send_request(Exchange("commit", commit.node, commit.key, commit.body), "/v1/transactions")
 
     def _send_invalid_requests(self, generator: random.Random) -> None:
         """Each transaction starts with a valid event, which makes later answers wrong if it is applied."""
-        if not self._commits or not self._acknowledged_queries:
+        if not self._client.commits or not self._client.acknowledged_queries:
             return
-        commit = generator.choice(self._commits[-1000:])
+        commit = generator.choice(self._client.commits[-1000:])
         if commit.node != self._api.site_names[0]:
             event = self._create_event(commit.body["changes"][0]["row"]["exchange_id"], "rejected")
             invalid_change = create_upsert("events", event["row"] | {"event_id": -1, "units": "1.5"})
@@ -171,20 +148,21 @@ class Load:
                 "conflicting_commit": commit.body | {"changes": [event]},
             }
             for kind, body in bodies.items():
-                self._send(Exchange(kind, commit.node, body=body), "/v1/transactions")
-        body = generator.choice(self._acknowledged_queries)[1] | {"sql": "SELECT 1"}
-        self._send(Exchange("conflicting_submit", self._api.choose_coordinator(), body=body), "/v1/queries")
+                self._client.send_request(Exchange(kind, commit.node, body=body), "/v1/transactions")
+        body = generator.choice(self._client.acknowledged_queries)[1] | {"sql": "SELECT 1"}
+        self._client.send_request(Exchange("conflicting_submit", self._api.choose_coordinator(), body=body), "/v1/queries")
 
     def _start_failing_queries(self, generator: random.Random) -> None:
         """Starts a query that must fail, and one that may time out at any stage."""
         sql = queries.create_query(generator, self._options.query_mix)
-        self._start_thread(partial(self._run_query, queries.FAILING_SQL, 0))
-        self._start_thread(partial(self._run_query, sql, 0, timeout_ms=generator.randint(1, 300)))
+        self._client.start_thread(partial(self._client.run_query, queries.FAILING_SQL))
+        self._client.start_thread(partial(self._client.run_query, sql, timeout_ms=generator.randint(1, 300)))
 
     def _start_postgres_query(self, generator: random.Random) -> None:
         body = {"sql": queries.create_query(generator, self._options.query_mix), "accepts_stale": generator.random() < 0.5}
-        exchange = Exchange("postgres", self._api.choose_coordinator(), f"p{next(self._ids)}", body)
-        self._start_thread(partial(self._run_postgres_query, exchange))
+        body |= self._draw_exclusion(generator)
+        exchange = Exchange("postgres", self._api.choose_coordinator(), f"p{next(self._client.ids)}", body)
+        self._client.start_thread(partial(self._run_postgres_query, exchange))
 
     def _run_postgres_query(self, exchange: Exchange) -> None:
         """The PostgreSQL protocol reports no completion time, so it is read over HTTP."""
@@ -198,7 +176,7 @@ class Load:
                 time.sleep(RETRY_DELAY_S)
             else:
                 raise RuntimeError(f"Cannot read query_id={reply['query_id']}: status={read.status}, reply={read.reply}")
-        self._recorder.write_exchange(exchange)
+        self._client.recorder.write_exchange(exchange)
 
     def _start_burst(self, generator: random.Random) -> None:
         for _ in range(round(self._options.queries_per_second * 7.5)):
@@ -208,76 +186,31 @@ class Load:
         sql = queries.create_query(generator, self._options.query_mix)
         if generator.random() < 0.06:
             sql = fast_paths.EXPLAIN_PREFIX + sql
-        is_cancelled = generator.random() < 0.02
+        self._client.start_query(
+            sql, min_version=min_version, is_cancelled=generator.random() < 0.02, **self._draw_exclusion(generator)
+        )
 
-        def run_in_slot() -> None:
-            try:
-                self._run_query(sql, min_version, is_cancelled)
-            finally:
-                self._query_slots.release()
+    def _start_dashboard(self, generator: random.Random) -> None:
+        """A third of the pages must have the latest commit, so that an aggregate cannot be a version behind."""
+        fields = self._draw_exclusion(generator)
+        if generator.random() < 0.3 and self._client.commits:
+            fields["min_version"] = self._client.commits[-1].reply["commit_version"]
+        panels = dashboards.draw_page(generator)
+        for sql in (*panels, *([queries.EXCLUSION_SQL] if "unavailable_sites" in fields else [])):
+            self._client.start_query(sql, **fields)
 
-        if self._query_slots.acquire(blocking=False):
-            self._start_thread(run_in_slot)
-
-    def _run_query(self, sql: str, min_version: int, is_cancelled: bool = False, **fields: int) -> None:
-        key = f"q{next(self._ids)}"
-        body = {"sql": sql, "idempotency_key": key, "min_version": min_version, **fields}
-        for attempt in itertools.count():
-            submit = self._send(Exchange("submit", self._api.choose_coordinator(), key, body), "/v1/queries")
-            if submit.status == 202:
-                break
-            if submit.status == 429 and attempt == 0:
-                # A refused query must not exist. If it does, its key returns the answer of the wrong SQL.
-                body = body | {"sql": queries.EVENT_SQL}
-            elif submit.status not in (429, *UNKNOWN_OUTCOME_STATUSES):
-                return
-            time.sleep(submit.retry_after_s if submit.status == 429 and submit.retry_after_s else RETRY_DELAY_S)
-        query_id = submit.reply["query_id"]
-        self._acknowledged_queries.append((query_id, body))
-        if is_cancelled:
-            self._send(Exchange("cancel", self._api.choose_coordinator(), key), f"/v1/queries/{query_id}", "DELETE")
-        while not self._read_outcome("poll", key, query_id):
-            time.sleep(RETRY_DELAY_S)
-
-    def _read_outcome(self, kind: str, key: str, query_id: str) -> bool:
-        """Reads all pages, each from any coordinator. Returns False if the outcome is not known yet."""
-        read = Exchange(kind, self._api.choose_coordinator(), key)
-        page = self._api.send_request(read, f"/v1/queries/{query_id}?wait_ms=4000")
-        while page.status == 200 and page.reply.get("next_url"):
-            page = self._api.send_request(Exchange(kind, self._api.choose_coordinator(), key), page.reply["next_url"])
-            if page.status == 200:
-                read.reply["rows"] += page.reply["rows"]
-                read.reply["page_count"] = read.reply.get("page_count", 1) + 1
-            else:
-                read = page
-        if read.status == 200:
-            read.reply["rows_digest"] = hashlib.sha256(json.dumps(read.reply.get("rows")).encode()).hexdigest()
-            if kind == "reread":
-                read.reply.pop("rows", None)
-        self._recorder.write_exchange(read)
-        if read.status == 200:
-            return read.reply["state"] not in ACTIVE_STATES
-        return read.status not in UNKNOWN_OUTCOME_STATUSES
-
-    def _read_again(self, query: tuple[str, model.Row]) -> None:
-        query_id, body = query
-        key = body["idempotency_key"]
-        for _ in range(10):
-            if self._read_outcome("reread", key, query_id):
-                break
-            time.sleep(RETRY_DELAY_S)
-        if key.endswith(("0", "5")):
-            self._send(Exchange("submit", self._api.choose_coordinator(), key, body), "/v1/queries")
+    def _draw_exclusion(self, generator: random.Random) -> model.Row:
+        return queries.draw_exclusion(generator) if self.has_current_release.is_set() else {}
 
     def _sample_nodes(self) -> None:
         for name, role in self._api.roles.items():
             metrics = self._api.send_request(Exchange("metrics", name), "/metrics")
             if metrics.status == 200:
                 metrics.reply = fast_paths.parse_metrics(metrics.reply)
-                self._recorder.write_exchange(metrics)
+                self._client.recorder.write_exchange(metrics)
                 if role == "site":
                     self._sample_ledger(name)
-        self._send(Exchange("status", self._api.choose_coordinator()), "/v1/status")
+        self._client.send_request(Exchange("status", self._api.choose_coordinator()), "/v1/status")
 
     def _sample_ledger(self, name: str) -> None:
         """Records the total, the sums of both lists, and the total again."""
@@ -288,4 +221,4 @@ class Load:
                 return
             total = sum(entry["bytes_sent"] for entry in read.reply) if path else read.reply["transfer_bytes_sent"]
             sample.reply.append(total)
-        self._recorder.write_exchange(sample)
+        self._client.recorder.write_exchange(sample)

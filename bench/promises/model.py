@@ -34,7 +34,8 @@ SESSION_COUNTS = {1: 5000, 2: 2500, 3: 1500, 7: 150}
 SITE_IDS = tuple(SESSION_COUNTS)
 OVERFLOW_SITE_ID = 2
 MAX_LEG_COUNT = 3
-DAY_COUNT = 24
+# The days contain a whole period of four weeks, and partial ones.
+DAY_COUNT = 48
 SUBSCRIBER_COUNT = 900
 CARRIER_COUNT = 8
 TARIFF_CODES = ("", "it's", "Ünï", "t1 ", "T1", *(f"t{index}" for index in range(45)))

@@ -2,10 +2,13 @@
 
 import re
 import sqlite3
+from dataclasses import dataclass
 from decimal import Decimal
 from typing import Any
 
 import model
+import roles
+import saved_tables
 from changes import create_upsert
 
 TextRows = list[list[str | None]]
@@ -19,6 +22,15 @@ REWRITES = (
     (r"sum\(c\.payload_bytes\)", "sum_exactly(c.payload_bytes)"),
     (r"percentile_disc\(0\.5\) WITHIN GROUP \(ORDER BY ([\w.]+)\)", r"lower_median(\1)"),
 )
+
+
+@dataclass(frozen=True)
+class Scope:
+    """What a query sees: the rows of some sites, and the saved rows after a writer's transaction with some sequence number."""
+
+    site_ids: tuple[int, ...] = model.SITE_IDS
+    excluded_site_ids: tuple[int, ...] = ()
+    sequence: int = 0
 
 
 class ValueCollector:
@@ -53,6 +65,10 @@ class Oracle:
             model.SCHEMA + "PRAGMA case_sensitive_like = ON; CREATE INDEX by_handover ON events (handover_id);"
             " CREATE INDEX by_subscriber ON calls (subscriber_id); CREATE INDEX by_session ON calls (session_id);"
         )
+        self._database.executescript(
+            f"{roles.SAVED_TABLE} CREATE TABLE batches (writer, sequence);"
+            f" CREATE TABLE targets ({saved_tables.TARGET_COLUMNS}, first_sequence, end_sequence);"
+        )
         aggregates: dict[str, Any] = {"sum_exactly": ExactSum, "lower_median": LowerMedian}
         for name, aggregate in aggregates.items():
             self._database.create_aggregate(name, 1, aggregate)
@@ -73,8 +89,25 @@ class Oracle:
             ]
             self._database.execute(sql, values)
 
-    def run_query(self, sql: str) -> TextRows:
+    def apply_batch(self, writer: str, sequence: int, deletion: str, rows: list[list[Any]]) -> None:
+        """Keeps the deleted rows, with the sequence numbers at which they exist."""
+        self._database.execute("INSERT INTO batches VALUES (?, ?)", (writer, sequence))
+        sql = f"UPDATE targets SET end_sequence = ? WHERE writer = ? AND end_sequence IS NULL AND {deletion}"
+        self._database.execute(sql, (sequence, writer))
+        self._database.executemany(f"INSERT INTO targets VALUES (?, ?, ?, ?, ?, {sequence}, NULL)", rows)
+
+    def run_query(self, sql: str, scope: Scope) -> TextRows:
         """Returns the rows in PostgreSQL's text format."""
+        # The unary plus keeps SQLite from choosing the primary key over a more selective index.
+        site_filter = f"+exchange_id IN ({', '.join(map(str, scope.site_ids))})"
+        definitions = {table: f"SELECT * FROM main.{table} WHERE {site_filter}" for table in model.SITE_TABLES} | {
+            "video_calls": roles.VIEW_DEFINITION,
+            "batches": f"SELECT * FROM main.batches WHERE sequence <= {scope.sequence}",
+            "targets": "SELECT writer, target_id, tariff_code, subscriber_id, weight FROM main.targets"
+            f" WHERE first_sequence <= {scope.sequence} AND coalesce(end_sequence > {scope.sequence}, TRUE)",
+        }
+        sql = f"WITH {', '.join(f'{name} AS NOT MATERIALIZED ({query})' for name, query in definitions.items())} {sql}"
+        sql = sql.replace("excluded_sites()", f"'{{{','.join(map(str, scope.excluded_site_ids))}}}'")
         for pattern, replacement in REWRITES:
             sql = re.sub(pattern, replacement, sql)
         cursor = self._database.execute(sql)

@@ -19,10 +19,13 @@ class OverlappingFaultInjector(FaultInjector):
             for site in ("store", "site-0")
         ]
 
+    def _list_process_faults(self) -> list[Callable[[list[str]], None]]:
+        return [self._kill, self._pause]
+
     def _overlap_faults(self, names: list[str]) -> None:
         # The sample has no repetition, since only one partition can exist at a time.
-        actions = self._random.sample([self._kill, self._pause, self._wipe, self._partition_nodes], 2)
-        actions.append(self._random.choice([self._kill, self._pause, self._cut_link]))
+        actions = self._random.sample([*self._list_process_faults(), self._wipe, self._partition_nodes], 2)
+        actions.append(self._random.choice([*self._list_process_faults(), self._cut_link]))
         delays_s = [self._random.uniform(0, 3) for _ in names]
         print("  ", *(action.__name__.lstrip("_") for action in actions), flush=True)
 
@@ -39,9 +42,10 @@ class OverlappingFaultInjector(FaultInjector):
             time.sleep(self._random.uniform(3, 15))
 
     def _cut_link(self, names: list[str]) -> None:
-        site_id = self._cluster.get_node(names[0])["site_id"]
-        with self._command_lock:
-            self._cluster.run_command("shape", site_id, CUT_LINK)
+        self._shape_link(names[0], CUT_LINK)
         time.sleep(self._random.uniform(3, 15))
+        self._shape_link(names[0], LINK_PROFILE)
+
+    def _shape_link(self, name: str, profile: str) -> None:
         with self._command_lock:
-            self._cluster.run_command("shape", site_id, LINK_PROFILE)
+            self._cluster.run_command("shape", self._cluster.get_node(name)["site_id"], profile)

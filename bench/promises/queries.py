@@ -10,6 +10,7 @@ import re
 import model
 
 EVENT_SQL = "SELECT kind, count(*), sum(units) FROM events GROUP BY kind"
+EXCLUSION_SQL = "SELECT excluded_sites(), count(*), sum(units) FROM events"
 # Some calls last 0 seconds. Its scan and its keys are those of many other queries.
 FAILING_SQL = "SELECT c.medium, count(*), sum(100 / c.seconds) FROM calls c GROUP BY c.medium"
 TABLE_DUMPS = (
@@ -97,8 +98,13 @@ def is_ordered(sql: str) -> bool:
 def draw_dates(generator: random.Random, alias: str = "c") -> str:
     """Ranges overlap partly, so that a fragment finds its dates in several retained aggregates."""
     first_day = generator.randrange(0, model.DAY_COUNT, 2)
-    last_day = first_day + generator.choice((0, 3, 7, 13, 30))
+    last_day = first_day + generator.choice((0, 3, 7, 13, 30, 60))
     return f"{alias}.call_date BETWEEN '{model.format_date(first_day)}' AND '{model.format_date(last_day)}'"
+
+
+def draw_exclusion(generator: random.Random) -> model.Row:
+    """Returns the fields of a request, which in a quarter of the cases leaves out offline sites."""
+    return {"unavailable_sites": "exclude"} if generator.random() < 0.25 else {}
 
 
 def create_rollup(generator: random.Random) -> str:

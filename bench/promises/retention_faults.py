@@ -8,23 +8,21 @@ import time
 from pathlib import Path
 
 import model
-from api import ClusterApi
 from changes import create_delete, create_upsert
+from client import Client
 from cluster_driver import ClusterDriver
 from faults import Fault, FaultInjector
-from load import Load
-from record import Exchange, Recorder
+from record import Exchange
 
 
 class RetentionFaultInjector(FaultInjector):
     """A fault without a target affects every hub, so that no standby copy can hide it."""
 
-    def __init__(self, cluster: ClusterDriver, api: ClusterApi, recorder: Recorder, seed: int, load: Load) -> None:
-        super().__init__(cluster, api, recorder, seed)
-        self._load = load
+    def __init__(self, cluster: ClusterDriver, client: Client, seed: int) -> None:
+        super().__init__(cluster, client, seed)
         # The number of files differs between runs, and must not change the seed's sequence of faults.
         self._file_random = random.Random(seed)
-        self._hubs = api.get_names("hub")
+        self._hubs = self._api.get_names("hub")
         self._images = cluster.directory / "images"
 
     def _list_faults(self) -> list[Fault]:
@@ -99,7 +97,7 @@ class RetentionFaultInjector(FaultInjector):
         directory = Path(node["data_directory"])
         key = f"lost-{time.time_ns()}"
         insertions, deletions = self._create_lost_changes(node["site_id"])
-        with self._load.suspend_writes(node["site_id"]):
+        with self._client.suspend_writes(node["site_id"]):
             with self._cluster.pause(name):
                 shutil.copytree(directory, self._images / name)
             commit = Exchange("commit", name, key, {"min_version": 0, "changes": insertions})

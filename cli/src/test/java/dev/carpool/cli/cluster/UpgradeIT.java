@@ -153,18 +153,18 @@ class UpgradeIT {
         // The hub copied the reference tables before their first row.
         "77df4f52, site-0, SELECT count(*) FROM products, [[\"0\"]]"
     })
-    void servesAnOfflineSiteOnlyFromDataOfTheLastRelease(String release, String offlineNames, String sql, String expectedText) throws Exception {
+    void servesAnOfflineSiteOnlyFromDataOfTheLastRelease(
+            String release, String offlineNames, String sql, String expectedText) throws Exception {
         extractCluster(release);
         try (TestingCluster chain = new TestingCluster(directory)) {
             ClusterFile nodes = chain.cluster.readClusterFile();
             ClusterFile.Node coordinator = nodes.getNode("coordinator-1");
-            chain.cluster.startNodes(
-                    NODE_NAMES.stream().filter(name -> !name.matches(offlineNames)).map(nodes::getNode).toList());
+            chain.cluster.startNodes(NODE_NAMES.stream()
+                    .filter(name -> !name.matches(offlineNames))
+                    .map(nodes::getNode)
+                    .toList());
 
-            String queryId = chain.send(
-                            coordinator,
-                            "/v1/queries",
-                            Map.of("sql", sql, "timeout_ms", 10_000))
+            String queryId = chain.send(coordinator, "/v1/queries", Map.of("sql", sql, "timeout_ms", 10_000))
                     .path("query_id")
                     .asText();
 

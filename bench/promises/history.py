@@ -1,0 +1,140 @@
+"""A record, indexed for the rules."""
+
+import bisect
+import math
+import re
+from collections import defaultdict
+from dataclasses import dataclass, replace
+
+import model
+import roles
+import saved_tables
+from client import UNIQUE_VIOLATION
+from oracle import Scope
+from record import ACTIVE_STATES, Exchange
+
+
+@dataclass(frozen=True)
+class Violation:
+    rule: str
+    exchange: Exchange
+    evidence: str = ""
+
+
+@dataclass(frozen=True)
+class Answer:
+    """A succeeded query. submit_time precedes its first submission. Its rows must be those of one of its scopes."""
+
+    request: model.Row
+    submit_time: float
+    read: Exchange
+    scopes: tuple[Scope, ...]
+
+    @property
+    def sql(self) -> str:
+        return str(self.request["sql"])
+
+    @property
+    def version(self) -> int:
+        return int(self.read.reply["snapshot_version"])
+
+    @property
+    def excluded_site_ids(self) -> tuple[int, ...]:
+        return tuple(self.read.reply.get("excluded_sites") or ())
+
+    def find_read_sites(self) -> set[int]:
+        """Returns the sites that the query reads whatever the data."""
+        site_ids = {0} if any(table in self.sql for table in model.REFERENCE_TABLES) else set()
+        if any(table in self.sql for table in model.SITE_TABLES) and not re.search(r"x\.(zone|tier) [=<>]", self.sql):
+            selection = re.search(r"c\.exchange_id (?:= |IN \()(\d+(?:, \d+)*)", self.sql)
+            selected_ids = set(map(int, selection[1].split(", ")) if selection else model.SITE_IDS)
+            site_ids |= selected_ids.intersection(*(scope.site_ids for scope in self.scopes))
+        return site_ids
+
+
+class BatchSequence:
+    """The transactions of one writer, which starts each after the previous one has been applied."""
+
+    def __init__(self, attempts: list[Exchange]) -> None:
+        self.attempts: dict[int, list[Exchange]] = defaultdict(list)
+        for attempt in attempts:
+            self.attempts[attempt.body["sequence"]].append(attempt)
+        self.effects = [each[0].body for each in self.attempts.values()]
+        self._start_times = [each[0].start for each in self.attempts.values()]
+        self._commit_times = [each[-1].end if is_applied(each[-1]) else math.inf for each in self.attempts.values()]
+
+    def find_sequences(self, start_time: float, end_time: float) -> range:
+        """Returns the sequence numbers that can have been the latest at some time of an interval."""
+        return range(max(0, bisect.bisect(self._commit_times, start_time) - 1), bisect.bisect(self._start_times, end_time))
+
+
+class History:
+    def __init__(self, record: list[Exchange]) -> None:
+        self.by_kind: dict[str, list[Exchange]] = defaultdict(list)
+        for exchange in record:
+            self.by_kind[exchange.kind].append(exchange)
+        self.begin = self.by_kind["begin"][0]
+        self.commits = index_first([commit for commit in self.by_kind["commit"] if commit.status == 200])
+        self.ordered_commits = sorted(self.commits.values(), key=get_commit_version)
+        self.acknowledgements = index_first([submit for submit in self.by_kind["submit"] if submit.status == 202])
+        self.reads = [read for read in record if read.kind in ("cancel", "poll", "reread")]
+        self.outcomes = index_first([read for read in self.by_kind["poll"] if is_finished(read)])
+        self.batches = {
+            writer: BatchSequence([batch for batch in self.by_kind["batch"] if batch.key == writer])
+            for writer in (*saved_tables.WRITERS, saved_tables.EXTRACT_WRITER, roles.WRITER)
+        }
+        first_submits = index_first(self.by_kind["submit"])
+        self.answers = [
+            self._create_answer(self.acknowledgements[key].body, first_submits[key].start, read)
+            for key, read in self.outcomes.items()
+            if read.reply["state"] == "succeeded"
+        ]
+        self.postgres_answers: list[Answer] = []
+        for read in self.by_kind["postgres"] + self.by_kind["role_query"]:
+            if "rows" in read.reply:
+                answers = self.postgres_answers if "accepts_stale" in read.body else self.answers
+                answers.append(self._create_answer(read.body, read.start, read))
+
+    def find_rights(self, start_time: float, end_time: float) -> list[roles.Rights]:
+        changes = self.batches[roles.WRITER]
+        return [roles.Rights(**changes.effects[index]["rights"]) for index in changes.find_sequences(start_time, end_time)]
+
+    def find_faults(self, start_time: float, end_time: float) -> list[Exchange]:
+        """Returns the faults that overlap an interval. A fault lasts until all nodes are healthy."""
+        end_times = [*(recovery.end for recovery in self.by_kind["recovery"]), math.inf]
+        return [
+            fault
+            for fault, recovery_time in zip(self.by_kind["fault"], end_times)
+            if fault.start < end_time and start_time < recovery_time
+        ]
+
+    def _create_answer(self, request: model.Row, submit_time: float, read: Exchange) -> Answer:
+        answer = Answer(request, submit_time, read, ())
+        site_sets = [set(model.SITE_IDS)]
+        if read.kind == "role_query":
+            granted_sets = (rights.find_sites(answer.sql) for rights in self.find_rights(submit_time, read.end))
+            site_sets = [site_ids for site_ids in granted_sets if site_ids is not None]
+        writer = saved_tables.find_writer(answer.sql)
+        scopes = [
+            Scope(tuple(sorted(site_ids.difference(answer.excluded_site_ids))), answer.excluded_site_ids, sequence)
+            for site_ids in site_sets
+            for sequence in (self.batches[writer].find_sequences(submit_time, read.end) if writer else [0])
+        ]
+        return replace(answer, scopes=tuple(dict.fromkeys(scopes)))
+
+
+def index_first(exchanges: list[Exchange]) -> dict[str, Exchange]:
+    return {exchange.key: exchange for exchange in reversed(exchanges)}
+
+
+def get_commit_version(commit: Exchange) -> int:
+    return int(commit.reply["commit_version"])
+
+
+def is_finished(read: Exchange) -> bool:
+    return read.status == 200 and read.reply["state"] not in ACTIVE_STATES
+
+
+def is_applied(batch: Exchange) -> bool:
+    """A duplicate key shows that an earlier attempt was applied."""
+    return bool(batch.reply.get("error_code", UNIQUE_VIOLATION) == UNIQUE_VIOLATION)
