@@ -150,7 +150,7 @@ public final class CoordinatorNode implements Node {
                 InstantSource.system()));
 
         failureCheck = log::findFailure;
-        routes.addHealth(log::findUnavailableReason);
+        routes.addHealth(() -> log.findUnavailableReason().or(tableFiles::findUnavailableReason));
         components.push(clientProtocols.start(
                 new Services(config, peers, log, membership, users, logins, history, audit, service, tableFiles),
                 routes));

@@ -268,12 +268,10 @@ class SavedTableTest {
         FileUtils.deleteFully(cluster.getConfig(leader).dataDirectory());
         cluster.startNode(lagging);
         cluster.awaitHealthy(lagging);
+        assertThat(listFileNames(lagging)).contains(name);
         cluster.startNode(leader);
         cluster.awaitHealthy(leader);
-        waitUntil(
-                "every coordinator has the file",
-                () -> listFileNames(leader).contains(name)
-                        && listFileNames(lagging).contains(name));
+        assertThat(listFileNames(leader)).contains(name);
         Path file = getFileDirectory(other).resolve(name);
         long size = Files.size(file);
         Files.writeString(file, "damaged");

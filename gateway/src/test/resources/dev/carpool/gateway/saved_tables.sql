@@ -62,6 +62,9 @@ CREATE TABLE IF NOT EXISTS keyed AS SELECT 1 / 0
 TABLE bad
 
 -- DELETE and TRUNCATE
+CREATE TABLE whole AS SELECT generate_series(1, 3) AS a
+DELETE FROM whole WHERE to_jsonb(whole) = '{"a": 2}' OR 3 IN (SELECT whole.*)
+DROP TABLE whole
 CREATE TABLE list AS SELECT id, name FROM items
 DELETE FROM list WHERE id % 2 = 0
 DELETE FROM list AS l WHERE l.id IN (SELECT a FROM keyed)

@@ -49,9 +49,10 @@ final class WindowBuilder {
                 query.stages.discardKeys();
             }
             // An EXPLAIN starts again, because its stage ends with a plan, which an inherited run lacks.
+            // So does a pinned query: the log may have given it other files of a saved table since that run began.
             executionRecovery
                     .takeRun(query.request.queryId(), tracker.getMembership())
-                    .filter(_ -> query.stages.isAnswerNext())
+                    .filter(_ -> query.stages.isAnswerNext() && query.request.pinnedVersion() == 0)
                     .ifPresentOrElse(run -> awaitEarlierRun(query, run), () -> planned.add(query));
         }
         long newestVersion = planned.stream()

@@ -27,6 +27,7 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -63,6 +64,7 @@ public final class TableFileService implements AutoCloseable {
     private final Thread thread =
             Thread.ofPlatform().daemon().name("table-files").unstarted(this::runSteps);
     private volatile int missingCount;
+    private volatile boolean hasFetchedFiles;
     private boolean hasStartVersion;
     private Iterator<UUID> unverifiedIds = Collections.emptyIterator();
 
@@ -89,6 +91,15 @@ public final class TableFileService implements AutoCloseable {
         Metrics.gauge("carpool.tables.files", store, TableFileStore::getFileCount);
         Metrics.gauge("carpool.tables.missing_files", this, service -> service.missingCount);
         thread.start();
+    }
+
+    /** Returns a reason from the start until this node has every file, or has tried to fetch each once. */
+    public Optional<String> findUnavailableReason() {
+        return hasFetchedFiles
+                        || getFileIds(log.getTable().getViews().viewsByName().values().stream()).stream()
+                                .allMatch(store::hasFile)
+                ? Optional.empty()
+                : Optional.of("This coordinator is fetching the files of the saved tables");
     }
 
     public long getQuotaBytes(String userName) {
@@ -270,6 +281,7 @@ public final class TableFileService implements AutoCloseable {
         Set<UUID> savedIds = getFileIds(state.viewsByName().values().stream());
         verifyNextFile(savedIds);
         fetchMissingFiles(savedIds, state.version());
+        hasFetchedFiles = true;
         if (store.getFileCount() > 0) {
             Set<UUID> usedIds = getFileIds(log.getTable().getActiveQueriesAfter(0).stream()
                     .flatMap(query -> query.submission().context().namespace().views().values().stream()));

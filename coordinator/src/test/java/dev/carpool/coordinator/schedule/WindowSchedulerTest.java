@@ -708,6 +708,23 @@ class WindowSchedulerTest {
         assertThat(simulation.hubs.runCount).isEqualTo(30 + mergedCount);
     }
 
+    /** The query log pins a query and gives it other files, under the same id, if a saved table has changed below its snapshot. */
+    @Test
+    void newLeaderDoesNotAnswerAPinnedQueryWithItsEarlierRun() {
+        simulation.hubs.transferTime = Duration.ofSeconds(20);
+        simulation.submit("SELECT 'old files'", Sites.ALL);
+        simulation.runFor(SECOND);
+        long version = (Long) simulation.scheduler.getStatus().get("snapshot_version");
+        simulation.submissions.clear();
+        simulation.replaceLeader();
+
+        Submission pinned = simulation.submit(
+                TestingSimulation.createQuery("SELECT 'new files'", Sites.ALL, "a"), ExplainMode.NONE, 0, version);
+        simulation.runFor(Duration.ofSeconds(45));
+
+        assertThat(simulation.getAnswer(pinned).residualSql()).isEqualTo("SELECT 'new files'");
+    }
+
     @Test
     void newLeaderTakesOverRunningQueries() {
         simulation.hubs.transferTime = Duration.ofSeconds(20);

@@ -10,6 +10,7 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.Lists;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.query.RelationName;
+import dev.carpool.core.query.TableScan;
 import dev.carpool.sql.function.BindingSession;
 import dev.carpool.sql.function.ExpressionFactory;
 import dev.carpool.sql.parser.Node;
@@ -169,7 +170,8 @@ final class Scope {
 
     /** Returns the indexes of the fields that {@code qualifier.*} stands for. */
     List<Integer> expandStar(List<String> qualifier) {
-        List<Integer> indexes = findFields(qualifier);
+        List<Integer> indexes = Lists.filter(
+                findFields(qualifier), index -> !fields.get(index).name().equals(TableScan.POSITION_NAME));
         if (indexes.isEmpty()) {
             throw qualifier.isEmpty()
                     ? fail(SYNTAX_ERROR, "SELECT * with no tables specified is not valid")
