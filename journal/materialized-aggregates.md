@@ -86,6 +86,24 @@ Maintenance is mostly moved products, which the test bed draws by their sales. I
 
 Reading a moved product's rows from an aggregate that has the product as a key would save most of the rest. Sites do that. At a hub that aggregate is usually by week, so it would serve only some.
 
+### While columns arrive
+
+On six hubs with 32 stores each, the slowest hundredth of the third to fifth bursts was always a year of one category, at 11 to 16 s. The hubs took over ten minutes to copy
+that year. These changes follow from their profiles and logs. None was measured by itself.
+
+| Finding | Change (2bef7f13, 46daf814) |
+| --- | --- |
+| A read that sites had answered counted only once all of its dates were held. So the next burst decoded and scanned the dates that had arrived. | It counts period by period, and idle builds get half of the workers instead of a quarter. |
+| One site with other dates, even a warehouse without sales, disabled kept results. A store that was a piece ahead also disabled the aggregates that sum the sites. | The common dates are one region, and regions without rows are dropped. |
+| Decoding columns again took 18% of a burst of 10,000. The cache admits by frequency, and kept the columns of replaced segments for two hours. | They are dropped at the next version. |
+| Reading a moved product's rows from segments took an eighth of the time between bursts, since each value decoded its group of 256. | A value is read alone, unless its group holds differences. |
+| The first distinct count of a shard looked up all customers under one lock. | Known values need only a read lock. |
+
+Our first guess, that the sites' dates differ much, was wrong: the logs had one to five different sets in a shard. One hub used only 4.5 of its 8 cores in a burst, which we could not
+explain. In one process, a cold burst keeps 95% of the cores busy.
+
+A year of decoded columns does not fit the cache of a 20 GB heap. With 13 GB, the in-process new burst took 20 CPU-seconds instead of 13.5.
+
 ## What failed
 
 - **A [wrong answer](bugs/waiting_request_reads_newer_aggregate.md)** that only a real cluster showed.
