@@ -197,12 +197,15 @@ public final class RpcConnection implements RpcCaller, AutoCloseable {
         }
     }
 
-    /** A call times out after as many periods as {@link #getTimeoutFactor} then has. */
+    /**
+     * While one end is short of CPU time, a call gets the longest extension: its handler queues behind that node's other work, which
+     * the factor does not measure. A silent peer fails the call sooner, through its pings.
+     */
     private ScheduledFuture<?> scheduleTimeout(long callId, Duration period, int periodCount, Runnable onTimeout) {
         return channel.eventLoop()
                 .schedule(
                         () -> {
-                            if (periodCount >= getTimeoutFactor()) {
+                            if (getTimeoutFactor() == 1 || periodCount >= CpuStarvation.MAX_FACTOR) {
                                 onTimeout.run();
                             } else {
                                 pendingCalls.computeIfPresent(
