@@ -1,79 +1,116 @@
 package dev.carpool.bench.baseline;
 
+import java.math.BigDecimal;
+import java.math.MathContext;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
+import java.util.stream.DoubleStream;
 
-/** Draws cumulative bytes over trace time as SVG, on a logarithmic byte axis. Extrapolated curves are dashed. */
+/** Draws cumulative bytes over trace time as SVG. Extrapolated curves are dashed. */
 final class BytePlot {
-    private static final int LEFT = 70;
-    private static final int RIGHT = 620;
-    private static final int TOP = 40;
-    private static final int BOTTOM = 380;
-    private static final int TIME_TICK_COUNT = 4;
-    private static final int MAX_DECADE_COUNT = 5;
-    private static final List<String> UNITS = List.of("B", "kB", "MB", "GB", "TB");
+    private static final int LEFT = 80;
+    private static final int RIGHT = 590;
+    private static final int TOP = 44;
+    private static final int BOTTOM = 350;
+    private static final int LABEL_HEIGHT = 36;
+    private static final int TIME_TICK_COUNT = 8;
+    private static final int MAX_BYTE_TICK_COUNT = 5;
+
     /** The Okabe-Ito palette, by baseline. */
     private static final List<String> COLORS =
-            List.of("#0072b2", "#d55e00", "#e69f00", "#cc79a7", "#56b4e9", "#009e73", "#000000", "#999999");
+            List.of("#0072b2", "#d55e00", "#e69f00", "#cc79a7", "#009e73", "#56b4e9", "#000000");
 
     private final StringBuilder svg = new StringBuilder();
     private final long durationMs;
-    private final int minExponent;
-    private final int maxExponent;
+    private final double tickBytes;
+    private final int byteTickCount;
 
     private BytePlot(List<BaselineResult> results) {
         durationMs = results.getFirst().curve().getDurationMs();
-        var exponents = results.stream()
-                .mapToDouble(result -> Math.log10(Math.max(10, result.curve().getTotalBytes())))
-                .summaryStatistics();
-        maxExponent = (int) Math.ceil(exponents.getMax());
-        minExponent = Math.max((int) exponents.getMin() - 1, maxExponent - MAX_DECADE_COUNT);
+        double maxBytes = results.stream()
+                .mapToDouble(result -> result.curve().getTotalBytes())
+                .reduce(MAX_BYTE_TICK_COUNT, Math::max);
+        double decade = Math.pow(10, Math.floor(Math.log10(maxBytes / MAX_BYTE_TICK_COUNT)));
+        tickBytes = DoubleStream.of(1, 2, 5)
+                .map(factor -> factor * decade)
+                .filter(bytes -> bytes * MAX_BYTE_TICK_COUNT >= maxBytes)
+                .findFirst()
+                .orElse(10 * decade);
+        byteTickCount = (int) Math.ceil(maxBytes / tickBytes);
     }
 
     static String drawResults(List<BaselineResult> results) {
         BytePlot plot = new BytePlot(results);
         plot.appendLine(
-                "<svg xmlns='http://www.w3.org/2000/svg' viewBox='0 0 840 430' font-family='sans-serif' font-size='13'>");
-        plot.appendLine("<rect width='840' height='430' fill='white'/>");
-        plot.appendText(LEFT, 22, "start", "Cumulative bytes on site links, both directions");
+                "<svg xmlns='http://www.w3.org/2000/svg' viewBox='0 0 840 400' font-family='sans-serif' font-size='14'>");
+        plot.appendLine("<rect width='840' height='400' fill='white'/>");
+        plot.appendText(LEFT, 24, "start", "Cumulative MB on site links, both directions");
         plot.drawAxes();
-        List<BaselineResult> largestFirst = results.stream()
+        double labelY = 0;
+        for (BaselineResult result : results.stream()
                 .sorted(Comparator.comparingDouble(result -> -result.curve().getTotalBytes()))
-                .toList();
-        for (int index = 0; index < largestFirst.size(); index++) {
-            plot.drawCurve(largestFirst.get(index), TOP + 22 * index);
+                .toList()) {
+            labelY = Math.max(labelY + LABEL_HEIGHT, plot.toY(result.curve().getTotalBytes()));
+            plot.drawCurve(result, labelY);
         }
         plot.appendLine("</svg>");
         return plot.svg.toString();
     }
 
     private void drawAxes() {
-        for (int exponent = minExponent; exponent <= maxExponent; exponent++) {
-            double y = toY(Math.pow(10, exponent));
+        for (int tick = 0; tick <= byteTickCount; tick++) {
+            double y = toY(tick * tickBytes);
             appendLine(String.format(Locale.ROOT, "<path d='M%d %.1fH%d' stroke='#ddd'/>", LEFT, y, RIGHT));
-            appendText(LEFT - 8, y + 4, "end", Math.round(Math.pow(10, exponent % 3)) + " " + UNITS.get(exponent / 3));
+            appendText(LEFT - 8, y + 4, "end", formatNumber(tick * tickBytes / 1e6));
         }
+        boolean isInHours = durationMs > 2 * ResultTable.HOUR_MS;
         for (int tick = 0; tick <= TIME_TICK_COUNT; tick++) {
             long timeMs = durationMs * tick / TIME_TICK_COUNT;
-            appendText(toX(timeMs), BOTTOM + 18, "middle", String.format(Locale.ROOT, "%.1f", timeMs / 60_000.0));
+            appendText(
+                    toX(timeMs),
+                    BOTTOM + 20,
+                    "middle",
+                    formatNumber(timeMs / (isInHours ? (double) ResultTable.HOUR_MS : 60_000)));
         }
-        appendText((LEFT + RIGHT) / 2.0, BOTTOM + 40, "middle", "Trace time (minutes)");
+        appendText((LEFT + RIGHT) / 2.0, BOTTOM + 40, "middle", (isInHours ? "Hours" : "Minutes") + " of the trace");
     }
 
-    private void drawCurve(BaselineResult result, int legendY) {
-        boolean isExtrapolated = result.isExtrapolated();
-        String style = "fill='none' stroke-width='2' stroke='%s'%s"
-                .formatted(
-                        COLORS.get(List.of(Baseline.values()).indexOf(result.baseline())),
-                        isExtrapolated ? " stroke-dasharray='6 3'" : "");
+    private void drawCurve(BaselineResult result, double labelY) {
+        String color = COLORS.get(List.of(Baseline.values()).indexOf(result.baseline()));
         String points = result.curve().points().stream()
-                .map(point -> String.format(Locale.ROOT, "%.1f,%.1f", toX(point.timeMs()), toY(point.bytes())))
+                .map(point -> String.format(Locale.ROOT, "%.0f,%.1f", toX(point.timeMs()), toY(point.bytes())))
+                .distinct()
                 .collect(Collectors.joining(" "));
-        appendLine("<polyline %s points='%s'/>".formatted(style, points));
-        appendLine("<path %s d='M%s %sh24'/>".formatted(style, RIGHT + 12, legendY));
-        appendText(RIGHT + 42, legendY + 4, "start", result.baseline() + (isExtrapolated ? " (extrapolated)" : ""));
+        appendLine("<polyline fill='none' stroke-width='2.5' stroke='%s'%s points='%s'/>"
+                .formatted(color, result.isExtrapolated() ? " stroke-dasharray='8 5'" : "", points));
+        appendLine("<g fill='%s'>".formatted(color));
+        appendText(RIGHT + 10, labelY - 2, "start", getLabel(result.baseline()));
+        appendText(
+                RIGHT + 10,
+                labelY + 14,
+                "start",
+                formatNumber(result.curve().getTotalBytes() / 1e6)
+                        + (result.isExtrapolated() ? " MB, extrapolated" : " MB"));
+        appendLine("</g>");
+    }
+
+    private static String getLabel(Baseline baseline) {
+        return switch (baseline) {
+            case FULL -> "Carpool";
+            case NONE -> "Each query pushed down";
+            case CACHE -> "Push-down with a result cache";
+            case WINDOW -> "Sharing within each window";
+            case CENTRAL_COPY -> "One central copy";
+            case CLICKHOUSE -> "ClickHouse";
+            case POSTGRES_FDW -> "postgres_fdw";
+        };
+    }
+
+    /** Rounds to three significant digits. */
+    private static String formatNumber(double value) {
+        return new BigDecimal(value, new MathContext(3)).stripTrailingZeros().toPlainString();
     }
 
     private double toX(long timeMs) {
@@ -81,7 +118,7 @@ final class BytePlot {
     }
 
     private double toY(double bytes) {
-        return BOTTOM - (BOTTOM - TOP) * Math.max(0, Math.log10(bytes) - minExponent) / (maxExponent - minExponent);
+        return BOTTOM - (BOTTOM - TOP) * bytes / (tickBytes * byteTickCount);
     }
 
     private void appendText(double x, double y, String anchor, String text) {

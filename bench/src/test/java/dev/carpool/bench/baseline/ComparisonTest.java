@@ -84,7 +84,7 @@ class ComparisonTest {
         assertThat(directory.resolve("table.md"))
                 .content()
                 .contains("| central-copy | %.2f |".formatted(wide.getTotalBytes() / 1e6));
-        assertThat(directory.resolve("bytes.svg")).content().contains("<polyline", ">central-copy</text>");
+        assertThat(directory.resolve("bytes.svg")).content().contains("<polyline", ">One central copy</text>");
     }
 
     @Test
