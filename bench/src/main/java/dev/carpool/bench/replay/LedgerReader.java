@@ -11,9 +11,13 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
+import java.util.regex.Pattern;
 
 /** Reads the byte ledgers of all sites, and the hubs' counters of the same links. */
 final class LedgerReader {
+    /** Matches only a positive value. */
+    private static final Pattern PENDING_BYTES = Pattern.compile("(?m)^carpool_store_pending_bytes(\\{.*})? [1-9]");
+
     private static final int THREAD_COUNT = 16;
     private static final Duration TOTALS_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration LIST_TIMEOUT = Duration.ofSeconds(60);
@@ -93,5 +97,21 @@ final class LedgerReader {
                             return response.status();
                         })
                         .toList());
+    }
+
+    /** Returns whether a hub that responds has chosen columns that have yet to arrive. Any thread may call it. */
+    boolean isCopyingColumns() throws InterruptedException {
+        for (URI hub : hubs) {
+            try {
+                if (PENDING_BYTES
+                        .matcher(client.readText(hub, "/metrics", TOTALS_TIMEOUT))
+                        .find()) {
+                    return true;
+                }
+            } catch (IOException _) {
+                // A replay continues while a hub is down.
+            }
+        }
+        return false;
     }
 }

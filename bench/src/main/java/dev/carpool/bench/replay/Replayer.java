@@ -31,6 +31,7 @@ public final class Replayer {
     public static final int MAX_IN_FLIGHT = 15_000;
 
     private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(5);
+    private static final Duration COPY_POLL_INTERVAL = Duration.ofMillis(500);
     private static final long MAX_LAG_MS = 60_000;
     private static final long PEAK_INTERVAL_MS = 2000;
     private static final long SAMPLE_INTERVAL_MS = 60_000;
@@ -75,7 +76,7 @@ public final class Replayer {
     }
 
     /**
-     * Replays the trace for its bytes: the clock stops while a query has waited for over MAX_LAG_MS of the trace. So a
+     * Replays the trace for its bytes: the clock stops while a query or a copy of columns has taken over MAX_LAG_MS of the trace. So a
      * machine that cannot reach the speed takes longer, and builds no backlog, whose queries would share more.
      */
     public ReplayReport replayWithoutBacklog(List<TraceQuery> trace, Path historyFile)
@@ -106,9 +107,15 @@ public final class Replayer {
                     LiveWriter writer = new LiveWriter(client, cluster.sites(), history, clock, Long.toString(runId))) {
                 startRun(sources, clock, history, writer);
                 Thread monitor = Thread.ofVirtual().start(() -> monitorRun(clock, ledgers, statistics, trace.size()));
+                UnfinishedQueries unfinished = new UnfinishedQueries(clock, maxLagMs);
+                Thread copyMonitor = Thread.ofVirtual().unstarted(() -> monitorCopies(ledgers, unfinished));
+                if (maxLagMs < Long.MAX_VALUE) {
+                    copyMonitor.start();
+                }
                 try {
-                    submitQueries(trace, maxInFlight, maxLagMs, Long.toString(runId), client, clock, history, writer);
+                    submitQueries(trace, maxInFlight, unfinished, Long.toString(runId), client, clock, history, writer);
                 } finally {
+                    copyMonitor.interrupt();
                     monitor.interrupt();
                     monitor.join();
                 }
@@ -146,13 +153,14 @@ public final class Replayer {
         public List<QueryOutcome> replayTrace(List<TraceQuery> trace, int maxInFlight) throws InterruptedException {
             collector = new OutcomeCollector(options.queryTimeout(), maxInFlight < MAX_IN_FLIGHT);
             String keyPrefix = runId + "-t" + traceCount++;
+            TraceClock clock = new TraceClock(options.speed());
             submitQueries(
                     trace,
                     maxInFlight,
-                    Long.MAX_VALUE,
+                    new UnfinishedQueries(clock, Long.MAX_VALUE),
                     keyPrefix,
                     client,
-                    new TraceClock(options.speed()),
+                    clock,
                     history,
                     writer);
             return collector.getOutcomes();
@@ -196,7 +204,7 @@ public final class Replayer {
     private void submitQueries(
             List<TraceQuery> trace,
             int maxInFlight,
-            long maxLagMs,
+            UnfinishedQueries unfinished,
             String keyPrefix,
             ApiClient client,
             TraceClock clock,
@@ -205,7 +213,6 @@ public final class Replayer {
             throws InterruptedException {
         SplittableRandom random = new SplittableRandom(options.seed());
         Semaphore slots = new Semaphore(maxInFlight);
-        UnfinishedQueries unfinished = new UnfinishedQueries(clock, maxLagMs);
         AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
             try {
@@ -248,6 +255,18 @@ public final class Replayer {
         RuntimeException firstFailure = failure.get();
         if (firstFailure != null) {
             throw firstFailure;
+        }
+    }
+
+    /** Polls the hubs until it is interrupted. */
+    private static void monitorCopies(LedgerReader ledgers, UnfinishedQueries unfinished) {
+        try {
+            while (true) {
+                unfinished.setCopying(ledgers.isCopyingColumns());
+                Thread.sleep(COPY_POLL_INTERVAL);
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
         }
     }
 

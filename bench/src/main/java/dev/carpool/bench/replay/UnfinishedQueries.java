@@ -12,6 +12,10 @@ final class UnfinishedQueries {
     @GuardedBy("this")
     private final NavigableMap<Long, Integer> countsByTime = new TreeMap<>();
 
+    /** The trace time since which a hub has been copying columns. */
+    @GuardedBy("this")
+    private long copyStartMs = Long.MAX_VALUE;
+
     UnfinishedQueries(TraceClock clock, long maxLagMs) {
         this.clock = clock;
         this.maxLagMs = maxLagMs;
@@ -37,8 +41,14 @@ final class UnfinishedQueries {
         notifyAll();
     }
 
+    /** A copy of columns counts as a query, since each read before its end transfers an aggregate. */
+    synchronized void setCopying(boolean isCopying) {
+        copyStartMs = isCopying ? Math.min(copyStartMs, clock.getTraceTimeMs()) : Long.MAX_VALUE;
+        notifyAll();
+    }
+
     @GuardedBy("this")
     private boolean hasLaggingQuery(long timeMs) {
-        return !countsByTime.isEmpty() && timeMs - countsByTime.firstKey() > maxLagMs;
+        return timeMs - Math.min(copyStartMs, countsByTime.isEmpty() ? timeMs : countsByTime.firstKey()) > maxLagMs;
     }
 }

@@ -11,6 +11,21 @@ import org.junit.jupiter.api.Timeout;
 class UnfinishedQueriesTest {
     @Test
     @Timeout(60)
+    void queryWaitsForALaggingCopyOfColumns() throws Exception {
+        UnfinishedQueries queries = new UnfinishedQueries(new TraceClock(1), 1000);
+        queries.setCopying(true);
+        Thread thread = Thread.ofPlatform().start(new FutureTask<>(() -> {
+            queries.addQuery(3_600_000);
+            return true;
+        }));
+        assertThat(thread.join(Duration.ofMillis(50))).isFalse();
+
+        queries.setCopying(false);
+        assertThat(thread.join(Duration.ofSeconds(30))).isTrue();
+    }
+
+    @Test
+    @Timeout(60)
     void clockStopsUntilEveryLaggingQueryHasFinished() throws Exception {
         TraceClock clock = new TraceClock(100_000);
         UnfinishedQueries queries = new UnfinishedQueries(clock, 1000);

@@ -140,6 +140,12 @@ public final class HubStore implements AggregateStore, AutoCloseable {
         HubStore store = new HubStore(
                 services, config.dataDirectory(), config.dataDirectory().toFile()::getUsableSpace);
         Metrics.gauge("carpool.store.held.bytes", store.diskBudget, DiskBudget::getHeldBytes);
+        Metrics.gauge(
+                "carpool.store.pending.bytes",
+                store.sites,
+                sites -> sites.getSites().stream()
+                        .mapToLong(site -> site.materializer().getPendingBytes())
+                        .sum());
         Metrics.gauge("carpool.store.limit.bytes", store.diskBudget, DiskBudget::getLimitBytes);
         topology.subscribe(current -> store.clusterSites = current.getSiteIds());
         Metrics.gauge(
