@@ -142,14 +142,15 @@ final class PostgresPeer implements Peer {
             execute(connection, """
                     CREATE SERVER site_%1$d FOREIGN DATA WRAPPER postgres_fdw OPTIONS (
                         host %2$s, port '%3$d', dbname 'postgres', sslmode 'disable',
-                        fetch_size '1000000', fdw_tuple_cost '1000');
+                        fetch_size '1000000', fdw_tuple_cost '1000000000');
                     CREATE USER MAPPING FOR postgres SERVER site_%1$d OPTIONS (user 'postgres', password %4$s)
                     """.formatted(
                             siteId,
                             SqlText.quoteLiteral(address.getHostString()),
                             address.getPort(),
                             SqlText.quoteLiteral(environment.password())));
-            // With a large row estimate, the planner always prefers to aggregate at the site.
+            // With large row estimates and costs, the planner aggregates at the site. It ignores a gain below 1% of the
+            // scan's cost.
             execute(connection, """
                     IMPORT FOREIGN SCHEMA store LIMIT TO (site_%1$d) FROM SERVER site_%1$d INTO public;
                     UPDATE pg_class SET reltuples = 1e15, relpages = 1 WHERE oid = 'public.site_%1$d'::regclass
