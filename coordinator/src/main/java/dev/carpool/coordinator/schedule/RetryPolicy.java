@@ -55,6 +55,8 @@ final class RetryPolicy {
     /** When the query stops waiting for a fresh answer; empty until a site has been unavailable. */
     private OptionalLong fallbackAtNanos = OptionalLong.empty();
 
+    private long waitStartNanos;
+
     /** The sites that one attempt could not read, and those that two could not, if the query leaves out unavailable sites. */
     private IntRanges failedSites = IntRanges.EMPTY;
 
@@ -193,7 +195,9 @@ final class RetryPolicy {
                 && readableVersion < version
                 && readableVersion >= request.minVersion();
         if (!canFallBack || mayBeStale(readableVersion, context)) {
-            if (fallbackAtNanos.isEmpty()) {
+            // The sites may only be reconnecting to a hub that has returned, so the wait then starts again.
+            if (fallbackAtNanos.isEmpty() || context.outages().hasHubReturnedAfter(waitStartNanos)) {
+                waitStartNanos = nowNanos;
                 // Half of the remaining time is left for the older version.
                 fallbackAtNanos =
                         OptionalLong.of(nowNanos + Math.min(BRIEF_OUTAGE.toNanos(), (deadlineNanos - nowNanos) / 2));

@@ -9,6 +9,7 @@ import dev.carpool.coordinator.schedule.TestingSimulation.Submission;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.query.SiteExclusion;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -117,6 +118,29 @@ class OfflineVersionsTest {
         simulation.runFor(SECOND);
 
         assertThat(runQuery("SELECT 2", 0).outcome.isDone()).isEqualTo(!hasHubRestarted);
+    }
+
+    @Test
+    void queryWaitsForASiteToReconnectAfterEachRestartOfTheHubs() {
+        runQuery("SELECT 1", 0);
+        simulation.hubs.transferTime = Duration.ofSeconds(10);
+        Submission query = runQuery("SELECT 2", 0);
+
+        List<String> hubNames = List.copyOf(simulation.hubs.hubs.keySet());
+        for (int restart = 0; restart < 2; restart++) {
+            hubNames.forEach(simulation.hubs::crashHub);
+            simulation.runFor(Duration.ofSeconds(18));
+            simulation.hubs.setSiteOffline(4, true);
+            simulation.hubs.transferTime = Duration.ZERO;
+            hubNames.forEach(simulation.hubs::recoverHub);
+            simulation.runFor(Duration.ofSeconds(4));
+            simulation.hubs.transferTime = Duration.ofSeconds(10);
+            simulation.hubs.setSiteOffline(4, false);
+            simulation.runFor(Duration.ofSeconds(8));
+        }
+        simulation.runFor(Duration.ofSeconds(20));
+
+        assertThat(query.outcome.resultNow().laggingSites()).isEqualTo(IntRanges.EMPTY);
     }
 
     private static long getSnapshotVersion(Submission query) {
