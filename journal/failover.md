@@ -4,7 +4,7 @@
 
 After a leader was paused, the first answer took 6.0 s, and 5.8 s after it lost the hubs. A hub that was killed or paused
 in a cold burst cost 17% and 27% more site bytes. A slow hub delayed every chain-wide query, and a site that was rolled
-back with its marker was only partly detected. [guarantees.md](../docs/guarantees.md#results) has the current figures.
+back with its marker was only partly detected. [fault-scenarios.md](../docs/fault-scenarios.md#results) has the current figures.
 
 Unless a figure says otherwise, it is one run of `bench/faults` on 8 cores that other work also used, at a load average
 of 40 to 250. A cold burst takes 30 to 60 s there without any fault, so waits show where time goes, but not how much

@@ -197,3 +197,74 @@ No query failed. Bold figures miss the limit of 5 s or 10%. With the first backg
 | Two clients stop reading (`query_limits.py`) | The other 299 queries took 1.78 s, against 1.93 s. | Holds |
 | One of 300 queries fails; a consumer is cancelled or times out | The others succeeded. | Holds |
 | SQL, a transaction or a result past its limit | Refused within 0.9 s, or 4.4 s for a generated result. A window function over 20 million rows exceeds no limit, but [takes over a minute](../journal/bugs/large_window_function_times_out.md). | **Misses** its timeout of 60 s |
+
+## Runs at commit 0148ddd9
+
+Each figure is from one run with the launcher's default JVM options, on a 32-core AMD EPYC machine. The fault scenarios had `--sample 0.1`. Every case passed the history check.
+
+At commit 0148ddd9, `hub` had the whole machine, and each other scenario had 20 cores of its own.
+
+| Scenario | Figures | Verdict |
+| --- | --- | --- |
+| `hub`: cold burst | No query failed. Site bytes changed by -3% to +24%, or by +13% to +21% without first copies. The longest wait grew by at most 4.1 s. | **Misses** 10% in all four cases |
+| `hub`: warm burst | No query failed. Site bytes grew from 78 kB by 16% to 434%, or changed by -34% to +73% without first copies. The longest wait grew by 8.4 s for the cut, and otherwise by at most 2.8 s. | **Misses** 10% in all four cases, and 5 s in one |
+| `long-outage` | The store's catch-up was 35% of its first copy. | **Misses** 25% |
+| `coordinator` | First answer after 1.1 to 2.1 s; longest gap 2.3 s | Holds |
+| `slow-link` | No extra wait | Holds |
+| `slow-node`: a slow fsync | Longest wait 4.8 s | Holds |
+| `slow-node`: a throttled hub | Median wait 2.01 s, against 1.89 s | Holds |
+| `slow-node`: a hub behind 1 Mbit/s | Median wait 2.33 s. That commit did not [probe idle links](bugs/congested_hub_delays_burst.md), which only a simulation has tested. | **Misses** 10% |
+
+A hub's failure misses its limits for these reasons:
+
+- **Cold bytes.** The standby repeats the transfers that the failed hub had not decoded and passed on. Windows also depend on timing: a site whose hub did not fail sent 30% more for queries in one run than without a fault.
+- **Warm bytes.** A failover costs some tens of kilobytes for handshakes, definitions and repeated transfers, which exceeds a tenth of a warm burst on this data.
+- **Waits.** A silent hub takes 2 s to detect, and its undelivered parts are computed again. A restarted hub's JVM takes CPU time from the other nodes.
+
+At commit 36f4e227, these shared 12 cores with other work.
+
+| Scenario | Figures | Verdict |
+| --- | --- | --- |
+| `offline`, `head-office` | Every covered probe stale, and the others fresh; 930 or more of the burst's 1,000 answered | Hold |
+| `columns`, `aggregates` | A store's restart took 13 s, and snapshots were at most 21 s old. | Hold |
+| `disk`, `membership` | No query failed. | Hold |
+| `clock` | Versions up to 420 s off; no fresh answer omitted a commit older than 16 s | Holds |
+
+### Overload
+
+These ran at commit 0148ddd9, with 4 cores for the nodes. `excess_load.py` had 4 more for its three coordinators, and `--warm-up-seconds 90 --seconds 120`.
+
+| Case | Figures | Verdict |
+| --- | --- | --- |
+| `excess_load.py`: one user offers 10 times the capacity, of which the client could send 80% | Refusals began within 30 s. The other user was never refused. | Holds |
+| Goodput meanwhile | 337 a second, against a peak of 335 before and 402 afterwards | Holds |
+| The other user's wait meanwhile | Median 0.26 s and p99 1.04 s, against 0.04 and 0.07 s | **Misses** twice the normal p99 |
+| One user asks for raw rows 20 times a second | 1,274 refusals and 1,126 answers; the largest hub peaked at 4.2 GiB resident | Holds |
+| The other user's wait meanwhile | Median 0.05 s and p99 0.4 s | **Misses** twice the normal p99 |
+| `disk_faults.py` | Explicit errors; recovery from a full disk within 2.6 s; all 365 answers exact | Holds |
+| `query_limits.py`: two clients stop reading | The other 299 queries took 1.5 s, against 1.8 s. | Holds |
+| `query_limits.py`: one of 300 queries fails; a consumer is cancelled or times out | The others succeeded. | Holds |
+| `query_limits.py`: SQL, a transaction or a result past its limit | Refused within 0.9 s, or 1.8 s for a generated result. A window function over 20 million rows exceeds no limit, but [takes over a minute](bugs/large_window_function_times_out.md). | **Misses** its timeout of 60 s |
+
+In an overload, the other user waits for CPU time on every node, and for garbage collections.
+
+The corrupted spool, retained and result files of `disk_faults.py` caused no error and no wrong answer, but it does not prove that they were read. Only the unit tests show that their corruption is detected.
+
+### Soak
+
+`soak.py` ran for an hour at commit eef52267, on 8 shared cores, with 43 kills, 33 pauses and 51,897 commits. It shortens the retention periods, and has the default pool. All 11,773 queries were answered, and the oracle agreed with all 1,187 that it checked. The cold burst took 31 s, and later bursts at most 6 s.
+
+The table has each role's node that was never killed. A file size is the largest in its ten minutes.
+
+| Ten minutes ending at minute | 10 | 20 | 30 | 40 | 50 | 60 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Raft log, MiB | 6.5 | 6.5 | 8.5 | 6.3 | 6.1 | 6.2 |
+| A site's rows of old versions | 1,546 | 1,556 | 1,549 | 1,577 | 1,545 | 1,555 |
+| A site's ledger, KiB | 44 | 64 | 68 | 36 | 60 | 72 |
+| A hub's results, MiB | 0.6 | 1.2 | 1.5 | 1.8 | 1.5 | 1.2 |
+| A hub's retained files, MiB | 5.3 | 4.0 | 4.4 | 4.8 | 5.2 | 5.6 |
+| A hub's heap after a full collection, MB | 78 | 92 | 109 | 120 | 171 | 173 |
+| A coordinator's | 41 | 49 | 49 | 55 | 57 | 58 |
+| A site's | 20 | 17 | 19 | 22 | 21 | 23 |
+
+Threads and open files stayed level. Retained files grow with the sources, up to `retention.budget_mib`. The hour fills neither a hub's pool of 8 GiB nor a coordinator's compiler cache and window history, so their heaps had not levelled off. A hub with a small heap [did level off](bugs/hub_heap_grows_in_soak.md).

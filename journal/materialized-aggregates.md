@@ -25,7 +25,7 @@ The alternatives were rejected by reasoning, and not built.
 
 ## Measurements
 
-The [in-process benchmark](../docs/internals/columnar-engine.md#benchmark), on 4 cores with a 7 GB pool. It leaves out fragments by customer, cross-site joins and
+The [in-process benchmark](../docs/internals/development.md#measuring-one-component), on 4 cores with a 7 GB pool. It leaves out fragments by customer, cross-site joins and
 bounds on timestamps. Each figure is one run at a load average of 40 to 170 on 32 threads, which inflates CPU time up to twofold. In these runs the
 benchmark's reference versions let some code maps outlive a change, so maintenance is understated.
 

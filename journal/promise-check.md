@@ -75,7 +75,7 @@ machine at a load average of 50 to 250. Most had 1 GiB heaps and only the C1 com
 | 7c33754 | `soak.py --minutes 60` | 74 faults, 51,897 commits, all 11,773 queries answered. **One wrong answer** of 1,186 compared. Not repeated after the fix. |
 | 9207328 | `faults columns aggregates --sample 0.1` | `aggregates` holds. `columns` met its byte and staleness limits, with **six wrong answers**. |
 | 3351c12 | `faults columns --sample 0.1`, its first 6 cases | Hold, including two that had wrong answers |
-| 579a4b1 | `faults coordinator`, and `hub` in two parts, `--sample 0.02` | The misses in [guarantees.md](../docs/guarantees.md#results). Both parts of `hub` were stopped before their second fault. |
+| 579a4b1 | `faults coordinator`, and `hub` in two parts, `--sample 0.02` | The misses in [faults.md](faults.md#runs-at-commit-0148ddd9). Both parts of `hub` were stopped before their second fault. |
 | 579a4b1 | `excess_load.py --cases excess --warm-up-seconds 30 --seconds 60` | See there. The client could send only 29,000 of 127,000 queries, since acknowledgements slowed down. The peak was 402 a second afterwards, so the first peak was not warm. |
 | 579a4b1 | `disk_faults.py` | All 365 answers exact; recovery within 3.1 s |
 | cf01bbb | `faults membership --sample 0.3 --burst-size 500` | Holds |
