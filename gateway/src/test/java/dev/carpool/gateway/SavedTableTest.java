@@ -251,6 +251,25 @@ class SavedTableTest {
     }
 
     @Test
+    void emptyCoordinatorFetchesTheRowsOfPastVersions() throws SQLException, IOException {
+        Set<String> earlierNames = listFileNames(0);
+        try (Connection ann = cluster.connect(0, "")) {
+            execute(ann, "CREATE TABLE emptied AS SELECT 7 AS id");
+            assertThat(queryRows(ann, "TABLE emptied")).containsExactly("7");
+            execute(ann, "TRUNCATE emptied");
+        }
+        List<String> names = listFileNames(0).stream()
+                .filter(name -> !earlierNames.contains(name) && !name.endsWith(".new"))
+                .toList();
+        cluster.stopNode(1);
+        FileUtils.deleteFully(cluster.getConfig(1).dataDirectory());
+        cluster.startNode(1);
+        cluster.awaitHealthy(1);
+
+        waitUntil("the replaced file is fetched", () -> names.stream().anyMatch(listFileNames(1)::contains));
+    }
+
+    @Test
     void acknowledgedRowsOutliveTheLeaderAndAnEmptyOrDamagedDisk() throws SQLException, IOException {
         int leader = cluster.getLeaderIndex(0);
         int lagging = (leader + 1) % 3;

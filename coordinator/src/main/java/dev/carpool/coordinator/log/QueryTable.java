@@ -513,6 +513,8 @@ public final class QueryTable {
                 // A table changed below the snapshot while the query ran. Every later change is above it.
                 addActive(new Active(queryId, submission.withTables(expected, version)));
                 return Optional.empty();
+            } else if (namespace.viewVersion() != 0 && namespace.viewVersion() != views.definitionVersion()) {
+                redefinitions = redefinitions.addAnswer(namespace, views, version);
             }
         }
         Finished finished = new Finished(

@@ -3,11 +3,11 @@ package dev.carpool.coordinator.log;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.core.query.Namespace;
 import dev.carpool.core.query.View;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -41,11 +41,20 @@ public record Redefinitions(long minVersion, Map<String, Long> versionsByName) {
     Redefinitions addViewChanges(ViewState previous, ViewState next, long version) {
         return addNames(
                 previous.viewsByName().values().stream()
-                        .filter(view -> !Optional.ofNullable(next.viewsByName().get(view.name()))
-                                .map(Redefinitions::getIdentity)
-                                .equals(Optional.of(getIdentity(view))))
+                        .filter(view -> isReplaced(view, next))
                         .map(View::name),
                 version);
+    }
+
+    /** Moves the replacement of each relation that an answer has read above that answer. It happened while the query ran. */
+    Redefinitions addAnswer(Namespace namespace, ViewState current, long answerVersion) {
+        List<String> names = namespace.views().values().stream()
+                .filter(view -> getVersion(view.name()) != 0
+                        && getVersion(view.name()) <= answerVersion
+                        && isReplaced(view, current))
+                .map(View::name)
+                .toList();
+        return names.isEmpty() ? this : addNames(names.stream(), answerVersion + 1);
     }
 
     /** The catalog never reuses a stored name, so a table or column whose stored name remains is unchanged. */
@@ -68,6 +77,11 @@ public record Redefinitions(long minVersion, Map<String, Long> versionsByName) {
                 ? added
                 : added.raiseMinVersion(
                         versions.values().stream().sorted().toList().get(versions.size() - MAX_NAME_COUNT));
+    }
+
+    private static boolean isReplaced(View view, ViewState state) {
+        View current = state.viewsByName().get(view.name());
+        return current == null || !getIdentity(current).equals(getIdentity(view));
     }
 
     private static List<?> getIdentity(View view) {

@@ -281,16 +281,26 @@ public final class TableFileService implements AutoCloseable {
         Set<UUID> savedIds = getFileIds(state.viewsByName().values().stream());
         verifyNextFile(savedIds);
         fetchMissingFiles(savedIds, state.version());
-        hasFetchedFiles = true;
+        if (!hasFetchedFiles) {
+            hasFetchedFiles = true;
+            // Every coordinator may have deleted such a file, so it is tried only once.
+            fetchMissingFiles(selectPastFileIds(state), state.version());
+        }
         if (store.getFileCount() > 0) {
             Set<UUID> usedIds = getFileIds(log.getTable().getActiveQueriesAfter(0).stream()
                     .flatMap(query -> query.submission().context().namespace().views().values().stream()));
             usedIds.addAll(savedIds);
-            long minVersion = log.getTable().getLatestAnsweredVersion()
-                    - TimeUnit.MICROSECONDS.convert(settings.get(SiteSettings.SITE_HISTORY_RETENTION));
-            state.selectPastFiles(minVersion, this::getQuotaBytes).forEach(file -> usedIds.add(file.id()));
+            usedIds.addAll(selectPastFileIds(state));
             store.deleteUnusedFiles(usedIds, state.version(), settings.get(QueryLogSettings.TABLES_FILE_RETENTION));
         }
+    }
+
+    private Set<UUID> selectPastFileIds(ViewState state) {
+        long minVersion = log.getTable().getLatestAnsweredVersion()
+                - TimeUnit.MICROSECONDS.convert(settings.get(SiteSettings.SITE_HISTORY_RETENTION));
+        return state.selectPastFiles(minVersion, this::getQuotaBytes).stream()
+                .map(TableFile::id)
+                .collect(Collectors.toSet());
     }
 
     /** Reads one file, so that a damaged copy is replaced even if no query reads it. */

@@ -136,6 +136,17 @@ class TableVersionTest {
                         .isGreaterThanOrEqualTo(version));
     }
 
+    @Test
+    void nameThatIsReplacedWhileAQueryRunsCountsAsReplacedAboveItsAnswer() {
+        writeRows(1);
+        long queryId = submitQuery(readNamespace(), 0);
+        log.apply(new Command.ChangeViews(log.getViews().version(), List.of(TABLE.name()), List.of(), null, 9), 1);
+
+        assertThat(finishQuery(queryId, 500)).isPresent();
+
+        assertThat(log.getRedefinitions().getVersion(TABLE.name())).isEqualTo(501);
+    }
+
     private Command.ChangeViews createChange(int rowCount) {
         SavedTable rows =
                 TABLE.getTable().withUncommittedFiles(List.of(new TableFile(new UUID(0, rowCount), rowCount, 8)));
