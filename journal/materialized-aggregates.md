@@ -107,7 +107,7 @@ A year of decoded columns does not fit the cache of a 20 GB heap. With 13 GB, th
 ## What failed
 
 - **A [wrong answer](bugs/waiting_request_reads_newer_aggregate.md)** that only a real cluster showed.
-- **A second wrong answer,** which a tester found: a kept result derived a measure under a condition on the site from the unfiltered measure.
+- **A second wrong answer,** which a later test found: a kept result derived a measure under a condition on the site from the unfiltered measure.
 - **Without a cost for each aggregate,** the search built 207 in half an hour. Compiling the product lookups of each for each version took a third of the maintenance.
 - **Results first cost 42 ms for each catch-up,** more than many scans, because each searched all blocks for the products that had moved since.
 - **The search could loop.** It added common keys to its choice and then lowered the demand only to the wider aggregate's cost, so the narrower one gained again.

@@ -1,6 +1,6 @@
 # One acknowledged value prevents every start
 
-**Found by:** the storage tester
+**Found by:** testing of storage
 
 **Symptom:** A bytea of 10.5 MB, or the lowest interval, got 200. The site then exited at each start.
 

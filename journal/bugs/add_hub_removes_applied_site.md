@@ -1,6 +1,6 @@
 # `add-hub` removes a site that `apply` added
 
-**Found by:** the operator tester.
+**Found by:** testing of operations.
 
 **Symptom:** On a cluster from `cluster up`, `cluster apply` added a site. A later `add-hub` removed it without a message, and a sum fell from 8.50 to 1.50.
 

@@ -1,6 +1,6 @@
 # A transaction with only DDL lost its carpool.min_version
 
-**Found by:** the connector tester, as a lead.
+**Found by:** testing of the PostgreSQL source.
 
 **Symptom:** The values of `ADD COLUMN ... DEFAULT` were readable below the version that their transaction named.
 

@@ -1,6 +1,6 @@
 # An added table's misnamed file was ignored
 
-**Found by:** the operator tester.
+**Found by:** testing of operations.
 
 **Symptom:** The table was empty if its file was `refunds.csv.gz`, or `Suppliers.csv` at site 0.
 

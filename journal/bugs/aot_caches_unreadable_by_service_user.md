@@ -1,6 +1,6 @@
 # The service user could not read the AOT caches
 
-**Found by:** the operator tester.
+**Found by:** testing of operations.
 
 **Symptom:** Nodes logged errors, and started without their caches.
 

@@ -1,6 +1,6 @@
 # `cluster apply` without users.json locked the operator out
 
-**Found by:** the operator tester.
+**Found by:** testing of operations.
 
 **Symptom:** The command failed with 401 after it had written new secrets to `cluster.json`.
 

@@ -1,6 +1,6 @@
 # An array element kept unescaped trailing spaces
 
-**Found by:** a developer, by comparison with PostgreSQL 15.
+**Found by:** a comparison with PostgreSQL 15.
 
 **Symptom:** `'{a\\ }'::text[]` had a space after its backslash, which PostgreSQL drops. Spaces after an escaped space were kept too.
 

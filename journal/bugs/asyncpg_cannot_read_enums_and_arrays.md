@@ -1,6 +1,6 @@
 # asyncpg could not use enums or integer arrays
 
-**Found by:** the records tester.
+**Found by:** testing of the documented claims.
 
 **Symptom:** asyncpg raised `RecursionError` for a query with an enum, an `integer[]` or a list parameter.
 

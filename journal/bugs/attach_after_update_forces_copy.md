@@ -1,6 +1,6 @@
 # A write just after ATTACH caused a new copy
 
-**Found by:** the connector tester.
+**Found by:** testing of the PostgreSQL source.
 
 **Symptom:** A delete of an attached row failed with DATA_CORRUPTED.
 

@@ -1,6 +1,6 @@
 # The audit log has a cascaded drop after the view's new creation
 
-**Found by:** the last tester of the SQL fixes.
+**Found by:** testing of the last fixes of the SQL fixes.
 
 **Symptom:** One transaction ran `DROP VIEW base CASCADE` and created a dependent view again. That view's last event was `view_dropped`, although it existed.
 

@@ -1,6 +1,6 @@
 # The audit log omitted the views that CASCADE dropped
 
-**Found by:** a tester's lead, confirmed by the test below.
+**Found by:** an observation in testing, confirmed by the test below.
 
 **Symptom:** `DROP VIEW v CASCADE` dropped other users' views, and no `view_dropped` event named them.
 

@@ -1,6 +1,6 @@
 # A pattern with a back reference was refused on a short text
 
-**Found by:** the hubs tester.
+**Found by:** testing of the hubs.
 
 **Symptom:** `regexp_replace(list, '([^,]+)(,\1)+', '\1', 'g')` on 400 items failed with 54001 after 17 s. Commit 9749675 answers in 0.2 s.
 

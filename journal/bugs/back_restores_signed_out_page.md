@@ -1,6 +1,6 @@
 # Back showed a signed-out user's page
 
-**Found by:** the console tester.
+**Found by:** testing of the console.
 
 **Symptom:** After the operator had signed out, an analyst pressed Back twice and saw the history of all users.
 

@@ -1,6 +1,6 @@
 # Back restored an operator's session through another page of its address
 
-**Found by:** the console tester.
+**Found by:** testing of the console.
 
 **Symptom:** An operator signed in at coordinator A and opened `A/health`. The tab then signed in and out at coordinator B. Its next user pressed Back twice, and had the operator's working session.
 

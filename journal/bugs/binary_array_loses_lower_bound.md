@@ -1,6 +1,6 @@
 # A binary array parameter lost its lower bound
 
-**Found by:** the clients tester.
+**Found by:** testing of clients.
 
 **Symptom:** `[0:1]={5,6}` became `{5,6}`, so `$1[1]` was 5 where PostgreSQL has 6.
 

@@ -1,6 +1,6 @@
 # A bit string default was read as a decimal number
 
-**Found by:** the sessions tester.
+**Found by:** testing of client sessions.
 
 **Symptom:** `DEFAULT B'101'::integer` stored 101 instead of 5.
 

@@ -1,6 +1,6 @@
 # A busy row with a generated column stalled its site
 
-**Found by:** a check of the fix of [generated_column_recomputed](generated_column_recomputed.md), and the connector tester's leads.
+**Found by:** a check of the fix of [generated_column_recomputed](generated_column_recomputed.md), and tests of the PostgreSQL source.
 
 **Symptom:** Before PostgreSQL 18, with 50 updates a second and a round trip of 10 ms, queries timed out after 8 s. That happened with a user-defined function, with writes under a savepoint, and with an input that the stream omits. In the last case the site read the table again and again. With `net * 2`, the site fell behind by 0.4 s each second.
 

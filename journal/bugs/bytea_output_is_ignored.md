@@ -1,6 +1,6 @@
 # `bytea_output = escape` was ignored
 
-**Found by:** the clients tester.
+**Found by:** testing of clients.
 
 **Symptom:** Results, `bytea::text`, `concat` and the JSON functions kept the hexadecimal format.
 

@@ -1,6 +1,6 @@
 # A cancelled query reduced the savings
 
-**Found by:** the console tester.
+**Found by:** testing of the console.
 
 **Symptom:** Cancelling a query that waited for a store took the saving from 47% to 22%.
 

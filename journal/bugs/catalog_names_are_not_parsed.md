@@ -1,6 +1,6 @@
 # `to_regclass` and its kin did not parse names
 
-**Found by:** the clients tester.
+**Found by:** testing of clients.
 
 **Symptom:** `to_regclass('SALES')`, `to_regclass('pg_temp.t')` and `to_regtype('int')` were NULL. `'t'::regclass` and `pg_table_is_visible` ignored a temporary table that hides a table, and a temporary table had no key or `NOT NULL` in the catalog.
 

@@ -1,6 +1,6 @@
 # Catalog queries could list outdated views
 
-**Found by:** the sessions tester.
+**Found by:** testing of client sessions.
 
 **Symptom:** A coordinator that was cut off from the others omitted a committed view from `information_schema`.
 

@@ -1,6 +1,6 @@
 # One catalog query ended each coordinator that received it
 
-**Found by:** the guards tester.
+**Found by:** testing of the guards.
 
 **Symptom:** `SELECT lpad(current_user || g, 1000000) FROM generate_series(1, 2000) g` ended the coordinator with
 `OutOfMemoryError`.

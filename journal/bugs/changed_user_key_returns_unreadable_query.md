@@ -1,6 +1,6 @@
 # A key returned a query that its user could no longer read
 
-**Found by:** the guards tester.
+**Found by:** testing of the guards.
 
 **Symptom:** After a change of privileges, a repeated submission got 202 with an id that got 404.
 

@@ -1,6 +1,6 @@
 # `char(n) UNION varchar` lost the padding
 
-**Found by:** the SQL tester.
+**Found by:** testing of SQL.
 
 **Symptom:** A value that both operands had was returned as `'ab'`, where PostgreSQL returns the first operand's `'ab  '`.
 

@@ -1,6 +1,6 @@
 # A checkpoint changes the sign of a zero
 
-**Found by:** the records tester
+**Found by:** testing of the documented claims
 
 **Symptom:** If a float column held only 0, -0 and NULL, every zero had the sign of the first after a restart.
 

@@ -1,6 +1,6 @@
 # A clock offset shortens a query's timeout after a coordinator's restart
 
-**Found by:** the core tester.
+**Found by:** testing of the core.
 
 **Symptom:** A coordinator's clock was 300 s slow until its restart. A pending query with `timeout_ms=300000` waited for a restarting site, and timed out with 08006 after 17 s.
 

@@ -1,6 +1,6 @@
 # Cluster files were empty after a power loss
 
-**Found by:** the durability tester.
+**Found by:** testing of durability.
 
 **Symptom:** `ca.pem` and `schema.sql` had 0 bytes.
 

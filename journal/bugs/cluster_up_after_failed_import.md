@@ -1,6 +1,6 @@
 # cluster up could not repeat a failed first start
 
-**Found by:** the operator tester.
+**Found by:** testing of operations.
 
 **Symptom:** The second attempt found no leader.
 

@@ -1,6 +1,6 @@
 # A restart ignored an added site directory
 
-**Found by:** the operator tester.
+**Found by:** testing of operations.
 
 **Symptom:** `cluster up --data` reported a ready cluster without site 3.
 

@@ -1,6 +1,6 @@
 # `cluster up` restored a user that the API had removed
 
-**Found by:** the durability tester and the follow-up tester.
+**Found by:** testing of durability and testing of earlier fixes.
 
 **Symptom:** After `PUT /v1/users` and a restart, the removed token worked again.
 

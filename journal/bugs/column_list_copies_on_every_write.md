@@ -1,6 +1,6 @@
 # A publication's column list caused a copy at every write
 
-**Found by:** the connector tester.
+**Found by:** testing of the PostgreSQL source.
 
 **Symptom:** Four inserts caused four new copies.
 

@@ -1,6 +1,6 @@
 # Commits to a table that was added again are deleted
 
-**Found by:** the operator tester
+**Found by:** testing of operations
 
 **Symptom:** An offline site acknowledged writes after a table and a column had been dropped and added again. It deleted
 them when it reconnected.

@@ -1,6 +1,6 @@
 # A follower described and listed views from before a commit
 
-**Found by:** the clients tester.
+**Found by:** testing of clients.
 
 **Symptom:** Parse used the old view and Execute the new one, which swapped two columns.
 

@@ -1,6 +1,6 @@
 # A site refuses a complete copy after one start on an empty disk
 
-**Found by:** the storage tester
+**Found by:** testing of storage
 
 **Symptom:** The documented restore left the site fenced.
 

@@ -1,6 +1,6 @@
 # DETACH PARTITION CONCURRENTLY left rows at the site
 
-**Found by:** the connector tester.
+**Found by:** testing of the PostgreSQL source.
 
 **Symptom:** A row that was committed during the detach stayed for ever.
 

@@ -1,6 +1,6 @@
 # Four oversized queries at once exhausted a hub's memory
 
-**Found by:** the tester of the fix of [memory_guard_refuses_other_statements](memory_guard_refuses_other_statements.md).
+**Found by:** testing of the fix of [memory_guard_refuses_other_statements](memory_guard_refuses_other_statements.md).
 
 **Symptom:** A hub with a guard of 1,664 MiB passed 14,000 MiB.
 

@@ -1,6 +1,6 @@
 # Added coordinators founded a second cluster
 
-**Found by:** the operator tester.
+**Found by:** testing of operations.
 
 **Symptom:** Two coordinators that were started before `cluster apply` elected each other, with an empty log.
 

@@ -1,6 +1,6 @@
 # A constant default was ignored unless it was a bare literal
 
-**Found by:** the storage tester and the operator tester.
+**Found by:** testing of storage and testing of operations.
 
 **Symptom:** An omitted column with `DEFAULT DATE '9999-12-31'` or `(0)::numeric(10,2)` got NULL.
 

@@ -1,6 +1,6 @@
 # One slow constant call for each core blocks all compilation at a coordinator
 
-**Found by:** the guards tester.
+**Found by:** testing of the guards.
 
 **Symptom:** two statements like `SELECT strpos(repeat('a', 4000000), repeat('a', 1000000) || 'b')` occupied both compiler threads for minutes, and no other query was admitted.
 

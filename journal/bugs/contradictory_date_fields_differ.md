@@ -1,6 +1,6 @@
 # `to_date` differed from PostgreSQL for contradictory fields
 
-**Found by:** a developer, by comparison with PostgreSQL 15.
+**Found by:** a comparison with PostgreSQL 15.
 
 **Symptom:** `to_date('2026 26', 'YYYY YY')` was answered, where PostgreSQL fails. `to_date('26 26', 'YYYY YY')` and `to_date('2026 2 366', 'YYYY MM DDD')` failed, where it answers.
 

@@ -1,6 +1,6 @@
 # A site that goes offline right after a table's conversion is not served
 
-**Found by:** the fault tester, in an upgrade from commit ee364944 with three hubs.
+**Found by:** testing of faults, in an upgrade from commit ee364944 with three hubs.
 
 **Symptom:** A store was stopped 8 s after the last site had connected. All 15 queries on the table with only a timestamp failed with 08006, although the hubs had served them for an offline store a minute earlier. The 15 on a table with a date were answered.
 

@@ -1,6 +1,6 @@
 # A coordinator that was rolled back with its marker lost queries
 
-**Found by:** the records tester.
+**Found by:** testing of the documented claims.
 
 **Symptom:** With the hubs restarted and the intact coordinator down, two old logs elected a leader. Ids then got 404 or the rows of other queries.
 

@@ -1,6 +1,6 @@
 # COPY FROM split a line at a lone carriage return
 
-**Found by:** the clients tester.
+**Found by:** testing of clients.
 
 **Symptom:** One malformed line was loaded as two rows.
 

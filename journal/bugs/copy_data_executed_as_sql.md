@@ -1,6 +1,6 @@
 # The content of an oversized CopyData was executed as SQL
 
-**Found by:** the clients tester.
+**Found by:** testing of clients.
 
 **Symptom:** An uploaded file of over 8 MiB that began with a Query message dropped a view.
 

@@ -1,6 +1,6 @@
 # A copy between the hubs' upgrade and the site's had no barrier
 
-**Found by:** the author of the [copy barriers](../copy-barriers.md).
+**Found by:** work on the [copy barriers](../copy-barriers.md).
 
 **Symptom:** By the code, an answer could have a write from such a copy without the one that its `min_version` named.
 

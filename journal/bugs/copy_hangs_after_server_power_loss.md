@@ -1,6 +1,6 @@
 # A copy hung after the database lost power
 
-**Found by:** the connector tester.
+**Found by:** testing of the PostgreSQL source.
 
 **Symptom:** The site stayed in a repair's COPY for two hours.
 

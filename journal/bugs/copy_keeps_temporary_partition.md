@@ -1,6 +1,6 @@
 # A copy kept a partition that was attached only meanwhile
 
-**Found by:** the connector tester.
+**Found by:** testing of the PostgreSQL source.
 
 **Symptom:** The site had the rows of a detached partition.
 

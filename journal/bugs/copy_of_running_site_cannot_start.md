@@ -1,6 +1,6 @@
 # A file copy of a running site cannot be started
 
-**Found by:** the storage tester
+**Found by:** testing of storage
 
 **Symptom:** If a checkpoint fell into the copy, the site exited at its start. No document said how to take a backup.
 

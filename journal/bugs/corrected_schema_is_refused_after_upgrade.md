@@ -1,6 +1,6 @@
 # An upgrade step could not be followed if a missing comma had lost the primary key
 
-**Found by:** the operator's tools tester.
+**Found by:** testing of the operator's tools.
 
 **Symptom:** Commit 9749675 read `CHECK (id > 0) PRIMARY KEY (site_id, id)` as a table without a key, so its upserts appended. After the upgrade, the file got a syntax error. With the comma that the changelog asked for, it got "the primary key of table sales cannot change".
 
@@ -12,4 +12,4 @@
 
 **Cost:** Such a table gets its key only by being loaded again.
 
-**Test:** None, since only the changelog changed. The tester's script showed that the file without the key is accepted.
+**Test:** None, since only the changelog changed. The reproduction showed that the file without the key is accepted.

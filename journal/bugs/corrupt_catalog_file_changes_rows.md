@@ -1,6 +1,6 @@
 # One bit in a hub's catalog file changes a site's rows
 
-**Found by:** the durability tester
+**Found by:** testing of durability
 
 **Symptom:** The hub passed a damaged initial value to a site, which gave it to its rows.
 

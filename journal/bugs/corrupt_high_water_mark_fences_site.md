@@ -1,6 +1,6 @@
 # One bit on a hub's disk fences an intact site
 
-**Found by:** the durability tester
+**Found by:** testing of durability
 
 **Symptom:** A changed digit in `high-water-marks.json` stopped a site until an operator recovered it.
 

@@ -1,6 +1,6 @@
 # One bit resets a site's byte ledger
 
-**Found by:** the durability tester
+**Found by:** testing of durability
 
 **Symptom:** All totals silently started at 0, and transfer ids were used again. A damaged first sector prevented the
 start.

@@ -1,6 +1,6 @@
 # A corrupt copy of a result was never replaced
 
-**Found by:** the durability tester.
+**Found by:** testing of durability.
 
 **Symptom:** After the other hub's disk was replaced, the results got XX001.
 

@@ -1,6 +1,6 @@
 # A corrupt site acknowledges transactions
 
-**Found by:** the storage tester
+**Found by:** testing of storage
 
 **Symptom:** After a checksum error, `/health` asked for a restore, but transactions got 200 and the recovery got 409.
 

@@ -1,6 +1,6 @@
 # A leader sent its corrupt snapshot without end
 
-**Found by:** the durability tester.
+**Found by:** testing of durability.
 
 **Symptom:** The follower refused and kept each copy, and never caught up. If the snapshot was the first, the follower accepted the damaged content instead.
 

@@ -1,6 +1,6 @@
 # A corrupt snapshot got a new digest on its way to a follower
 
-**Found by:** the durability tester.
+**Found by:** testing of durability.
 
 **Symptom:** The follower was healthy, and answered from a changed view.
 

@@ -1,6 +1,6 @@
 # A damaged users file made nodes ignore later removals
 
-**Found by:** the durability tester.
+**Found by:** testing of durability.
 
 **Symptom:** One bit raised the version in a hub's users file. Its sites then kept a removed user, and confirmed the removal.
 

@@ -1,6 +1,6 @@
 # The CSV download changed negative values
 
-**Found by:** the console tester.
+**Found by:** testing of the console.
 
 **Symptom:** `interval '-3 days'` and `'-5'::jsonb` were exported with a leading apostrophe.
 

@@ -1,6 +1,6 @@
 # Empty CSV rows became rows of NULLs
 
-**Found by:** the operator tester.
+**Found by:** testing of operations.
 
 **Symptom:** A spreadsheet's trailing rows added NULLs to a table without NOT NULL.
 

@@ -1,6 +1,6 @@
 # A CSV file's final rows of NULLs were dropped
 
-**Found by:** the sessions tester.
+**Found by:** testing of client sessions.
 
 **Symptom:** The last row of an export by COPY was lost if all its values were NULL.
 

@@ -1,6 +1,6 @@
 # A CSV import guessed the order of 02.03.2026
 
-**Found by:** the records tester.
+**Found by:** testing of the documented claims.
 
 **Symptom:** A month-first date with dots was read day first.
 

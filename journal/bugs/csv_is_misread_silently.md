@@ -1,6 +1,6 @@
 # Four CSV forms were misread
 
-**Found by:** the storage tester.
+**Found by:** testing of storage.
 
 **Symptom:** `1,234E+03` became 1234000, `""` was NULL or empty text depending on the order of rows, and rows of empty text were dropped.
 

@@ -1,6 +1,6 @@
 # A CSV value under a blank name was dropped
 
-**Found by:** the operator tester.
+**Found by:** testing of operations.
 
 **Symptom:** Under the header `id,amount,` the row `1,1,50` imported 1.00. A column whose name was blank got its default.
 

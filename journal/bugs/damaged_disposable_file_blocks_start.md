@@ -1,6 +1,6 @@
 # A damaged disposable file keeps its node from starting
 
-**Found by:** the durability tester
+**Found by:** testing of durability
 
 **Symptom:** A hub exited at each start with a damaged result file or high-water file, and a site with a damaged ledger.
 

@@ -1,6 +1,6 @@
 # One truncated history file failed every search of its hour
 
-**Found by:** the durability tester.
+**Found by:** testing of durability.
 
 **Symptom:** `/v1/history` and `/v1/audit` got 500.
 

@@ -1,6 +1,6 @@
 # A fenced site does not say where its commit log is damaged
 
-**Found by:** the reviewer of the changed tests.
+**Found by:** a review of the changed tests.
 
 **Symptom:** The message named the missing versions, but no longer the file and the offset, and its test had lost that check.
 

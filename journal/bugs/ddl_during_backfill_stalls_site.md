@@ -1,6 +1,6 @@
 # DDL during a backfill stalled the site
 
-**Found by:** the source tester. It was a regression of [frequent_ddl_starves_backfill](frequent_ddl_starves_backfill.md).
+**Found by:** testing of the sources. It was a regression of [frequent_ddl_starves_backfill](frequent_ddl_starves_backfill.md).
 
 **Symptom:** While an added column was read, a `TRUNCATE` of another table delayed the site's commits by 11 s.
 

@@ -1,6 +1,6 @@
 # A parameter declared as an enum or as character was evaluated as text
 
-**Found by:** the clients tester.
+**Found by:** testing of clients.
 
 **Symptom:** `$1 >= 'silver'` was false for `gold`.
 

@@ -1,6 +1,6 @@
 # A declared time precision was ignored
 
-**Found by:** the records tester.
+**Found by:** testing of the documented claims.
 
 **Symptom:** `timestamp(0)` kept fractional seconds, so two upserts of one key gave two rows.
 

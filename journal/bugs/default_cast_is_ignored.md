@@ -1,6 +1,6 @@
 # A default's cast and ALTER DOMAIN were ignored
 
-**Found by:** the operator tester.
+**Found by:** testing of operations.
 
 **Symptom:** `DEFAULT 1.6::integer` gave 1.60, and a domain kept its first default.
 

@@ -1,6 +1,6 @@
 # The smallest floats printed with an extra digit
 
-**Found by:** the SQL tester.
+**Found by:** testing of SQL.
 
 **Symptom:** `1e-45::real` printed as `1.4e-45`, and `5e-324` as `4.9e-324`.
 

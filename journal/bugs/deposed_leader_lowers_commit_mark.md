@@ -1,6 +1,6 @@
 # A deposed leader lowered the hubs' commit mark
 
-**Found by:** the core tester.
+**Found by:** testing of the core.
 
 **Symptom:** A replaced coordinator then elected the old log, and acknowledged queries were lost.
 

@@ -1,6 +1,6 @@
 # Distinct counts went wrong when their diffs needed several passes
 
-**Found by:** the core tester.
+**Found by:** testing of the core.
 
 **Symptom:** After a large commit, about half of 60 retained distinct counts over sliding date ranges were too low, and
 stayed so at later versions.

@@ -1,6 +1,6 @@
 # Finished queries with distinct IN lists exhausted the heaps
 
-**Found by:** the guards tester.
+**Found by:** testing of the guards.
 
 **Symptom:** About 70 queries, each with another list of 20,000 values, ended both hubs with `OutOfMemoryError`. Shorter
 lists filled the leader's heap.

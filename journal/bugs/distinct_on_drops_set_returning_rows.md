@@ -1,6 +1,6 @@
 # DISTINCT ON kept one row of a set-returning function
 
-**Found by:** the SQL tester.
+**Found by:** testing of SQL.
 
 **Symptom:** `SELECT DISTINCT ON (site_id) site_id, unnest(tags) ... ORDER BY ...` returned one tag for each site. A
 plain `ORDER BY` could shuffle the elements of an array.

@@ -1,6 +1,6 @@
 # `DISTINCT ON` over a sorted subquery kept an arbitrary row
 
-**Found by:** the clients tester.
+**Found by:** testing of clients.
 
 **Symptom:** `SELECT DISTINCT ON (k) * FROM (SELECT ... ORDER BY k, id DESC) s` did not always return the greatest `id`, as PostgreSQL does without promising it. `row_number() OVER (PARTITION BY k)` differed likewise.
 

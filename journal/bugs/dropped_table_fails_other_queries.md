@@ -1,6 +1,6 @@
 # A dropped table failed queries on other tables
 
-**Found by:** the operator tester.
+**Found by:** testing of operations.
 
 **Symptom:** After `count(*)` had read a table without a date column, dropping the table or widening its key failed
 every query on that site with 55000 for ten minutes.

@@ -1,6 +1,6 @@
 # The steps to import again described a refusal as success
 
-**Found by:** the tester of the site fixes.
+**Found by:** testing of the site fixes.
 
 **Symptom:** A site committed or restarted between steps 2 and 3 of "Import again". The recovery got 409, which the manual explained as an import that was already complete. An added column lacked the file's values.
 

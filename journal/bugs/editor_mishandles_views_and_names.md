@@ -1,6 +1,6 @@
 # The editor mishandled view statements and keywords
 
-**Found by:** the console tester.
+**Found by:** testing of the console.
 
 **Symptom:** `/* c */ CREATE VIEW` was sent as a query. A pending view statement's message replaced a later query's rows. A click on a column named `current_date` inserted it without quotes.
 

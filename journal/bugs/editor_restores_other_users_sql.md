@@ -1,6 +1,6 @@
 # Back restored another user's SQL in the editor
 
-**Found by:** the console tester.
+**Found by:** testing of the console.
 
 **Symptom:** After the operator had signed out, an analyst pressed Back and found the operator's SQL in the editor.
 

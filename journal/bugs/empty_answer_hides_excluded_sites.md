@@ -1,6 +1,6 @@
 # An answer without rows hid its excluded sites
 
-**Found by:** the fault tester.
+**Found by:** testing of faults.
 
 **Symptom:** With `exclude` in a user's defaults, a grouped query on an offline store returned no rows. Its `excluded_sites()` column was in no row, and BI tools hide the warning, so the store looked empty.
 

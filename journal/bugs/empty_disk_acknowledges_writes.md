@@ -1,6 +1,6 @@
 # A site on an empty disk acknowledges transactions
 
-**Found by:** the storage tester
+**Found by:** testing of storage
 
 **Symptom:** A site that had lost its data directory and its marker gave 200 until its first handshake fenced it.
 Restoring the complete copy then lost those transactions.

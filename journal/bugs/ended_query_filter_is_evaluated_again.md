@@ -1,6 +1,6 @@
 # The filter of an ended query blocked all queries
 
-**Found by:** the follow-up tester.
+**Found by:** testing of earlier fixes.
 
 **Symptom:** After one query with a slow condition on `stores` had timed out, every query timed out, also after both
 hubs were restarted.

@@ -1,6 +1,6 @@
 # Eviction removed more than the budget required
 
-**Found by:** a tester's lead, confirmed with a unit test.
+**Found by:** an observation in testing, confirmed with a unit test.
 
 **Symptom:** A hub above `retention.budget_mib` also evicted an aggregate that had just been read, though the older ones sufficed.
 

@@ -1,6 +1,6 @@
 # An answer named offline sites that its user may not read
 
-**Found by:** the fault tester.
+**Found by:** testing of faults.
 
 **Symptom:** An analyst with `sites` got the ids of all offline sites from `excluded_sites()`, which `/v1/status` hides. Its complete answers were also marked partial.
 

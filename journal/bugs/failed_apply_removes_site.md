@@ -1,6 +1,6 @@
 # `cluster apply` failed after it had committed the topology
 
-**Found by:** the operator tester.
+**Found by:** testing of operations.
 
 **Symptom:** A duplicate user name made the command exit with 1, but an omitted site had left the snapshots.
 

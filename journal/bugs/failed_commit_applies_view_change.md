@@ -1,6 +1,6 @@
 # A COMMIT that returned an error still changed a view
 
-**Found by:** the clients tester.
+**Found by:** testing of clients.
 
 **Symptom:** After 57P03 the temporary table was gone, but the view existed.
 

@@ -1,6 +1,6 @@
 # A failed CSV download showed no error
 
-**Found by:** the console tester.
+**Found by:** testing of the console.
 
 **Symptom:** A download whose page request failed gave neither a file nor an error if the user had run another query meanwhile. After a successful retry, the earlier error stayed.
 

@@ -1,6 +1,6 @@
 # A cursor omitted the rows of a failed FETCH
 
-**Found by:** the clients tester.
+**Found by:** testing of clients.
 
 **Symptom:** A repeated `FETCH` went on after 4,000 rows that the client had discarded.
 

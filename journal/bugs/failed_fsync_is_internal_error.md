@@ -1,6 +1,6 @@
 # A site's failed fsync failed queries with XX000
 
-**Found by:** the core tester, once.
+**Found by:** testing of the core, once.
 
 **Symptom:** After EIO on a site's fsync, two queries failed with XX000 instead of running again.
 

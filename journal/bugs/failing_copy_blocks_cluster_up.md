@@ -1,6 +1,6 @@
 # `cluster up` took the retries of a failing copy for progress
 
-**Found by:** the operator's tools tester.
+**Found by:** testing of the operator's tools.
 
 **Symptom:** A PostgreSQL site's copy always failed at the same row. `cluster up` had not returned after 150 s.
 

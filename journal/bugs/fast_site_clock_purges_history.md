@@ -1,6 +1,6 @@
 # A site whose clock is far ahead purges recent history
 
-**Found by:** the core tester.
+**Found by:** testing of the core.
 
 **Symptom:** A site's clock was a day ahead for 15 s. A repeatable-read transaction that was 20 s old then failed with 72000. With the defaults, the clock must be about 12 hours ahead at a purge.
 

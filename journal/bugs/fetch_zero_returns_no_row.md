@@ -1,6 +1,6 @@
 # `FETCH 0` silently returned no row
 
-**Found by:** the clients tester.
+**Found by:** testing of clients.
 
 **Symptom:** PostgreSQL returns the current row again.
 

@@ -1,6 +1,6 @@
 # The date 0001-01-01 failed in zones east of UTC
 
-**Found by:** the clients tester.
+**Found by:** testing of clients.
 
 **Symptom:** With `TimeZone = Europe/Berlin`, `to_char`, `date_trunc` and `age` of a stored 0001-01-01 failed with
 `22008`. The last hours of 9999-12-31 failed west of UTC.

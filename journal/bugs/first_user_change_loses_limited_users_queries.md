@@ -1,6 +1,6 @@
 # The first change of users hid the queries of limited analysts
 
-**Found by:** the guards tester.
+**Found by:** testing of the guards.
 
 **Symptom:** After an unrelated `cluster apply`, an analyst with `sites` got 404 for its queries, and its running one was cancelled.
 

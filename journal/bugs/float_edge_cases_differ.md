@@ -1,6 +1,6 @@
 # `least` of reals lost the sign of zero, and an inverted float frame was always empty
 
-**Found by:** a developer, with random queries against PostgreSQL 15.
+**Found by:** random queries against PostgreSQL 15.
 
 **Symptom:** `least(r, 1::real)` was `0` for `-0`. `RANGE BETWEEN 0 PRECEDING AND 0.1 PRECEDING` over the key 1e16 had no rows, and has the peers in PostgreSQL.
 

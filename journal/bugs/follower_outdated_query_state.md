@@ -1,6 +1,6 @@
 # A follower refused an acknowledged key, and reported a succeeded query as running
 
-**Found by:** the clients tester.
+**Found by:** testing of clients.
 
 **Symptom:** A retried submission got 400 at a follower after its view was dropped. `GET /v1/queries/{id}` returned `running` after the leader had returned `succeeded`.
 

@@ -1,6 +1,6 @@
 # A date format kept a `TM` or `FM` that no field followed
 
-**Found by:** a developer, with random queries against PostgreSQL 15.
+**Found by:** random queries against PostgreSQL 15.
 
 **Symptom:** `to_char` and `to_date` read `YYYYTMM` as a year, `T` and a month. PostgreSQL reads a year, the prefix `TM` and the letter `M`.
 

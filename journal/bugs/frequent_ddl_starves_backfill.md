@@ -1,6 +1,6 @@
 # Frequent DDL kept an added column from ever being read
 
-**Found by:** the connector tester, as a lead.
+**Found by:** testing of the PostgreSQL source.
 
 **Symptom:** If any followed table was truncated more often than a large table takes to read, queries on a column that was added to the large one waited for ever.
 

@@ -1,6 +1,6 @@
 # A node with a full disk confirmed a removal that it never stored
 
-**Found by:** the durability tester.
+**Found by:** testing of durability.
 
 **Symptom:** `pending_nodes` was empty, but after a restart the site accepted the removed user.
 

@@ -1,6 +1,6 @@
 # A guarded subquery in a FULL JOIN condition was refused
 
-**Found by:** the hubs tester.
+**Found by:** testing of the hubs.
 
 **Symptom:** `FULL JOIN products p ON ... AND coalesce(s.amount, p.price, (SELECT avg(price) FROM products)) > 0` failed
 with 0A000. No release has this bug: the fix of `guarded_subquery_fails` introduced it.

@@ -1,6 +1,6 @@
 # The whole row of a scalar function was a record
 
-**Found by:** a tester's lead, confirmed by a developer against PostgreSQL 15.
+**Found by:** an observation in testing, confirmed against PostgreSQL 15.
 
 **Symptom:** Over `unnest(ARRAY[1, NULL, 2]) g`, `count(g.*)` was 3 instead of 2, and `to_json(g.*)` was `{"g":1}` instead of `1`.
 

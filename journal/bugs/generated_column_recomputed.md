@@ -1,6 +1,6 @@
 # A generated column had other values than in PostgreSQL
 
-**Found by:** the connector tester.
+**Found by:** testing of the PostgreSQL source.
 
 **Symptom:** The site's value differed after a function was replaced, under another time zone, or in a partition with its own expression.
 

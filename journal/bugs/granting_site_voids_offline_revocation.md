@@ -1,6 +1,6 @@
 # After a restore, cluster apply can revive a revoked token
 
-**Found by:** the tester of the last fixes.
+**Found by:** testing of the last fixes.
 
 **Symptom:** After a backup, `PUT /v1/users` added an analyst and removed the source user of site 2, whom the topology file still listed. Coordinators and hubs were restored while site 2 was offline, and `cluster apply` ran. Site 2 then accepted the revoked token.
 

@@ -1,6 +1,6 @@
 # An expression failed on rows that FILTER or a join had excluded
 
-**Found by:** the SQL tester.
+**Found by:** testing of SQL.
 
 **Symptom:** `avg(amount / quantity) FILTER (WHERE quantity <> 0) OVER (...)` failed with 22012, as did a condition
 above a `MATERIALIZED` query whose join drops the quantity 0.

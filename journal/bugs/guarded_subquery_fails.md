@@ -1,6 +1,6 @@
 # A subquery failed on rows that CASE or COALESCE exclude
 
-**Found by:** the records tester.
+**Found by:** testing of the documented claims.
 
 **Symptom:** `CASE WHEN quantity <> 0 THEN (SELECT ... WHERE price <= amount / quantity) END` failed with 22012, and a
 guarded subquery with several rows with 21000.

@@ -1,6 +1,6 @@
 # JSON of hashes, UUIDs or bytea was refused at under 1 MB
 
-**Found by:** the clients tester.
+**Found by:** testing of clients.
 
 **Symptom:** `to_jsonb(array_agg(md5))` of 30,000 rows failed with `54000`. The previous release answered it.
 

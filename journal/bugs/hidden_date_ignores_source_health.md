@@ -1,6 +1,6 @@
 # A table was converted while a site could not send it again
 
-**Found by:** the fault tester.
+**Found by:** testing of faults.
 
 **Symptom:** After an upgrade, every query on a table with only a timestamp failed at a PostgreSQL store that lacked that column, where before only those on the column had. The hubs also dropped their data of a site whose database was down.
 

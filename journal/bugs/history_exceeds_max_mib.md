@@ -1,6 +1,6 @@
 # `history.max_mib` did not limit the current hour
 
-**Found by:** the guards tester.
+**Found by:** testing of the guards.
 
 **Symptom:** The history took 12.9 MiB with a limit of 1.
 

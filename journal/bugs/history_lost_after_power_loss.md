@@ -1,6 +1,6 @@
 # A power loss after a snapshot removed queries from the history
 
-**Found by:** the durability tester.
+**Found by:** testing of durability.
 
 **Symptom:** 151 of 200 finished queries were missing.
 

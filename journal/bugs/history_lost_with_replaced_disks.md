@@ -1,6 +1,6 @@
 # The query history is lost when coordinators' disks are replaced in turn
 
-**Found by:** the core tester.
+**Found by:** testing of the core.
 
 **Symptom:** After repeated replacements of disks, `GET /v1/history` lacked 1,097 acknowledged queries.
 

@@ -1,6 +1,6 @@
 # The history charged a shared transfer unevenly
 
-**Found by:** the console tester.
+**Found by:** testing of the console.
 
 **Symptom:** Three queries that shared a transfer had 0, 0 and 1,214 bytes in the history, and about 615 each in the
 ledger.

@@ -1,6 +1,6 @@
 # A history search exhausted the heap
 
-**Found by:** the guards tester.
+**Found by:** testing of the guards.
 
 **Symptom:** `limit=10000` over long queries ended the coordinator.
 

@@ -1,6 +1,6 @@
 # The shared clock of a hub and a site stopped the cluster
 
-**Found by:** the tester of the fix of [leader_clock_jump_outlasts_correction](leader_clock_jump_outlasts_correction.md).
+**Found by:** testing of the fix of [leader_clock_jump_outlasts_correction](leader_clock_jump_outlasts_correction.md).
 
 **Symptom:** A machine with a hub and a site was a day ahead for 20 s. Queries on other sites failed with 08006 until the leader changed.
 

@@ -1,6 +1,6 @@
 # Empty hubs make a restored cluster drop a column again
 
-**Found by:** the operator tester
+**Found by:** testing of operations
 
 **Symptom:** The restored sites deleted the column that the restore was meant to bring back.
 

@@ -1,6 +1,6 @@
 # HubExecutorTest failed on a loaded machine
 
-**Found by:** the reviewer of the tests.
+**Found by:** a review of the tests.
 
 **Symptom:** `runsQueriesThatExceedTheMemoryInTurn` failed with "The hub released the query's window".
 

@@ -1,6 +1,6 @@
 # A hub with the only copy of a result could be removed
 
-**Found by:** the operator tester.
+**Found by:** testing of operations.
 
 **Symptom:** The result then got 503 with "Node is not in the topology".
 

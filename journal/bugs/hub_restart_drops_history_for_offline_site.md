@@ -1,6 +1,6 @@
 # A hub stored its reference tables without their history
 
-**Found by:** the tester of the fix of [reference_history_fails_joins](reference_history_fails_joins.md).
+**Found by:** testing of the fix of [reference_history_fails_joins](reference_history_fails_joins.md).
 
 **Symptom:** A price list was rewritten eight times while a store was offline. After a hub's restart, retained joins on that store failed with 08006.
 

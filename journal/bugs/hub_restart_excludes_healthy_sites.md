@@ -1,6 +1,6 @@
 # A restart of the hubs excluded every site
 
-**Found by:** the fault tester, with steady `exclude` queries and no site offline.
+**Found by:** testing of faults, with steady `exclude` queries and no site offline.
 
 **Symptom:** After all hubs were killed and restarted, the waiting queries were answered without any store. The answers were exact and marked, and a second later they would have been complete. Killing one hub left out two sites that had not yet reached its restarted partner.
 

@@ -1,6 +1,6 @@
 # A PostgreSQL client lost a finished answer when the hubs restarted
 
-**Found by:** the records tester.
+**Found by:** testing of the documented claims.
 
 **Symptom:** A fetch failed with 08006 after 5 s.
 

@@ -1,6 +1,6 @@
 # Hubs that started with a clock ahead deleted results
 
-**Found by:** the core tester.
+**Found by:** testing of the core.
 
 **Symptom:** A result of a few seconds ago got 410.
 

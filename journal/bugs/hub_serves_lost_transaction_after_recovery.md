@@ -1,6 +1,6 @@
 # Hubs answered with a transaction that a recovery had lost
 
-**Found by:** the operator tester.
+**Found by:** testing of operations.
 
 **Symptom:** A site was recovered from an old backup, connected and went offline. Answers still had its lost
 transaction.

@@ -1,6 +1,6 @@
 # A hub whose disk had stalled stayed in use
 
-**Found by:** the core tester.
+**Found by:** testing of the core.
 
 **Symptom:** While one hub's `fsync` blocked, every query that stored its result there timed out. The hub stayed live,
 and its `/health` was 200.

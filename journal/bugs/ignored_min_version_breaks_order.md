@@ -1,6 +1,6 @@
 # An ignored carpool.min_version broke the order of two writes
 
-**Found by:** the records tester.
+**Found by:** testing of the documented claims.
 
 **Symptom:** A snapshot had a delivery without its shipment.
 

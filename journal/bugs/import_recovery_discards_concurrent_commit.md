@@ -1,6 +1,6 @@
 # A recovery discarded a healthy site's concurrent first commit
 
-**Found by:** the tester of the site fixes.
+**Found by:** testing of the site fixes.
 
 **Symptom:** A site had repeated its import under an older schema. A recovery with `import` overlapped its first transaction. Both got 200, and the transaction's rows were lost.
 

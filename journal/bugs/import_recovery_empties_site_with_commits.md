@@ -1,6 +1,6 @@
 # A recovery without files emptied a site whose tables had commits
 
-**Found by:** the operator tester.
+**Found by:** testing of operations.
 
 **Symptom:** A site had imported a file, committed to that table and restarted. It then lost its data directory and its files. A recovery with `import` returned 200, and fresh answers lacked the store.
 

@@ -1,6 +1,6 @@
 # A recovery with import forgets the idempotency keys
 
-**Found by:** the follow-up tester
+**Found by:** testing of earlier fixes
 
 **Symptom:** A retry of a transaction that the export contained was applied again.
 

@@ -1,6 +1,6 @@
 # The old commit log is applied after a recovery with import
 
-**Found by:** the follow-up tester
+**Found by:** testing of earlier fixes
 
 **Symptom:** The next start fenced the site, and `accept` then duplicated a row.
 

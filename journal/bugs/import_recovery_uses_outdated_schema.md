@@ -1,6 +1,6 @@
 # An offline recovery ignores a column that the site does not know yet
 
-**Found by:** the operator tester.
+**Found by:** testing of operations.
 
 **Symptom:** A column was added while a site was down with a lost disk. Before it reached a hub, the site was recovered from an export with that column. Answers then had NULL or the default instead of the file's values.
 

@@ -1,6 +1,6 @@
 # A recovery with import erases a site that has no files
 
-**Found by:** the operator tester
+**Found by:** testing of operations
 
 **Symptom:** At a site without an import directory, the recovery that `/health` offers returned 200 and deleted the
 restored rows.

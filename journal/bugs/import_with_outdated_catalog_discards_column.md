@@ -1,6 +1,6 @@
 # A first import under an outdated schema discards a column
 
-**Found by:** the operator tester
+**Found by:** testing of operations
 
 **Symptom:** A new store's export had a column that was added after its `node.json` was written. Its rows got the
 default instead.

@@ -1,6 +1,6 @@
 # A source type that differed from the declared one changed values
 
-**Found by:** the connector tester.
+**Found by:** testing of the PostgreSQL source.
 
 **Symptom:** A double 19.99 was stored as a real, and kept that error after widening. `char(5)` kept its padding as `text`.
 

@@ -1,6 +1,6 @@
 # A default that cannot be evaluated refused the whole schema
 
-**Found by:** the sessions tester.
+**Found by:** testing of client sessions.
 
 **Symptom:** A dump with `DEFAULT 'infinity'` could no longer be used, even for PostgreSQL sources, which need no default.
 

@@ -1,6 +1,6 @@
 # A received snapshot was not synchronized
 
-**Found by:** the durability tester.
+**Found by:** testing of durability.
 
 **Symptom:** A follower that lost power after catching up had an empty snapshot file, and failed at every start.
 

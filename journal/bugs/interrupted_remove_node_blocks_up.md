@@ -1,6 +1,6 @@
 # `cluster up` hides an interrupted removal
 
-**Found by:** the operator tester.
+**Found by:** testing of operations.
 
 **Symptom:** `remove-node` was terminated just after its commit. For a coordinator, the next `cluster up` failed with "Catching up with the query log". For a site, it reported a ready cluster whose answers omitted that site.
 

@@ -1,6 +1,6 @@
 # Fractions in an interval literal differed from PostgreSQL
 
-**Found by:** a developer, with random queries against PostgreSQL 15.
+**Found by:** random queries against PostgreSQL 15.
 
 **Symptom:** `interval '1.5 us'` was 2 microseconds instead of 1. `'1:30 1.5 days'` had 12 hours more than in PostgreSQL.
 

@@ -1,6 +1,6 @@
 # A parameter of `INSERT ... SELECT` took the unit of its interval column
 
-**Found by:** a developer, by comparison with PostgreSQL 15.
+**Found by:** a comparison with PostgreSQL 15.
 
 **Symptom:** `INSERT INTO t SELECT $1` with `200` stored 200 minutes in a temporary table's `interval minute` column. PostgreSQL reads 200 seconds, and stores 3 minutes.
 

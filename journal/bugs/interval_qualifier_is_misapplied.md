@@ -1,6 +1,6 @@
 # A cast ignored or misapplied an interval qualifier
 
-**Found by:** a tester's lead, confirmed by a developer against PostgreSQL 15.
+**Found by:** an observation in testing, confirmed against PostgreSQL 15.
 
 **Symptom:** `ARRAY[iv]::interval day[]` kept the hours. `'1'::text::interval day` was `1 day`, and is `00:00:00` in PostgreSQL. `interval second(1)` was a syntax error. `CREATE TEMP TABLE ... AS` dropped the qualifier, so later inserts were not truncated.
 

@@ -1,6 +1,6 @@
 # An added table's invalid file stops its site
 
-**Found by:** the follow-up tester
+**Found by:** testing of earlier fixes
 
 **Symptom:** The site refused the catalog, so queries on its other tables failed. After a restart it exited.
 

@@ -1,6 +1,6 @@
 # A join on a second key with arithmetic was quadratic
 
-**Found by:** the clients tester.
+**Found by:** testing of clients.
 
 **Symptom:** A `LEFT JOIN` or `EXISTS` on `b.site_id = a.site_id AND b.id = a.id + 1` timed out on 200,000 rows.
 

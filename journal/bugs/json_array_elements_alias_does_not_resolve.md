@@ -1,6 +1,6 @@
 # The alias of jsonb_array_elements did not name the element
 
-**Found by:** the SQL tester.
+**Found by:** testing of SQL.
 
 **Symptom:** `SELECT variant ->> 'size' FROM products, jsonb_array_elements(variants) AS variant` failed with 42703.
 

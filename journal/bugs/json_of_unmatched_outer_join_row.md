@@ -1,6 +1,6 @@
 # The JSON of an unmatched outer join row was an object
 
-**Found by:** the SQL tester.
+**Found by:** testing of SQL.
 
 **Symptom:** `to_jsonb(s)` after a `LEFT JOIN` without a match gave an object of nulls instead of NULL.
 

@@ -1,6 +1,6 @@
 # A transaction under a key from before the upgrade is dropped
 
-**Found by:** the records tester
+**Found by:** testing of the documented claims
 
 **Symptom:** Other changes under such a key got 200, and were not applied.
 

@@ -1,6 +1,6 @@
 # A key from before the upgrade returned another query's rows
 
-**Found by:** the records tester.
+**Found by:** testing of the documented claims.
 
 **Symptom:** `SELECT 222` got the id of `SELECT 111`.
 

@@ -1,6 +1,6 @@
 # Steady writes to a table without a key and with a generated column stall the site
 
-**Found by:** the connector tester, as a lead.
+**Found by:** testing of the PostgreSQL source.
 
 **Symptom:** Before PostgreSQL 18, a table has no primary key, and a generated value that the stream does not determine, such as a date in the writer's time zone. Under steady writes, the site read the table again and again, and confirmed no version.
 

@@ -8,7 +8,7 @@
 
 **Fix:** A default is skipped only if its tokens have a call or a relative time. With any other that is not evaluated, a row that omits the column is refused.
 
-**What failed on the way:** A first fix parsed each known keyword. A tester found that it missed `IN`, `BETWEEN`, `LIKE`, `ANY` and subscripts.
+**What failed on the way:** A first fix parsed each known keyword. A later test showed that it missed `IN`, `BETWEEN`, `LIKE`, `ANY` and subscripts.
 
 **Cost:** A writer that omitted such a column must now supply it.
 

@@ -1,6 +1,6 @@
 # A killed site loses ledger bytes that it has reported
 
-**Found by:** the records tester
+**Found by:** testing of the documented claims
 
 **Symptom:** `transfer_bytes_sent` fell after a kill.
 

@@ -1,6 +1,6 @@
 # The pending changes of one retained table crashed every hub
 
-**Found by:** the retention tester.
+**Found by:** testing of retention.
 
 **Symptom:** After many updates of wide rows, the next query ended both hubs with `OutOfMemoryError`, again after each
 restart.

@@ -1,6 +1,6 @@
 # A large reference table crashed site 0 after every start
 
-**Found by:** the follow-up tester.
+**Found by:** testing of earlier fixes.
 
 **Symptom:** With 15 million customers, site 0 ended with `OutOfMemoryError` whenever a hub copied the reference tables.
 

@@ -1,6 +1,6 @@
 # A large rollback on PostgreSQL 18 stalled a site permanently
 
-**Found by:** the clients tester.
+**Found by:** testing of clients.
 
 **Symptom:** A transaction with a savepoint exceeded `logical_decoding_work_mem` and rolled back while the site was down. Every later session failed with "Unknown pgoutput message type 0x41".
 

@@ -1,6 +1,6 @@
 # Reading one large row ended a coordinator
 
-**Found by:** the clients tester.
+**Found by:** testing of clients.
 
 **Symptom:** Four readers of a row of 96 MB caused `OutOfMemoryError`.
 

@@ -1,6 +1,6 @@
 # Copying a large column ended every hub
 
-**Found by:** the retention tester, by reading, and then reproduced on a cluster.
+**Found by:** testing of retention, by reading, and then reproduced on a cluster.
 
 **Symptom:** A table without a date column had 180 MB of text, and `retention.materialization` was `always`. One query ended both hubs, with heaps of 256 MiB, by an OutOfMemoryError.
 

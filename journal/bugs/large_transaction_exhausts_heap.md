@@ -1,6 +1,6 @@
 # A large transaction exhausts a small heap
 
-**Found by:** the storage tester
+**Found by:** testing of storage
 
 **Symptom:** With 256 MiB, 100,000 upserts either ended the process, or were acknowledged and ended every later start.
 

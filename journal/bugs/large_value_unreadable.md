@@ -1,6 +1,6 @@
 # An answer with a very long value cannot be read
 
-**Found by:** the clients tester
+**Found by:** testing of clients
 
 **Symptom:** A query succeeded, but every read of its result failed with XX000 if a value had over 20,000,000
 characters.

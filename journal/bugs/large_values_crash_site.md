@@ -1,6 +1,6 @@
 # Reading a table with large values crashed its site
 
-**Found by:** the retention tester.
+**Found by:** testing of retention.
 
 **Symptom:** Seconds after any query on a table with values of 256 kB, the site ended with `OutOfMemoryError`.
 

@@ -1,6 +1,6 @@
 # An update of a table with large values stopped a PostgreSQL site
 
-**Found by:** the connector tester.
+**Found by:** testing of the PostgreSQL source.
 
 **Symptom:** One UPDATE among 600 values of 600 kB failed with 53200 at a site with 256 MiB, and so did every later query.
 

@@ -1,6 +1,6 @@
 # Large values make a whole site unusable
 
-**Found by:** the storage tester
+**Found by:** testing of storage
 
 **Symptom:** After about 1,700 values of 300 kB, every checkpoint failed, also after restarts.
 

@@ -1,6 +1,6 @@
 # The largest intervals failed
 
-**Found by:** the clients tester.
+**Found by:** testing of clients.
 
 **Symptom:** `interval '-9223372036854775808 us'` failed with 22023. From 1,000,000,000 hours on, `max` and a correlated subquery failed with 22007. An overflow in a subtraction had 22003 instead of 22008.
 

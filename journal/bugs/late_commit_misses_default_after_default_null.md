@@ -1,6 +1,6 @@
 # An offline site stored NULL instead of the new default after `DEFAULT NULL`
 
-**Found by:** the second operator tester. It was a regression of [late_commits_change_values](late_commits_change_values.md).
+**Found by:** testing of operations. It was a regression of [late_commits_change_values](late_commits_change_values.md).
 
 **Symptom:** A column with `DEFAULT NULL` was dropped, and added again with `DEFAULT 9`. An offline site's row that omitted it got NULL.
 

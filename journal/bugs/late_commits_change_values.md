@@ -1,6 +1,6 @@
 # An offline site's NULL became the default of a column that was added again
 
-**Found by:** the operator tester.
+**Found by:** testing of operations.
 
 **Symptom:** A column with a default was dropped and added again. An offline site then committed a NULL, which became the new
 default when it reconnected.

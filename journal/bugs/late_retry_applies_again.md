@@ -1,6 +1,6 @@
 # A late retry is applied again
 
-**Found by:** the records tester
+**Found by:** testing of the documented claims
 
 **Symptom:** After `site.idempotency_key_count` later transactions, which took 85 s, a retry added its rows again.
 

@@ -1,6 +1,6 @@
 # A later user of the same name owned a removed user's views
 
-**Found by:** the follow-up tester.
+**Found by:** testing of earlier fixes.
 
 **Symptom:** A new, limited `ana` replaced the removed `ana`'s view over a table that it could not read.
 

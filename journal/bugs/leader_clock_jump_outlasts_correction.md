@@ -1,6 +1,6 @@
 # A leader's wrong clock failed every query after its correction
 
-**Found by:** the core tester.
+**Found by:** testing of the core.
 
 **Symptom:** The leader's clock was a day ahead for 15 s, while one of two hubs was down or shared that clock. Versions stayed a day ahead, so queries timed out with 08006.
 

@@ -1,6 +1,6 @@
 # A leader that was cut off from a site's hubs kept leading
 
-**Found by:** the core tester.
+**Found by:** testing of the core.
 
 **Symptom:** That site's queries failed with 08006 for as long as the partition lasted.
 

@@ -1,6 +1,6 @@
 # A leader change during a restore keeps a removed site
 
-**Found by:** the operator's tools tester.
+**Found by:** testing of the operator's tools.
 
 **Symptom:** Site 3 was added and removed after a backup, and site 1 missed the removal. After coordinators and hubs were restored, site 1 connected first, so site 3 was added again. The leader restarted before the other sites reported the later list. Site 3 stayed, and queries failed with 08006 until `cluster apply`.
 

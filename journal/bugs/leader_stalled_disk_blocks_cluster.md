@@ -1,6 +1,6 @@
 # A leader with a stalled disk stopped the cluster
 
-**Found by:** the core tester.
+**Found by:** testing of the core.
 
 **Symptom:** Every submission got 503, while every `/health` was 200.
 

@@ -1,6 +1,6 @@
 # A LIKE pattern keeps a site's scan threads after its query has timed out
 
-**Found by:** the guards tester.
+**Found by:** testing of the guards.
 
 **Symptom:** a few queries with `LIKE '%_%_%_%_%_%_%_%_%_%_%_%_%_%_x0'` timed out, but the site or the hubs stayed busy, and other users got no answers.
 

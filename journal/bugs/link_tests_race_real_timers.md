@@ -1,6 +1,6 @@
 # The tests of the site links raced real timers
 
-**Found by:** the reviewer of the tests, by reading.
+**Found by:** a review of the tests, by reading.
 
 **Symptom:** None was seen. On a slow machine, `ReferenceStoreTest`, `TransferTest`, `CellDiffTest`, `HighWaterMarkTest` and `RpcTest` could fail without a defect.
 

@@ -1,6 +1,6 @@
 # An exclusive lock on one table stalled every table of a site
 
-**Found by:** the clients tester.
+**Found by:** testing of clients.
 
 **Symptom:** While a store's transaction had truncated one table, queries of its other tables failed with 08006. On
 PostgreSQL 18 any published table caused that, and on 15 one with a generated column.

@@ -1,6 +1,6 @@
 # Long lists of conditions timed out
 
-**Found by:** the SQL tester.
+**Found by:** testing of SQL.
 
 **Symptom:** `(site_id, id) IN (3,000 pairs)`, or as many `id <> n` joined by `AND`, exceeded 30 s on a few thousand rows. A node kept working after the timeout.
 

@@ -1,6 +1,6 @@
 # A name of over 63 bytes in the schema file was not truncated
 
-**Found by:** the clients and connectors tester.
+**Found by:** testing of clients and connectors.
 
 **Symptom:** One DDL file created a store's tables and Carpool's schema. A query that named such a table got 42P01, and one that named such a column 42703. If the column had a constant default, `SELECT *` returned that default instead of the store's values.
 

@@ -1,6 +1,6 @@
 # A very long user name keeps the coordinators from starting
 
-**Found by:** the follow-up tester
+**Found by:** testing of earlier fixes
 
 **Symptom:** After `set-user` with a name of 50,001 characters, no coordinator could read its next snapshot.
 

@@ -1,6 +1,6 @@
 # A site without commits imports other rows after a lost disk
 
-**Found by:** the storage tester
+**Found by:** testing of storage
 
 **Symptom:** With its import file gone, such a site came back empty, and fresh answers lacked its rows.
 

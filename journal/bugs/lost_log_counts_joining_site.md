@@ -1,6 +1,6 @@
 # A recovered query log counted a site that had never joined
 
-**Found by:** the operator's tools tester.
+**Found by:** testing of the operator's tools.
 
 **Symptom:** `cluster apply` listed a store that had not started, and then the coordinator lost its disk. Every query over all stores failed with 08006.
 

@@ -1,6 +1,6 @@
 # A lost query log hides an offline PostgreSQL site
 
-**Found by:** the order tester.
+**Found by:** testing of commit order.
 
 **Symptom:** One of two PostgreSQL sites was offline, and the only coordinator lost its disk. After the recovery, every query on that site failed with 08006. Commit 77df4f52 answered them from retained data.
 

@@ -1,6 +1,6 @@
 # A replaced coordinator silently omitted the added sites
 
-**Found by:** the operator tester.
+**Found by:** testing of operations.
 
 **Symptom:** Fresh answers lacked the rows of a running site.
 

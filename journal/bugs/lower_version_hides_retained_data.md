@@ -1,6 +1,6 @@
 # A new leader's lower version hid an offline site's retained data
 
-**Found by:** the tester of the hubs' fixes.
+**Found by:** testing of the hubs' fixes.
 
 **Symptom:** One site's clock was 300 s ahead while queries ran. Another site went offline, the clock was corrected, and the leader restarted. The same queries then failed with 08006, and `snapshot_version` went back by 300 s.
 

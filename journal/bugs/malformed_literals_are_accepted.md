@@ -1,6 +1,6 @@
 # Some literals that PostgreSQL refuses are accepted
 
-**Found by:** a developer, by comparison with PostgreSQL 15.
+**Found by:** a comparison with PostgreSQL 15.
 
 **Symptom:** `date '2026-03/08'`, `interval 'p1d'`, `interval '1 s 1:30'`, `time '10:30 +99'`, a UUID with misplaced hyphens and a number after a Unicode space all have a value. The offset `+05:99` in a timestamp counted as `+06:39`.
 

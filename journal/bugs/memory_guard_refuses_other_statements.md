@@ -8,7 +8,7 @@
 
 **Fix:** Only the newest of the statements during which the memory grew is interrupted. The others are interrupted if it grows further in the 500 ms before the repetition, or after six such interruptions without a refusal. A statement that is interrupted beside others gets a third run.
 
-**What failed on the way:** The first fix interrupted them all, and made new statements wait for a third run. The tester of the hubs' fixes showed that this stalled a hub for 10 s at a time, took 50 s to refuse an oversized query, and still failed a long one. A second version interrupted older statements unless the memory had returned below the limit, but the allocator keeps freed memory for seconds.
+**What failed on the way:** The first fix interrupted them all, and made new statements wait for a third run. A later test showed that this stalled a hub for 10 s at a time, took 50 s to refuse an oversized query, and still failed a long one. A second version interrupted older statements unless the memory had returned below the limit, but the allocator keeps freed memory for seconds.
 
 **Cost:** If the cause is an older statement, the memory grows further before it is stopped. A statement that starts just after an oversized one in three successive runs is still refused.
 

@@ -1,6 +1,6 @@
 # cluster up ignored a misnamed site directory
 
-**Found by:** the follow-up tester.
+**Found by:** testing of earlier fixes.
 
 **Symptom:** Answers omitted `Site_2` and `site-3`.
 

@@ -1,6 +1,6 @@
 # A missing comma changed a key or dropped a column
 
-**Found by:** the operator tester.
+**Found by:** testing of operations.
 
 **Symptom:** The schema was accepted with another primary key, or without a column.
 

@@ -1,6 +1,6 @@
 # A coordinator without its oldest segment led, and stopped the cluster
 
-**Found by:** the durability tester.
+**Found by:** testing of durability.
 
 **Symptom:** The node won an election, applied nothing, and all three coordinators answered 503.
 

@@ -1,6 +1,6 @@
 # A missing semicolon after ALTER TABLE dropped the next table
 
-**Found by:** the restore tester.
+**Found by:** testing of restores.
 
 **Symptom:** The schema was accepted without the table that followed. So it was without an unlogged table after any statement.
 

@@ -1,6 +1,6 @@
 # An import accepted a misspelled added column
 
-**Found by:** the operator tester.
+**Found by:** testing of operations.
 
 **Symptom:** A header with `discounts` gave `discount` its default.
 

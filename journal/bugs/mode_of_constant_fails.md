@@ -1,6 +1,6 @@
 # `mode()` of a constant failed
 
-**Found by:** the clients tester.
+**Found by:** testing of clients.
 
 **Symptom:** `mode() WITHIN GROUP (ORDER BY v)` failed with XX000, 22023 or 42846 if `v` was constant.
 

@@ -1,6 +1,6 @@
 # Commands failed in a deployment's directory that had moved
 
-**Found by:** the operator's tools tester.
+**Found by:** testing of the operator's tools.
 
 **Symptom:** With HTTPS, `cluster apply` failed with `Cannot load <old path>/authority/ca.pem`.
 

@@ -1,6 +1,6 @@
 # Nested groupings over a shared WITH query never finished
 
-**Found by:** the clients tester.
+**Found by:** testing of clients.
 
 **Symptom:** 32 nested groupings over a `WITH` query with two references timed out on two rows.
 

@@ -1,6 +1,6 @@
 # A new copy served the default of a renamed column
 
-**Found by:** the operator tester.
+**Found by:** testing of operations.
 
 **Symptom:** After a lost disk, `sum(discount)` was 0 instead of an error.
 

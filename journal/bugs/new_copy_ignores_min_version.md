@@ -1,6 +1,6 @@
 # A new copy can precede the carpool.min_version of its rows
 
-**Found by:** the connector tester.
+**Found by:** testing of the PostgreSQL source.
 
 **Symptom:** After a lost slot, a snapshot had a sale without the product that it named.
 

@@ -1,6 +1,6 @@
 # nullif changed the type of a real or a date
 
-**Found by:** the SQL tester.
+**Found by:** testing of SQL.
 
 **Symptom:** `nullif(weight, 0)` of the `real` 0.1 was 0.10000000149011612.
 

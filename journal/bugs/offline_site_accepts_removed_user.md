@@ -1,6 +1,6 @@
 # A site that is cut off accepts a removed user
 
-**Found by:** the records tester.
+**Found by:** testing of the documented claims.
 
 **Symptom:** A source user that was removed while its site reached no hub still committed a transaction there.
 

@@ -1,6 +1,6 @@
 # Two retained aggregates have no common version while a site is offline
 
-**Found by:** the core tester.
+**Found by:** testing of the core.
 
 **Symptom:** A query with two aggregates was answered. One of them was then read at six later versions, and the site went offline. Each aggregate alone was answered, but the query failed with 08006.
 

@@ -1,6 +1,6 @@
 # An offline site skips the import of an added table
 
-**Found by:** the operator tester
+**Found by:** testing of operations
 
 **Symptom:** If a later change widened the table's key, the site never read its file, and answers lacked the rows.
 

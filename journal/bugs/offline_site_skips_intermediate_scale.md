@@ -1,6 +1,6 @@
 # A site that misses two widenings has another scale
 
-**Found by:** the operator tester
+**Found by:** testing of operations
 
 **Symptom:** After `integer` became `numeric(12,2)` and then `numeric`, an offline site had 5 where the others had 5.00.
 

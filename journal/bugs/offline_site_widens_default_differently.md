@@ -1,6 +1,6 @@
 # An offline site widens a default differently
 
-**Found by:** the operator tester
+**Found by:** testing of operations
 
 **Symptom:** A site that missed an addition and a widening had 0.1 and 0, where the others had 0.10000000149011612 and
 0.00.

@@ -1,6 +1,6 @@
 # Two offline sites have one aggregate at different versions
 
-**Found by:** a tester's lead, confirmed with a unit test.
+**Found by:** an observation in testing, confirmed with a unit test.
 
 **Symptom:** A `max` was read at two sites, and then six more times at one of them, while both committed. With both offline, the hub had no version for the first query, which therefore fails with 08006.
 

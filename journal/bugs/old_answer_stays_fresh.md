@@ -1,6 +1,6 @@
 # An old answer stayed fresh after the computer's clock was set back
 
-**Found by:** the console tester.
+**Found by:** testing of the console.
 
 **Symptom:** With the clock set back after the sign-in, an answer's age stood still.
 

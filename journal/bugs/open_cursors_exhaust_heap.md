@@ -1,6 +1,6 @@
 # About 150 open cursors ended a coordinator
 
-**Found by:** the clients tester and the guards tester.
+**Found by:** testing of clients and testing of the guards.
 
 **Symptom:** The coordinator exited with `OutOfMemoryError`.
 

@@ -1,6 +1,6 @@
 # An open transaction on an added table stalled the site
 
-**Found by:** the follow-up tester.
+**Found by:** testing of earlier fixes.
 
 **Symptom:** Queries on all tables failed until it ended.
 

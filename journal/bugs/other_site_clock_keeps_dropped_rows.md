@@ -1,6 +1,6 @@
 # Another site's fast clock kept the rows of a dropped table
 
-**Found by:** the tester of the hubs' fixes.
+**Found by:** testing of the hubs' fixes.
 
 **Symptom:** Site 2's clock was 300 s ahead. Site 1 committed a row and stopped, and the table was dropped and added again. The new table had the old row.
 

@@ -1,6 +1,6 @@
 # A site's backup from before its first purge is refused after the upgrade
 
-**Found by:** the tester of the upgrade's repair.
+**Found by:** testing of the upgrade's repair.
 
 **Symptom:** The backup had every commit, but the restored site was fenced with 57P03. The error names the recovery command.
 

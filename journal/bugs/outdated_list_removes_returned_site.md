@@ -1,6 +1,6 @@
 # One store's outdated list removed a member after a restore
 
-**Found by:** a tester of the attempt at [restore_counts_site_removed_since_backup](restore_counts_site_removed_since_backup.md).
+**Found by:** testing of the attempt at [restore_counts_site_removed_since_backup](restore_counts_site_removed_since_backup.md).
 
 **Symptom:** A site was removed and added again, and another store missed the second step. After a restore, fresh answers omitted the site while it was offline.
 

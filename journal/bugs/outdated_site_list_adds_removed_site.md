@@ -1,6 +1,6 @@
 # An outdated list of sites adds a removed site at a later restart
 
-**Found by:** the restore tester, in the fix of [restore_omits_offline_site](restore_omits_offline_site.md).
+**Found by:** testing of restores, in the fix of [restore_omits_offline_site](restore_omits_offline_site.md).
 
 **Symptom:** After a restore, an ordinary restart counted a removed site again. Every query then waited for it.
 

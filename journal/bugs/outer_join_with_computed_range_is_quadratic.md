@@ -1,6 +1,6 @@
 # An outer join on a key and another condition was quadratic
 
-**Found by:** the fixer of `join_key_with_arithmetic_times_out`, in DuckDB's plan.
+**Found by:** the fix of `join_key_with_arithmetic_times_out`, in DuckDB's plan.
 
 **Symptom:** `a LEFT JOIN b ON b.k = a.k AND b.n BETWEEN a.n - 1 AND a.n + 1` timed out on 200,000 rows, as it does at commit 9749675. So did a key beside `OR`, `LIKE` or a condition on the preserved input.
 

@@ -1,6 +1,6 @@
 # Changes above transfer.max_mib failed every query on the site
 
-**Found by:** the retention tester.
+**Found by:** testing of retention.
 
 **Symptom:** Once a retained table's changes exceeded `transfer.max_mib`, every query that read the site failed with
 54000, also after a restart.

@@ -1,6 +1,6 @@
 # A query whose outcome the log could not hold stayed running
 
-**Found by:** the core tester.
+**Found by:** testing of the core.
 
 **Symptom:** A query with 100 enum columns was still `running` at twice its timeout.
 

@@ -1,6 +1,6 @@
 # A parameter in a grouping key failed with 42803
 
-**Found by:** the clients tester.
+**Found by:** testing of clients.
 
 **Symptom:** `SELECT date_trunc($1, sold_at), sum(amount) ... GROUP BY 1` was refused over the extended protocol, and so
 was `ROWS $1 PRECEDING`.

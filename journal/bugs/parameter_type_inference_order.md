@@ -1,6 +1,6 @@
 # An untyped parameter got another type than in PostgreSQL
 
-**Found by:** the clients tester.
+**Found by:** testing of clients.
 
 **Symptom:** With `$1::timestamp` in the select list and `$1::date` in `WHERE`, `$1` was a date and lost its time.
 

@@ -1,6 +1,6 @@
 # A Parquet value changed in a column of another type
 
-**Found by:** the operator tester.
+**Found by:** testing of operations.
 
 **Symptom:** The 32-bit float 123456792 became 123456790 in a `double precision` column. A `decimal(2,2)` of 0.50 became `.50` in a `text` column.
 

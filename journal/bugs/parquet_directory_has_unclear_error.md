@@ -1,6 +1,6 @@
 # A directory of Parquet parts had an unclear error
 
-**Found by:** the operator tester, by reading.
+**Found by:** testing of operations, by reading.
 
 **Symptom:** A directory `sales.parquet/`, as Spark writes it, stopped the import with an error that named no remedy.
 

@@ -1,6 +1,6 @@
 # Parquet integers in BYTE_STREAM_SPLIT got an internal error
 
-**Found by:** a lead from an earlier review.
+**Found by:** an earlier review.
 
 **Symptom:** The import stopped with XX000 and DuckDB's message, which named neither the column nor a remedy. No value was misread.
 

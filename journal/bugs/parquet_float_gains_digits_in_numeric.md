@@ -1,6 +1,6 @@
 # A Parquet float gained digits in a numeric column
 
-**Found by:** the storage tester.
+**Found by:** testing of storage.
 
 **Symptom:** 4.35 became 4.349999999999999488 in numeric(38,18).
 

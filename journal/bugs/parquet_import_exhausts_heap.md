@@ -1,6 +1,6 @@
 # A Parquet import of long values exhausted the heap
 
-**Found by:** the storage tester.
+**Found by:** testing of storage.
 
 **Symptom:** 20,000 JSON values of 16 kB ended a site with 256 MiB.
 

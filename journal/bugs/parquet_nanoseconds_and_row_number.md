@@ -1,6 +1,6 @@
 # A Parquet import dropped nanoseconds and rows
 
-**Found by:** the storage tester.
+**Found by:** testing of storage.
 
 **Symptom:** Zoned and INT96 timestamps lost their nanoseconds. A file with a column `file_row_number` lost rows.
 

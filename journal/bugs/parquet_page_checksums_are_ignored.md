@@ -1,6 +1,6 @@
 # A damaged Parquet file was imported with other values
 
-**Found by:** the storage tester, by reading. The operator tester reproduced it.
+**Found by:** testing of storage, by reading. Testing of operations reproduced it.
 
 **Symptom:** One flipped bit in a file from parquet-java changed the sum of a column, without an error. That writer stores a checksum for each page by default.
 

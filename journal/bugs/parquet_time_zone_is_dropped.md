@@ -1,6 +1,6 @@
 # A zoned Parquet timestamp was shifted into a column without a zone
 
-**Found by:** the storage tester.
+**Found by:** testing of storage.
 
 **Symptom:** A pandas column in a zone other than UTC got its UTC time in a `timestamp` column, where the same value in a CSV file is refused. An array of zoned timestamps followed the machine's zone and calendar.
 

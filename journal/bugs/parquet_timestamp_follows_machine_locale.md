@@ -1,6 +1,6 @@
 # A Parquet timestamp followed the locale's calendar
 
-**Found by:** the storage tester.
+**Found by:** testing of storage.
 
 **Symptom:** Under fa_IR, 2026-03-01 was imported as 1404-12-10.
 

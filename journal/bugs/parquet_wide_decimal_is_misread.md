@@ -1,6 +1,6 @@
 # Parquet decimals of over 38 digits were misread
 
-**Found by:** the storage tester.
+**Found by:** testing of storage.
 
 **Symptom:** 19.99 as DECIMAL(50,2) was imported as 335376547.84.
 

@@ -1,6 +1,6 @@
 # A PostgreSQL client got 57P03 for a query that then succeeded
 
-**Found by:** the core tester.
+**Found by:** testing of the core.
 
 **Symptom:** The statement failed after 8 s without a leader, and the history listed it as succeeded.
 

@@ -1,6 +1,6 @@
 # A valid value overflowed a pre-aggregate
 
-**Found by:** the retention tester.
+**Found by:** testing of retention.
 
 **Symptom:** After a commit of a 19-digit `bigint`, sums of its column failed with 22003 until the next maintenance
 round.

@@ -1,6 +1,6 @@
 # A prepared FETCH failed once its cursor had other columns
 
-**Found by:** the sessions tester.
+**Found by:** testing of client sessions.
 
 **Symptom:** psycopg got 0A000 where PostgreSQL returns the rows.
 

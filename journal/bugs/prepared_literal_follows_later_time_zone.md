@@ -1,6 +1,6 @@
 # A prepared statement's timestamptz literal followed a later time zone
 
-**Found by:** the clients tester.
+**Found by:** testing of clients.
 
 **Symptom:** After `SET TimeZone`, `tz < '2026-01-01 12:00'` in a prepared statement selected other rows than in PostgreSQL. A cursor showed its instants in the zone of `DECLARE` instead of that of `FETCH`.
 

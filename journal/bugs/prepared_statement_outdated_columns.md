@@ -1,6 +1,6 @@
 # A prepared statement returned new values under its old columns
 
-**Found by:** the clients tester.
+**Found by:** testing of clients.
 
 **Symptom:** After a view was created again, `on_hand` and `on_order` were swapped.
 

@@ -1,6 +1,6 @@
 # Privilege functions were true for hidden tables and columns
 
-**Found by:** the records tester.
+**Found by:** testing of the documented claims.
 
 **Symptom:** `has_table_privilege`, `has_any_column_privilege` and `has_column_privilege` were true for objects that the
 user cannot read.

@@ -1,6 +1,6 @@
 # On PostgreSQL 18, the publication blocked a store's updates
 
-**Found by:** the connector tester.
+**Found by:** testing of the PostgreSQL source.
 
 **Symptom:** After `cluster up`, every UPDATE and DELETE of a table with a generated column and `REPLICA IDENTITY FULL` failed with 42P10.
 

@@ -1,6 +1,6 @@
 # Arguments were corrupted without a UTF-8 locale
 
-**Found by:** the clients tester.
+**Found by:** testing of clients.
 
 **Symptom:** A query for `jalapeño` counted 0 rows under `LC_ALL=C`.
 

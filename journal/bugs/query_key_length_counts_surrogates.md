@@ -1,6 +1,6 @@
 # A query's key of 200 emoji was refused
 
-**Found by:** the clients tester.
+**Found by:** testing of clients.
 
 **Symptom:** It got 400, although the limit is 256 characters.
 

@@ -1,6 +1,6 @@
 # Executions of a query with random() returned the same rows
 
-**Found by:** the clients tester and the core tester.
+**Found by:** testing of clients and testing of the core.
 
 **Symptom:** Within one snapshot version, every execution of `SELECT random()` gave the same value.
 

@@ -1,6 +1,6 @@
 # Some valid SQL fails with another SQLSTATE than 0A000
 
-**Found by:** the clients tester, and a developer.
+**Found by:** testing of clients.
 
 **Symptom:** An outer query's whole row in a subquery, `ROWS FROM`, `USING (...) AS` and `make_timestamptz` with a zone fail with class 42. Formats such as `date '01-JAN-26'` and `interval 'P0001-02-03'` fail with 22007.
 

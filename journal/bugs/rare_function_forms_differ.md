@@ -1,6 +1,6 @@
 # Rare forms of supported functions differed from PostgreSQL
 
-**Found by:** the SQL and clients testers, and the first two by a differential test of their leads.
+**Found by:** testing of SQL and clients, and the first two by a differential test.
 
 | Symptom | Cause | Fix |
 | --- | --- | --- |

@@ -1,6 +1,6 @@
 # A query for raw rows waited for a paused leader
 
-**Found by:** the core tester.
+**Found by:** testing of the core.
 
 **Symptom:** It took 2.8 s, against 1.5 s for other queries.
 

@@ -1,6 +1,6 @@
 # A site on a read-only disk stays healthy
 
-**Found by:** the storage tester
+**Found by:** testing of storage
 
 **Symptom:** `/health` stayed 200, and queries failed with XX000.
 

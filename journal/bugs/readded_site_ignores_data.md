@@ -1,6 +1,6 @@
 # `add-site --data` imports nothing for a returning site
 
-**Found by:** the operator tester.
+**Found by:** testing of operations.
 
 **Symptom:** A site was added empty, removed, and added with `--data`. The command exited with 0, and answers lacked the files' rows.
 

@@ -1,6 +1,6 @@
 # staleness_ms was too low after a reboot
 
-**Found by:** the order tester.
+**Found by:** testing of commit order.
 
 **Symptom:** After a reboot with the clock set back, an age of any length could be reported as 61 s. A site without a clock battery could even report a fresh one. With right clocks, an age that no node knew was reported as one day, also if site 0 had been offline for longer.
 

@@ -1,6 +1,6 @@
 # The history of a small reference table failed every join
 
-**Found by:** the core tester.
+**Found by:** testing of the core.
 
 **Symptom:** A price list of 7 MB was rewritten nine times. Once a hub restarted or the schema changed, every query on any reference table failed with 54000.
 

@@ -1,6 +1,6 @@
 # A topology file's setting reference_tables was ignored
 
-**Found by:** the operator tester.
+**Found by:** testing of operations.
 
 **Symptom:** The table became an empty site table.
 

@@ -1,6 +1,6 @@
 # One user's regular expression failed other users' queries
 
-**Found by:** the guards tester.
+**Found by:** testing of the guards.
 
 **Symptom:** Queries without a regular expression failed with 54001 when they shared a window with one that exceeded the
 backtracking limit.

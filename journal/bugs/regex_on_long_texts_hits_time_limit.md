@@ -1,6 +1,6 @@
 # A plain regular expression failed on a column of long texts
 
-**Found by:** the clients tester.
+**Found by:** testing of clients.
 
 **Symptom:** `regexp_replace(body, '^(.*)order (\d+)(.*)$', '\2')` over 2,500 texts of 16 kB failed with 54001. Commit 9749675 answers it.
 

@@ -1,6 +1,6 @@
 # A regular expression on a column of long texts timed out
 
-**Found by:** the clients tester.
+**Found by:** testing of clients.
 
 **Symptom:** Over 2,500 texts of 16 kB, `SIMILAR TO '%order 1%'` and `^(.*)order (\d+)(.*)$` took up to 50 times as long as at commit 9749675. A choice of 500 words failed with 54001 on one text of 600 kB.
 

@@ -1,6 +1,6 @@
 # Regular expressions match and capture by Java's rules
 
-**Found by:** the SQL tester.
+**Found by:** testing of SQL.
 
 **Symptom:** `regexp_match('Mrs Smith', '^(Mr|Mrs)\.? ?(.*)$')` gave `{Mr,"s Smith"}`. Lazy quantifiers, `[[:<:]]`, embedded options, octal escapes and the flag `n` also gave other values than in PostgreSQL, without an error.
 

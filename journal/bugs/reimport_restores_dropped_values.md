@@ -1,6 +1,6 @@
 # An automatic import restores dropped values
 
-**Found by:** the operator tester
+**Found by:** testing of operations
 
 **Symptom:** After a lost disk, a site served the old values of a column and a table that had been dropped and added
 again.

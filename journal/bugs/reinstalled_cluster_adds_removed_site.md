@@ -1,6 +1,6 @@
 # Coordinators and hubs that were set up again added a removed site
 
-**Found by:** the operator's tools tester.
+**Found by:** testing of the operator's tools.
 
 **Symptom:** A store that had missed the removal connected first. The leader added the site from that store's list, and every query over all stores failed with 08006.
 

@@ -1,6 +1,6 @@
 # Coordinators and hubs that are set up again omit an added site
 
-**Found by:** the restore tester.
+**Found by:** testing of restores.
 
 **Symptom:** All coordinators and hubs started again from the directories that `cluster configure` had written. Fresh answers lacked a running site that had been added since.
 

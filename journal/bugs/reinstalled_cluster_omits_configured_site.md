@@ -1,6 +1,6 @@
 # New coordinators removed a site that their configuration lists
 
-**Found by:** a tester of the attempt at [restore_counts_site_removed_since_backup](restore_counts_site_removed_since_backup.md).
+**Found by:** testing of the attempt at [restore_counts_site_removed_since_backup](restore_counts_site_removed_since_backup.md).
 
 **Symptom:** Coordinators and hubs were set up again with a site that had once been removed. Answers omitted it, although it ran.
 

@@ -1,6 +1,6 @@
 # `'now'` and `'today'` changed with each use of a view or a prepared statement
 
-**Found by:** a tester's lead, confirmed by a developer against PostgreSQL 15. The clients tester found it in views.
+**Found by:** an observation in testing, confirmed against PostgreSQL 15. Testing of clients found it in views.
 
 **Symptom:** PostgreSQL fixes these literals when it parses the statement, so `d = 'today'` selected other rows on a later day.
 

@@ -1,6 +1,6 @@
 # A reloaded table was counted twice
 
-**Found by:** the connector tester, who also reduced it to DuckDB alone.
+**Found by:** testing of the PostgreSQL source. It was then reduced to DuckDB alone.
 
 **Symptom:** After a followed table of 300,000 rows was truncated and loaded a second time, a repeated `count(*)` gave
 600,000, marked fresh. Commits 9749675 and 34cea6a have the bug.
@@ -24,7 +24,7 @@ any history, every table with commits counts, but a reference table only if its 
 
 - `ORDER BY` does not avoid the empty row group. `RETURNING` does, but buffers a value for each row.
 - The first fix had no repair, so an upgraded cluster kept its wrong sums.
-- The tester's script still failed after that fix, and was lost. A new one failed too, with the previous load's sum, as long
+- The reproduction still failed after that fix, and was lost. A new one failed too, with the previous load's sum, as long
   as it passed the wall clock as `min_version`. Behind 64 MiB of WAL, a repair's version is the time of its snapshot, which was
   later than that value. Those answers were exact for their version. With `/v1/commit_version`, the script fails before the fix
   and passes after it, also across an upgrade from both commits.

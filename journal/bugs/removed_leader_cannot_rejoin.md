@@ -1,6 +1,6 @@
 # A removed leader that was added again never voted
 
-**Found by:** the operator tester.
+**Found by:** testing of operations.
 
 **Symptom:** It stayed pending until its process was restarted.
 

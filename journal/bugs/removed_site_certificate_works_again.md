@@ -1,6 +1,6 @@
 # A removed machine's certificate worked again when its site id returned
 
-**Found by:** the records tester.
+**Found by:** testing of the documented claims.
 
 **Symptom:** The removed machine reconnected, and its rows were in answers.
 

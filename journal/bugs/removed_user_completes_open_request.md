@@ -1,6 +1,6 @@
 # A removed user completed a request that it had begun earlier
 
-**Found by:** the guards tester.
+**Found by:** testing of the guards.
 
 **Symptom:** An operator sent the headers of `PUT /v1/users`, was removed, sent the body, and was an operator again.
 

@@ -1,6 +1,6 @@
 # A removed user returned after a power loss
 
-**Found by:** the durability tester.
+**Found by:** testing of durability.
 
 **Symptom:** Nodes that had confirmed a removal accepted the user again after losing power.
 

@@ -1,6 +1,6 @@
 # A schema change deleted values without a confirmation
 
-**Found by:** the records tester.
+**Found by:** testing of the documented claims.
 
 **Symptom:** `set-schema` with a renamed column deleted the only copy of its values.
 

@@ -1,6 +1,6 @@
 # Widening a key made hubs serve an aggregate at the wrong version
 
-**Found by:** the retention tester.
+**Found by:** testing of retention.
 
 **Symptom:** After a table's key or date column was widened, an aggregate that was read at one version also answered at
 another, although a commit lay between them.

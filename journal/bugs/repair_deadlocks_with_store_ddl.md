@@ -1,6 +1,6 @@
 # A repair deadlocked with the store's DDL
 
-**Found by:** the connector tester.
+**Found by:** testing of the PostgreSQL source.
 
 **Symptom:** The store's writes waited for 30 s behind a DROP.
 

@@ -1,6 +1,6 @@
 # A merge moves commits behind later commits of other sites
 
-**Found by:** the clients tester.
+**Found by:** testing of clients.
 
 **Symptom:** After a store created a partition, or an index on a partitioned table, an answer had about 100 deliveries of
 another site without their earlier shipments. Both databases had the same clock.

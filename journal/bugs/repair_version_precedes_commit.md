@@ -1,6 +1,6 @@
 # A repair got a version from before its DDL
 
-**Found by:** the connector tester.
+**Found by:** testing of the PostgreSQL source.
 
 **Symptom:** A snapshot had the rows of a partition that was attached after it, by up to the length of an outage.
 

@@ -1,6 +1,6 @@
 # A site without commits could not import an added column
 
-**Found by:** the operator tester.
+**Found by:** testing of operations.
 
 **Symptom:** A column was added, and the operator imported the same rows again with its values. The site became healthy with the column's default, and refused the recovery with 409. A table that was dropped and added again stayed empty.
 

@@ -1,6 +1,6 @@
 # A replaced column shifted its times
 
-**Found by:** the connector tester.
+**Found by:** testing of the PostgreSQL source.
 
 **Symptom:** A store in Berlin replaced a `timestamptz` column by a `timestamp` copy, with `ADD`, `UPDATE`, `DROP` and `RENAME`. The site read the local times as UTC, so each sale moved by two hours.
 

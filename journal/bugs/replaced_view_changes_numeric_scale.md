@@ -1,6 +1,6 @@
 # `CREATE OR REPLACE VIEW` changed a column's scale
 
-**Found by:** the clients tester.
+**Found by:** testing of clients.
 
 **Symptom:** A column went from `numeric(8,2)` to `numeric(8,0)`, which PostgreSQL refuses.
 

@@ -1,6 +1,6 @@
 # A replica's checksum ignored the reference row with key 0
 
-**Found by:** the core tester.
+**Found by:** testing of the core.
 
 **Symptom:** Site 0 and the hubs were restored from a backup that lacked the deletion of the product with key 0. `products` had the row again, but joins at the stores omitted its sales.
 

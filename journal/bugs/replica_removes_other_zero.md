@@ -1,6 +1,6 @@
 # A hub's reference copy removed the other zero
 
-**Found by:** the records tester.
+**Found by:** testing of the documented claims.
 
 **Symptom:** Of two rows that differed only in `0` and `-0`, in a table without a key, a hub removed the one that the
 source had kept.

@@ -1,6 +1,6 @@
 # A restore admitted a revoked token
 
-**Found by:** the operator tester.
+**Found by:** testing of operations.
 
 **Symptom:** After coordinators and hubs were restored, a token that `rotate-secrets --finish` had revoked read data. If it was that of `carpool`, the current token got 401.
 

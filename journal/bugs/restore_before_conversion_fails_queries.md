@@ -1,6 +1,6 @@
 # Queries failed after a restore from before a table's conversion
 
-**Found by:** the fault tester.
+**Found by:** testing of faults.
 
 **Symptom:** Coordinators and hubs were restored from before the leader had given a table its hidden date. After the confirmation, a query on that table failed, although no operator had changed the schema.
 

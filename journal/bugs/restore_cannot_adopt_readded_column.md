@@ -1,6 +1,6 @@
 # After a restore, `cluster apply` could not take over a column that was added again
 
-**Found by:** the operator tester.
+**Found by:** testing of operations.
 
 **Symptom:** A column was dropped and added again after the backup of the coordinators and hubs. With another type, `apply` refused the current schema as no widening. With the same type, it changed nothing. Queries on the column failed with 55000.
 

@@ -1,6 +1,6 @@
 # A restore counts a removed site that still runs
 
-**Found by:** the operator's tools tester.
+**Found by:** testing of the operator's tools.
 
 **Symptom:** A site was added and removed again after the backup of coordinators and hubs, and kept running. After their restore, answers had its rows.
 

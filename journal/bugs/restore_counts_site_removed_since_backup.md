@@ -1,6 +1,6 @@
 # A restore counts a site that was removed since the backup
 
-**Found by:** the operator's tools tester.
+**Found by:** testing of the operator's tools.
 
 **Symptom:** After coordinators and hubs are restored, answers have the removed site's rows while it runs, and fail with 08006 once it has stopped. `cluster apply` ends both.
 

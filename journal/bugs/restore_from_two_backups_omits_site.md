@@ -1,6 +1,6 @@
 # A restore from two backups omits a running site
 
-**Found by:** the core tester, and a review of `MembershipService`.
+**Found by:** testing of the core, and a review of `MembershipService`.
 
 **Symptom:** The restored hubs had a later membership than the restored or empty query log. Fresh answers lacked a running site that was added after both backups.
 

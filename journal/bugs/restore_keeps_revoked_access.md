@@ -1,6 +1,6 @@
 # A restore kept access that the sites knew to be revoked
 
-**Found by:** the core tester.
+**Found by:** testing of the core.
 
 **Symptom:** After coordinators and hubs were restored, an analyst read a revoked table, and a removed source could write again.
 

@@ -1,6 +1,6 @@
 # A restore omits a site that was removed before the backup and added after it
 
-**Found by:** the recovery tester.
+**Found by:** testing of recovery.
 
 **Symptom:** After coordinators and hubs are restored, answers lack that running site until `cluster apply`.
 

@@ -1,6 +1,6 @@
 # A restore applies the commits behind a gap
 
-**Found by:** the storage tester
+**Found by:** testing of storage
 
 **Symptom:** After `accept`, a resent older transaction overwrote a newer one, whose own retry applied nothing.
 

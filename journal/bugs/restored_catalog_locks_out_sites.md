@@ -1,6 +1,6 @@
 # Applying the current schema after a restore disconnected every site
 
-**Found by:** the recovery tester.
+**Found by:** testing of recovery.
 
 **Symptom:** After coordinators and hubs were restored from before two schema changes, `set-schema` succeeded and the sites' `/health` became 503.
 

@@ -1,6 +1,6 @@
 # A restored cluster could not remove a user that was added since the backup
 
-**Found by:** the operator's tools tester.
+**Found by:** testing of the operator's tools.
 
 **Symptom:** After coordinators and hubs were restored, `cluster apply` without the user succeeded, but connected sites still accepted its token.
 

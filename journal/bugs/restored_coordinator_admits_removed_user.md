@@ -1,6 +1,6 @@
 # A restored coordinator admitted a removed user
 
-**Found by:** the follow-up tester.
+**Found by:** testing of earlier fixes.
 
 **Symptom:** The old token read data, and `pending_nodes` was empty.
 

@@ -1,6 +1,6 @@
 # A coordinator restored from its single-node time led a second log
 
-**Found by:** the operator tester.
+**Found by:** testing of operations.
 
 **Symptom:** It was healthy alone, and assigned an acknowledged id again.
 

@@ -1,6 +1,6 @@
 # Restored coordinators silently omitted an added site
 
-**Found by:** the follow-up tester.
+**Found by:** testing of earlier fixes.
 
 **Symptom:** Fresh answers lacked the rows of a running site.
 

@@ -1,6 +1,6 @@
 # A moved cluster directory used its old schema path
 
-**Found by:** the operator tester.
+**Found by:** testing of operations.
 
 **Symptom:** `set-schema` and `set-user` failed with NoSuchFileException.
 

@@ -1,6 +1,6 @@
 # A restored site is healthy without an added table's rows
 
-**Found by:** the operator tester
+**Found by:** testing of operations
 
 **Symptom:** On a backup from before the table, whose file had since been deleted, the site served it as empty, while
 its hub still counted the rows.

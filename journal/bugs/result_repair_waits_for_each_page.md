@@ -1,6 +1,6 @@
 # The second copy of results was restored one page at a time
 
-**Found by:** the core tester.
+**Found by:** testing of the core.
 
 **Symptom:** Replacing 597 pages took about 45 s on an overloaded machine. An hour has 25,000 results, which would have had one copy for far longer than the promised 35 s.
 

@@ -1,6 +1,6 @@
 # Finished queries exhausted the coordinators' heaps
 
-**Found by:** the guards tester.
+**Found by:** testing of the guards.
 
 **Symptom:** About 1,350 queries with 1,664 distinct columns ended coordinators with `OutOfMemoryError`.
 

@@ -1,6 +1,6 @@
 # One lost connection delayed a copy, and `add-site` failed
 
-**Found by:** the tester of the last fixes.
+**Found by:** testing of the last fixes.
 
 **Symptom:** The connection dropped 40 s into a site's first copy. `add-site` failed after 30 s without progress.
 

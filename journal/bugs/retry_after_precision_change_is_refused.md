@@ -1,6 +1,6 @@
 # The retry of a transaction from before the upgrade got 400
 
-**Found by:** the operator tester.
+**Found by:** testing of operations.
 
 **Symptom:** Commit 9749675 stored `10:00:00.6` in a `timestamp(0)` column. Once the precision took effect, its retry was refused as if nothing had applied.
 

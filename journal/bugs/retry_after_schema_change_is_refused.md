@@ -1,6 +1,6 @@
 # A retry is refused after a schema change
 
-**Found by:** the operator tester
+**Found by:** testing of operations
 
 **Symptom:** An identical retry got 409 after a column was widened, and 400 after one was dropped.
 

@@ -1,6 +1,6 @@
 # A returning hub fails joins on an offline site
 
-**Found by:** the tester of the hubs' last fixes.
+**Found by:** testing of the hubs' last fixes.
 
 **Symptom:** A site and a hub were offline while a price list of 7 MB was rewritten eight times, with heaps of 512 MiB. Once the hub was back, a retained join on that site failed with 08006, although the other hub could answer it.
 

@@ -1,6 +1,6 @@
 # A returning site ignored its files of added tables
 
-**Found by:** the operator tester.
+**Found by:** testing of operations.
 
 **Symptom:** After `remove-node` and `add-site` without `--data`, a table that was added had none of that site's rows, without a warning.
 

@@ -1,6 +1,6 @@
 # Sites dialed a reused hub name at its old address
 
-**Found by:** the operator tester.
+**Found by:** testing of operations.
 
 **Symptom:** A hub was removed, and `cluster apply` later added one of that name at another address. Running sites never connected to it, so queries failed with 08006 once the other hub stopped.
 

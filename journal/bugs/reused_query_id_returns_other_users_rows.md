@@ -1,6 +1,6 @@
 # A reused query id got another user's rows
 
-**Found by:** the follow-up tester.
+**Found by:** testing of earlier fixes.
 
 **Symptom:** After a restore, an analyst's query took over the hub's run of a lost query with the same id.
 

@@ -1,6 +1,6 @@
 # A restored site joined with a reference row that site 0 lacked
 
-**Found by:** the recovery tester.
+**Found by:** testing of recovery.
 
 **Symptom:** After a backup that copied site 0 before another site, joins in the restored cluster returned a category
 that `products` did not have.

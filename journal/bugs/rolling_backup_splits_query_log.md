@@ -1,6 +1,6 @@
 # A restored rolling backup split the query log
 
-**Found by:** the recovery tester.
+**Found by:** testing of recovery.
 
 **Symptom:** Two coordinators were started before the one with the newest copy. That one then did not rejoin, or gave other outcomes.
 

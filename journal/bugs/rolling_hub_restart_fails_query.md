@@ -1,6 +1,6 @@
 # Restarting the hubs in turn fails a long query
 
-**Found by:** the hubs tester.
+**Found by:** testing of the hubs.
 
 **Symptom:** Three hubs were stopped with SIGTERM and started again, one at a time, during one query of 30 s. The third restart failed it with 54000. Commit 9749675 answers it.
 

@@ -1,6 +1,6 @@
 # A rotation of certificates invalidates the sites' signed configuration
 
-**Found by:** the operator's tools tester, and a review of `SignedState`.
+**Found by:** testing of the operator's tools, and a review of `SignedState`.
 
 **Symptom:** The last step of a rotation reached the hubs before the sites. After a later restore of coordinators and hubs, a removed user could read again.
 

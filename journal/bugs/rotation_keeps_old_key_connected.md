@@ -1,6 +1,6 @@
 # A key of the retired authority kept its connection
 
-**Found by:** the records tester.
+**Found by:** testing of the documented claims.
 
 **Symptom:** 40 s after `finish`, a site with the old key still served commits.
 

@@ -1,6 +1,6 @@
 # A long list of row values blocked the hubs
 
-**Found by:** the clients tester.
+**Found by:** testing of clients.
 
 **Symptom:** `WHERE (site_id, receipt_id) IN (...)` with 6,000 pairs timed out. Hubs with two processors were then unreachable for over a minute.
 

@@ -1,6 +1,6 @@
 # One query crashes every site, and again after each restart
 
-**Found by:** the guards tester.
+**Found by:** testing of the guards.
 
 **Symptom:** `SELECT max(length(lpad(card, 1000000, 'x'))) FROM sales` ended every site with `OutOfMemoryError`. With `repeat` in the select list, the hubs ended one after another.
 

@@ -1,6 +1,6 @@
 # Four expressions differed from PostgreSQL
 
-**Found by:** the SQL tester.
+**Found by:** testing of SQL.
 
 **Symptom:** A percentile array over no values was `{NULL,NULL}`, `real = ANY (numeric[])` compared as `real`,
 `json_agg(row_to_json(s))` had newlines, and `smallint >> 1` failed with 42725.

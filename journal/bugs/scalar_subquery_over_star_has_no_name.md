@@ -1,6 +1,6 @@
 # A scalar subquery that selects `*` had no name
 
-**Found by:** a developer, by a comparison with PostgreSQL 15.
+**Found by:** a comparison with PostgreSQL 15.
 
 **Symptom:** The column of `SELECT (SELECT * FROM t)` was `?column?` instead of the name of `t`'s column. `ORDER BY` with that name sorted by an input column, or failed.
 

@@ -1,6 +1,6 @@
 # The schema parser skipped statements that change tables and enums
 
-**Found by:** the operator tester.
+**Found by:** testing of operations.
 
 **Symptom:** `ALTER TYPE ... ADD VALUE`, `DROP TABLE`, `INHERIT` and a default for a misspelled name had no effect, and gave no error.
 

@@ -1,6 +1,6 @@
 # A second cluster dropped the first one's slot
 
-**Found by:** the records tester.
+**Found by:** testing of the documented claims.
 
 **Symptom:** The first cluster's site could no longer follow its database.
 

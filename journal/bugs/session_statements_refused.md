@@ -1,6 +1,6 @@
 # Valid names, time zones and savepoints were refused
 
-**Found by:** the clients tester.
+**Found by:** testing of clients.
 
 **Symptom:** A `WITH` query named `pg_totals`, three forms of `SET TIME ZONE`, and a savepoint before 1,000 others all failed.
 

@@ -1,6 +1,6 @@
 # set-user kept only the last grant on a table
 
-**Found by:** the operator tester, by reading.
+**Found by:** testing of operations, by reading.
 
 **Symptom:** `--table sales=a --table sales=b` granted only `b`.
 

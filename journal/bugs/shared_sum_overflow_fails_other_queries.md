@@ -1,6 +1,6 @@
 # One query's overflowing sum failed the queries that shared its cover
 
-**Found by:** the retention tester.
+**Found by:** testing of retention.
 
 **Symptom:** After a retained `sum` passed 38 digits, `count(*)` and other sums of that table failed with 22003, also in
 later windows.

@@ -1,6 +1,6 @@
 # A materialized WITH query lost the filter or join above it
 
-**Found by:** the sessions tester.
+**Found by:** testing of client sessions.
 
 **Symptom:** A query that used one `WITH` query twice could lose its `WHERE` condition or a join. No release has this
 bug: the fix of `with_query_references_see_different_rows` introduced it.

@@ -1,6 +1,6 @@
 # A WITH query with two references read sites that the query excludes
 
-**Found by:** the hubs tester.
+**Found by:** testing of the hubs.
 
 **Symptom:** A float sum by site in a `WITH` query was referenced twice, for sites 1 and 2. With site 3 down, the query failed with 08006. Commit 9749675 answers it.
 

@@ -1,6 +1,6 @@
 # Sign out left a working token at another coordinator's address
 
-**Found by:** the console tester.
+**Found by:** testing of the console.
 
 **Symptom:** An operator signed in at two coordinators in one tab, and signed out at the second. The tab's next user pressed Back, or typed the first address, and had the operator's token, SQL and rows.
 

@@ -1,6 +1,6 @@
 # A wrong clock at site 0 failed every join after its correction
 
-**Found by:** the core tester.
+**Found by:** testing of the core.
 
 **Symptom:** Site 0's clock was three days ahead at its first start, or at one commit before a hub's replacement. Every query on reference tables then failed.
 

@@ -1,6 +1,6 @@
 # A site could become a synchronous standby
 
-**Found by:** the records tester.
+**Found by:** testing of the documented claims.
 
 **Symptom:** After `synchronous_standby_names = '*'`, commits waited for up to 5 s.
 

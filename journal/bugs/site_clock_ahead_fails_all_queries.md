@@ -1,6 +1,6 @@
 # One commit with a wrong clock failed the queries of the whole cluster
 
-**Found by:** the core tester.
+**Found by:** testing of the core.
 
 **Symptom:** After one commit at a site whose clock was a day ahead, queries on other sites failed with 22023, also
 after every node had restarted.

@@ -1,6 +1,6 @@
 # One slow clock failed every query over all sites
 
-**Found by:** the follow-up tester.
+**Found by:** testing of earlier fixes.
 
 **Symptom:** With one site's clock two hours behind, every query that read it failed at once with 22023, and nothing
 named the site.

@@ -1,6 +1,6 @@
 # A site that crashes during a widening never starts again
 
-**Found by:** the operator tester
+**Found by:** testing of operations
 
 **Symptom:** Every start failed with "Failure while replaying WAL file".
 

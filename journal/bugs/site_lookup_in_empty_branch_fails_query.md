@@ -1,6 +1,6 @@
 # A self-join on the key failed with 55000
 
-**Found by:** the clients tester.
+**Found by:** testing of clients.
 
 **Symptom:** A self-join on the primary key, grouped by an expression that can fail and with `count(DISTINCT ...) FILTER
 (WHERE false)`, failed with "The schema of reference table sales has changed".

@@ -1,6 +1,6 @@
 # A rolled-back site commits below a closed version
 
-**Found by:** the records tester
+**Found by:** testing of the documented claims
 
 **Symptom:** A restored site with a slow clock committed offline, below a version that had been answered. Retained
 aggregates then omitted that commit for good.

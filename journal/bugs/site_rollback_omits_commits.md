@@ -1,6 +1,6 @@
 # A site that is rolled back with its marker omits commits
 
-**Found by:** the records tester
+**Found by:** testing of the documented claims
 
 **Symptom:** A site was restored from an image 2 s after a commit. Fresh answers omitted that commit.
 

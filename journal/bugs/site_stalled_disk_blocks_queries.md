@@ -1,6 +1,6 @@
 # A site with a stalled disk blocks every query that reads it
 
-**Found by:** the core tester
+**Found by:** testing of the core
 
 **Symptom:** Queries waited until their timeout, while the site counted as connected and healthy.
 

@@ -1,6 +1,6 @@
 # A site's byte totals fell without a notice
 
-**Found by:** the console tester.
+**Found by:** testing of the console.
 
 **Symptom:** After a hub's restart and a change of the leader, a site's 633 kB became 5.6 kB.
 

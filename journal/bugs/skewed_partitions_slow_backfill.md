@@ -1,6 +1,6 @@
 # Empty partitions slowed a backfill
 
-**Found by:** the source tester. It was a regression of [frequent_ddl_starves_backfill](frequent_ddl_starves_backfill.md).
+**Found by:** testing of the sources. It was a regression of [frequent_ddl_starves_backfill](frequent_ddl_starves_backfill.md).
 
 **Symptom:** A column that was added to a table with 12,000 rows in one partition, and 365 empty partitions, was read in 1,000 passes.
 

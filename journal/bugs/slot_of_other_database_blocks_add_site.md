@@ -1,6 +1,6 @@
 # `add-site` never ended if another database had the slot's name
 
-**Found by:** the second operator tester.
+**Found by:** testing of operations.
 
 **Symptom:** With a round trip of 40 ms to the server, the command still ran after 100 s.
 

@@ -1,6 +1,6 @@
 # A slow clock made an old import look like a new copy
 
-**Found by:** the tester of the fix of [new_copy_ignores_min_version](new_copy_ignores_min_version.md).
+**Found by:** testing of the fix of [new_copy_ignores_min_version](new_copy_ignores_min_version.md).
 
 **Symptom:** Two sites' clocks were set back by 5 minutes, and a third hub took them over. An open transaction failed with 72000, though no site had copied anything.
 

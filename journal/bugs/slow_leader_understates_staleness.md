@@ -1,6 +1,6 @@
 # A leader far behind understates the staleness for unread sites
 
-**Found by:** the tester of the hubs' last fixes.
+**Found by:** testing of the hubs' last fixes.
 
 **Symptom:** The leader was 30 minutes behind. An answer reported an age of 8.6 s, and omitted a commit of 15 s before at an offline site that it did not read. Its rows were exact.
 

@@ -1,6 +1,6 @@
 # A bit string was read as a decimal number
 
-**Found by:** the connector tester, as a lead.
+**Found by:** testing of the PostgreSQL source.
 
 **Symptom:** A `bit(3)` value of `101`, declared as `integer`, became 101 instead of 5.
 

@@ -1,6 +1,6 @@
 # A timestamptz source was shifted into a timestamp column
 
-**Found by:** the follow-up tester.
+**Found by:** testing of earlier fixes.
 
 **Symptom:** After a store in Tokyo retyped a column, its times moved by nine hours.
 

@@ -1,6 +1,6 @@
 # The users API let a source without a site write the reference tables
 
-**Found by:** the operator's tools tester.
+**Found by:** testing of the operator's tools.
 
 **Symptom:** `PUT /v1/users` accepted a source without `site_id`, whose token then wrote to site 0. It also accepted an analyst with one, who read every site.
 

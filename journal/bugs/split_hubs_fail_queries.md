@@ -1,6 +1,6 @@
 # A site stays with two hubs that no leader uses
 
-**Found by:** the core tester. The case of two hubs that are cut off from every coordinator was a known issue.
+**Found by:** testing of the core. The case of two hubs that are cut off from every coordinator was a known issue.
 
 **Symptom:** With four hubs split into pairs, or two stalled disks, queries failed with 08006 for a site that could reach both live hubs.
 
@@ -12,4 +12,4 @@
 
 **Cost:** Such a site is unreadable for about 10 s. While there is no leader for longer than 8 s, a site connects to every hub in turn, which costs a handshake and its statistics for each.
 
-**Test:** `TransferTest.aSiteDialsAThirdHubWhenNoLeaderUsesItsTwoHubs` fails without the fix, and `HubUseTrackerTest` covers the hub's decision. The tester's script passes on a cluster with both faults.
+**Test:** `TransferTest.aSiteDialsAThirdHubWhenNoLeaderUsesItsTwoHubs` fails without the fix, and `HubUseTrackerTest` covers the hub's decision. The reproduction passes on a cluster with both faults.

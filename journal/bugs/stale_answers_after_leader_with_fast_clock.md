@@ -1,6 +1,6 @@
 # Joins were stale for minutes after a leader with a fast clock
 
-**Found by:** the core tester.
+**Found by:** testing of the core.
 
 **Symptom:** After a change from a leader whose clock was 5 minutes ahead, every query that read a reference table grew
 stale, although all nodes were healthy.

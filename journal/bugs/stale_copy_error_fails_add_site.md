@@ -1,6 +1,6 @@
 # One lost connection made `add-site` fail during a healthy retry
 
-**Found by:** the tester of the last fixes.
+**Found by:** testing of the last fixes.
 
 **Symptom:** The creation of a slot waited for a long transaction, and lost its connection once. The retry waited normally, but `add-site` failed after 30 s.
 

@@ -1,6 +1,6 @@
 # Hubs forget the mark that reveals a rollback
 
-**Found by:** the operator tester
+**Found by:** testing of operations
 
 **Symptom:** After one hub lost its disk and the other restarted, a rolled-back site served without an answered commit.
 

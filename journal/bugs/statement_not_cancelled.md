@@ -1,6 +1,6 @@
 # A closed pipeline and a catalog query were not cancelled
 
-**Found by:** the clients tester.
+**Found by:** testing of clients.
 
 **Symptom:** The query stayed active, and a catalog query ignored its timeout.
 

@@ -1,6 +1,6 @@
 # `statement_timeout = '5.5s'` was refused
 
-**Found by:** the clients tester.
+**Found by:** testing of clients.
 
 **Symptom:** It failed with 22023, and `SHOW` repeated a value such as `60000` as written, where PostgreSQL shows `1min`.
 

@@ -1,6 +1,6 @@
 # A leader that stops under load logs errors
 
-**Found by:** the core tester.
+**Found by:** testing of the core.
 
 **Symptom:** Five stops of the leader with SIGTERM logged 282 errors with `ServerNotReadyException`.
 

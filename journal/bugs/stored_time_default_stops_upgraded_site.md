@@ -1,6 +1,6 @@
 # A stored time default stopped a site after the upgrade
 
-**Found by:** the tester of the site fixes.
+**Found by:** testing of the site fixes.
 
 **Symptom:** A column with `DEFAULT '2026-03-08 10:30 PM-08'` was added while a site was stopped. After an upgrade, that site exited with 22007 at each start.
 

@@ -1,6 +1,6 @@
 # A stored default of bytea_output stopped an upgraded cluster
 
-**Found by:** the tester of the last fixes.
+**Found by:** testing of the last fixes.
 
 **Symptom:** Commit 9749675 had stored a user with `bytea_output = base64`. After the upgrade, `cluster up` failed, that user could not log in, and no other user could be removed.
 

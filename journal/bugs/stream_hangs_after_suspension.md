@@ -1,6 +1,6 @@
 # A site missed the end of its stream
 
-**Found by:** the connector tester.
+**Found by:** testing of the PostgreSQL source.
 
 **Symptom:** After a suspension, the site did not reconnect for two hours.
 

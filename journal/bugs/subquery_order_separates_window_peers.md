@@ -1,6 +1,6 @@
 # `EXCLUDE TIES` and `EXCLUDE GROUP` kept rows of a sorted subquery
 
-**Found by:** a developer, by comparison with PostgreSQL 15.
+**Found by:** a comparison with PostgreSQL 15.
 
 **Symptom:** Over a sorted subquery, `count(*) OVER (ROWS 1 PRECEDING EXCLUDE TIES)` was 2 instead of 1.
 

@@ -1,6 +1,6 @@
 # Lost disks lost a succeeded query's rows
 
-**Found by:** the records tester.
+**Found by:** testing of the documented claims.
 
 **Symptom:** The query got 410, although its snapshot was still readable.
 

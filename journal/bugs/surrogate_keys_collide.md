@@ -1,6 +1,6 @@
 # Keys with unpaired surrogates collide
 
-**Found by:** the core tester, by reading
+**Found by:** testing of the core, by reading
 
 **Symptom:** Two idempotency keys that differ only in an unpaired surrogate would have counted as one.
 

@@ -1,6 +1,6 @@
 # A suspended hub made a site delete its writes after a drop
 
-**Found by:** a tester's lead, confirmed on a cluster whose hub lost 60 s on both clocks.
+**Found by:** an observation in testing, confirmed on a cluster whose hub lost 60 s on both clocks.
 
 **Symptom:** A table was dropped and added again while a site was offline. The site then acknowledged a row, and deleted it when it reached the hub.
 

@@ -1,6 +1,6 @@
 # A table's name as a value was reported as an undefined column
 
-**Found by:** the clients tester.
+**Found by:** testing of clients.
 
 **Symptom:** `SELECT s IS NULL FROM sales s` failed with 42703 instead of 0A000.
 

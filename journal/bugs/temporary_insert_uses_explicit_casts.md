@@ -1,6 +1,6 @@
 # INSERT into a temporary table applied explicit casts
 
-**Found by:** the clients tester.
+**Found by:** testing of clients.
 
 **Symptom:** With swapped columns, 17 was stored as `true` and `true` as 1. PostgreSQL fails with 42804.
 

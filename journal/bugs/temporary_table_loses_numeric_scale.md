@@ -1,6 +1,6 @@
 # `CREATE TEMP TABLE ... AS` dropped numeric(p,s)
 
-**Found by:** the follow-up tester.
+**Found by:** testing of earlier fixes.
 
 **Symptom:** Inserted values were not rounded, so a join found no rows.
 

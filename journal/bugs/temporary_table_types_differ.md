@@ -1,6 +1,6 @@
 # A temporary table from a query had other type modifiers than in PostgreSQL
 
-**Found by:** the clients tester.
+**Found by:** testing of clients.
 
 **Symptom:** After `CREATE TEMP TABLE ... AS`, inserts were not rounded in a column from `coalesce`, `nullif`, a scalar subquery, `ARRAY[]` or a cast to `timestamp(0)`. `max` and `lag` of a `char(4)` kept the length. `INSERT ... VALUES ('new'::state)` failed with 42704.
 

@@ -1,6 +1,6 @@
 # A job with many temporary tables kept restarting the stream
 
-**Found by:** the source tester. It was a regression of [transient_partition_is_missed](transient_partition_is_missed.md).
+**Found by:** testing of the sources. It was a regression of [transient_partition_is_missed](transient_partition_is_missed.md).
 
 **Symptom:** While a store created temporary tables, its site with a partitioned table reconnected 20 times in 30 s, and a commit took up to 6 s to appear.
 

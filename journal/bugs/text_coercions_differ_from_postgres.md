@@ -1,6 +1,6 @@
 # Six scalar results differed from PostgreSQL's
 
-**Found by:** the clients tester.
+**Found by:** testing of clients.
 
 | Symptom | Cause | Fix |
 | --- | --- | --- |

@@ -1,6 +1,6 @@
 # A timeout's error names another `timeout_ms` than the request
 
-**Found by:** the core tester.
+**Found by:** testing of the core.
 
 **Symptom:** The message had a smaller `timeout_ms` than the request.
 

@@ -1,6 +1,6 @@
 # A query's timeout started again when its leader restarted
 
-**Found by:** the records tester.
+**Found by:** testing of the documented claims.
 
 **Symptom:** A query with `timeout_ms=45000` failed after 77 s, because its coordinator restarted after 25 s.
 

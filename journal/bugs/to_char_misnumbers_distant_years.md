@@ -1,6 +1,6 @@
 # `to_char` misnumbered the years before 1 and after 9999
 
-**Found by:** the clients tester.
+**Found by:** testing of clients.
 
 **Symptom:** For a computed date in 166 BC, `YYYY` gave `-165`, `IYYY` gave `7129`, and `BC` gave `AD` or 22008.
 

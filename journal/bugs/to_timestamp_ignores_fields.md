@@ -1,6 +1,6 @@
 # `to_date` and `to_timestamp` ignored some fields
 
-**Found by:** the clients tester, and a differential test of that lead.
+**Found by:** testing of clients, and a differential test.
 
 **Symptom:** `to_date('2026 53 sun', 'IYYY IW Dy')` returned the Monday of the week. `TZM` without `TZH`, and `MM` beside `DDD`, were ignored. A letter in the format could skip a digit of the text.
 

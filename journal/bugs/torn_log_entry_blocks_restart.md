@@ -1,6 +1,6 @@
 # A torn log entry kept a coordinator from starting
 
-**Found by:** the core tester.
+**Found by:** testing of the core.
 
 **Symptom:** After a power loss in the middle of a write, every start failed with `ChecksumException`.
 

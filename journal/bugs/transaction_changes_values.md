@@ -1,6 +1,6 @@
 # Edge values of a transaction are changed
 
-**Found by:** the storage tester
+**Found by:** testing of storage
 
 **Symptom:** `-0.0` lost its sign, `0.0000001` became `1E-7` in text, and equal `numeric[]` or `jsonb` keys gave two
 rows. A huge interval could not be read.

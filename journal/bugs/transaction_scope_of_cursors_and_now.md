@@ -1,6 +1,6 @@
 # Cursors survived a rollback, and now() changed within an implicit transaction
 
-**Found by:** the clients tester.
+**Found by:** testing of clients.
 
 **Symptom:** A cursor returned a row that had been rolled back.
 

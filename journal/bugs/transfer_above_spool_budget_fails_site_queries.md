@@ -1,6 +1,6 @@
 # A transfer above the spool's budget failed the queries on its site
 
-**Found by:** the core tester.
+**Found by:** testing of the core.
 
 **Symptom:** With `transfer.spool_mib=1`, a commit of 2 MB made a query on another table fail with XX001, after about 45 repeated transfers.
 

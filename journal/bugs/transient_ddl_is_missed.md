@@ -1,6 +1,6 @@
 # DDL that was undone lost commits or kept wrong values
 
-**Found by:** the connector tester.
+**Found by:** testing of the PostgreSQL source.
 
 **Symptom:** Four sequences of DDL left the fingerprint unchanged and the rows wrong.
 

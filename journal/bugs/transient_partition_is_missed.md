@@ -1,6 +1,6 @@
 # A partition that comes and goes between two catalog reads is in no version
 
-**Found by:** the connector tester, as a lead.
+**Found by:** testing of the PostgreSQL source.
 
 **Symptom:** A filled table is attached, and is detached or dropped before the site reads the catalog, without a write to it in between. A snapshot from that time has the writes to other tables, even of the attaching transaction, but lacks the partition's rows.
 

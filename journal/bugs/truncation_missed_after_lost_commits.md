@@ -1,6 +1,6 @@
 # A truncated partition could keep its rows after a crash of PostgreSQL
 
-**Found by:** the connector tester, by reading.
+**Found by:** testing of the PostgreSQL source, by reading.
 
 **Symptom:** With a stored transaction id above the server's, the site took a TRUNCATE of a partition for VACUUM FULL. It was not reproduced with a real crash.
 

@@ -1,6 +1,6 @@
 # A restored coordinator could elect a log that lacks the latest entries
 
-**Found by:** the core tester, by reading the code. It was shown in a unit test, not on a cluster.
+**Found by:** testing of the core, by reading the code. It was shown in a unit test, not on a cluster.
 
 **Symptom:** A coordinator was rolled back with its marker. After 2 s it voted for any log that reached the hubs' commit mark, although an intact peer had reported a longer one. Entries of the last 200 ms before the outage could be lost.
 

@@ -1,6 +1,6 @@
 # The shared clock of two hubs and a site stopped the cluster
 
-**Found by:** the tester of the hubs' last fixes.
+**Found by:** testing of the hubs' last fixes.
 
 **Symptom:** Both hubs and site 0 were a day ahead for 20 s, without a commit. After the correction, queries on other sites failed with 08006 until the leader changed.
 

@@ -1,6 +1,6 @@
 # Idle connections without a token blocked every request with a body
 
-**Found by:** the guards tester.
+**Found by:** testing of the guards.
 
 **Symptom:** Nine incomplete bodies of `GET /health` made every query and transaction get 429.
 

@@ -1,6 +1,6 @@
 # An unchanged `cluster apply` after a restore made a revoked token valid
 
-**Found by:** a tester of the first fix of [restored_cluster_cannot_remove_added_user](restored_cluster_cannot_remove_added_user.md).
+**Found by:** testing of the first fix of [restored_cluster_cannot_remove_added_user](restored_cluster_cannot_remove_added_user.md).
 
 **Symptom:** `PUT /v1/users` removed a user after the backup. After the restore, `cluster apply` ran before any site had connected, and the old token worked again.
 

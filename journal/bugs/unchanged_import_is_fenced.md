@@ -1,6 +1,6 @@
 # An upgraded site was fenced when it imported its unchanged file again
 
-**Found by:** the operator tester.
+**Found by:** testing of operations.
 
 **Symptom:** A default changed after the upgrade, and the site then lost its data directory. Its new import had other rows.
 

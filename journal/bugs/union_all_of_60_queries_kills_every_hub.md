@@ -1,6 +1,6 @@
 # A UNION ALL of 60 queries ended every hub
 
-**Found by:** the SQL tester.
+**Found by:** testing of SQL.
 
 **Symptom:** The merge hub's process died without a log line, and then the next hub's. A `UNION` of 40 averages never
 finished.

@@ -1,6 +1,6 @@
 # A UNION of 40 averages never finished
 
-**Found by:** the SQL tester.
+**Found by:** testing of SQL.
 
 **Symptom:** The query ran into its timeout, and a hub's thread stayed busy afterwards.
 

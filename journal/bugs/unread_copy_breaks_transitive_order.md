@@ -1,6 +1,6 @@
 # A chain of min_version breaks at a copy that the query does not read
 
-**Found by:** the author of the [copy barriers](../copy-barriers.md), and reproduced by the order tester.
+**Found by:** work on the [copy barriers](../copy-barriers.md), and reproduced by testing of commit order.
 
 **Symptom:** A write at site 2 named one at site 1, and a write at site 3 named that at site 2. Site 2 lost its slot, and copied its write. The databases of sites 2 and 3 were 120 s behind. A `REPEATABLE READ` transaction from before the three writes then read sites 1 and 3, and got the third write without the first.
 

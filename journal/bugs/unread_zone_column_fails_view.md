@@ -1,6 +1,6 @@
 # A refused time zone fails queries that do not read its column
 
-**Found by:** the last tester of the SQL fixes.
+**Found by:** testing of the last fixes of the SQL fixes.
 
 **Symptom:** An earlier release stored a view with `AT TIME ZONE '+0100'`. After the upgrade, queries on its other columns got 0A000 too. In one run, a column was then widened, after which `CREATE OR REPLACE` got 42P16 and the view had to be dropped.
 

@@ -1,6 +1,6 @@
 # One unreadable added table blocked the others
 
-**Found by:** the follow-up tester.
+**Found by:** testing of earlier fixes.
 
 **Symptom:** A granted table was refused too, and after a lost disk the whole site.
 

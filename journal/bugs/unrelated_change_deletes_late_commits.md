@@ -1,6 +1,6 @@
 # An unrelated schema change made an offline site delete commits from after a drop
 
-**Found by:** the operator tester.
+**Found by:** testing of operations.
 
 **Symptom:** A table was dropped, an offline site committed a row to it, another table changed, and the first was added
 again. The site deleted the row when it reconnected.

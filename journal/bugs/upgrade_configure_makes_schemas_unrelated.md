@@ -1,6 +1,6 @@
 # cluster configure made an unchanged schema unrelated
 
-**Found by:** the operator tester.
+**Found by:** testing of operations.
 
 **Symptom:** During an upgrade, sites refused the reconfigured hubs.
 

@@ -1,6 +1,6 @@
 # The upgrade kept the doubled sums of a table that had shrunk
 
-**Found by:** the tester of the last fixes.
+**Found by:** testing of the last fixes.
 
 **Symptom:** An earlier release reloaded a table with 150,000, 150,000 and 100,000 rows, and its history expired. After the upgrade, a fresh `count(*)` still gave 250,000.
 

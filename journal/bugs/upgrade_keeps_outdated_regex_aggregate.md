@@ -1,6 +1,6 @@
 # An upgrade kept aggregates that the earlier release had computed wrongly
 
-**Found by:** the operator tester.
+**Found by:** testing of operations.
 
 **Symptom:** Commit 9749675 counted 0 matches of `[[:<:]]Smith`. After the upgrade the query still answered 0 instead of 2,000, and -1 after a deletion.
 

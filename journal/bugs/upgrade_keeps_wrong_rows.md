@@ -1,6 +1,6 @@
 # An upgraded PostgreSQL site kept wrong rows
 
-**Found by:** the records tester.
+**Found by:** testing of the documented claims.
 
 **Symptom:** Rows that 0ee5987 had stored wrongly stayed after the upgrade.
 

@@ -1,6 +1,6 @@
 # The upgrade's repair at site 0 ended the answers for an offline store
 
-**Found by:** the second clients tester. It was a regression of [reloaded_table_is_counted_twice](reloaded_table_is_counted_twice.md).
+**Found by:** testing of clients. It was a regression of [reloaded_table_is_counted_twice](reloaded_table_is_counted_twice.md).
 
 **Symptom:** One reference row had been updated over 12 hours before the upgrade. Afterwards, every join that read an offline
 store failed with 08006.

@@ -1,6 +1,6 @@
 # After the upgrade, hubs serve the doubled sums of an offline site
 
-**Found by:** the second clients tester.
+**Found by:** testing of clients.
 
 **Symptom:** A site had [reloaded_table_is_counted_twice](reloaded_table_is_counted_twice.md) under an earlier release, and is
 offline at the upgrade. Queries get its wrong sums, marked stale, until it returns.

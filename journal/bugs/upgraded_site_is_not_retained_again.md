@@ -1,6 +1,6 @@
 # A site that goes offline right after the upgrade is not served
 
-**Found by:** the tester of the upgrade's repair.
+**Found by:** testing of the upgrade's repair.
 
 **Symptom:** A site with expired history was upgraded, and went offline 20 s later. A query that had been retained before failed with 08006.
 

@@ -1,6 +1,6 @@
 # A source without site_id wrote the reference tables
 
-**Found by:** the operator tester.
+**Found by:** testing of operations.
 
 **Symptom:** A till deleted rows at site 0, and an analyst with `--site-id 2` read every site.
 

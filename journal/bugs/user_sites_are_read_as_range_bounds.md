@@ -1,6 +1,6 @@
 # `PUT /v1/users` read site ids as range bounds
 
-**Found by:** the follow-up tester.
+**Found by:** testing of earlier fixes.
 
 **Symptom:** `"privileges": {"sites": [1, 3]}` granted sites 1 and 2.
 

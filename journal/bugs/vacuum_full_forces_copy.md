@@ -1,6 +1,6 @@
 # VACUUM FULL caused a new copy with empty hash partitions
 
-**Found by:** the connector tester.
+**Found by:** testing of the PostgreSQL source.
 
 **Symptom:** All tables were copied again.
 

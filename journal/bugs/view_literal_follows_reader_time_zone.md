@@ -1,6 +1,6 @@
 # A view's timestamptz literal followed the reader's time zone
 
-**Found by:** the records tester.
+**Found by:** testing of the documented claims.
 
 **Symptom:** A view that was created in Europe/Berlin had other rows in UTC.
 

@@ -1,6 +1,6 @@
 # A view read a dropped column as NULL, and kept old types in the catalog
 
-**Found by:** the clients tester and the operator tester.
+**Found by:** testing of clients and testing of operations.
 
 **Symptom:** A sum became NULL after a column in an inactive `CASE` branch was dropped. A widened column kept its old type in `information_schema`.
 

@@ -1,6 +1,6 @@
 # A pivot with 1,000 filtered sums kept every site busy
 
-**Found by:** the clients tester.
+**Found by:** testing of clients.
 
 **Symptom:** The query timed out over 3,000 rows, and the sites still ran it 45 s later.
 
@@ -10,6 +10,6 @@
 
 **What failed on the way:** Nothing.
 
-**Cost:** None. The tester's query is still slow: 27 s on an overloaded machine, with the C1 compiler only.
+**Cost:** None. The reproduction's query is still slow: 27 s on an overloaded machine, with the C1 compiler only.
 
 **Test:** `FragmentEvaluatorTest.manyFilteredMeasuresRunWithoutFilterClauses`. The repetition has no test of its own, since only its duration shows.

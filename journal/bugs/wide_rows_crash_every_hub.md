@@ -1,6 +1,6 @@
 # One query with wide rows ended every hub
 
-**Found by:** the core tester.
+**Found by:** testing of the core.
 
 **Symptom:** A result with 2,048 values of 400 kB ended the merge hub with `OutOfMemoryError`. The leader moved the
 query to the next hub, which ended too.

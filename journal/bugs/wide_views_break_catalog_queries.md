@@ -1,6 +1,6 @@
 # Wide views blocked the catalog queries of every user
 
-**Found by:** the guards tester.
+**Found by:** testing of the guards.
 
 **Symptom:** After one analyst created 200 views of 1,600 columns, another user's `SELECT version()` had no answer in
 two minutes.

@@ -1,6 +1,6 @@
 # One window query exhausted the memory of each hub
 
-**Found by:** the guards tester.
+**Found by:** testing of the guards.
 
 **Symptom:** `string_agg(...) OVER ()` on 40,000 rows took each hub in turn past 3.5 GiB.
 

@@ -1,6 +1,6 @@
 # `lag` returned 0 for -0 beside a window that sorts by the same value
 
-**Found by:** a developer, with random queries against PostgreSQL 15.
+**Found by:** random queries against PostgreSQL 15.
 
 **Symptom:** `rank() OVER (ORDER BY x), lag(x) OVER (ORDER BY id)` lost the sign of a float zero.
 

@@ -1,6 +1,6 @@
 # A window's header and tables had different counts
 
-**Found by:** the console tester.
+**Found by:** testing of the console.
 
 **Symptom:** The header had 129 transfers and 285 queries, and the tables had 173 and 284.
 

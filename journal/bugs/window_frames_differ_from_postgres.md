@@ -1,6 +1,6 @@
 # Window frames and arguments differed from PostgreSQL
 
-**Found by:** the SQL tester.
+**Found by:** testing of SQL.
 
 **Symptom:** A count over `1 PRECEDING AND 3 PRECEDING` was negative, `first_value` without `ORDER BY` ignored its
 frame, `ntile` read its argument on every row, and `nth_value` accepted 0 from a column.

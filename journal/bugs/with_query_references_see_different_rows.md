@@ -1,6 +1,6 @@
 # Two references to one WITH query saw different rows
 
-**Found by:** the SQL tester.
+**Found by:** testing of SQL.
 
 **Symptom:** Percentages of the rows of `WITH latest AS (... ORDER BY sale_date DESC LIMIT 10)` added up to 1814.
 

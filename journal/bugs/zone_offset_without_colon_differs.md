@@ -1,6 +1,6 @@
 # A time zone such as `+0100` has another offset than in PostgreSQL
 
-**Found by:** a developer, by comparison with PostgreSQL 15.
+**Found by:** a comparison with PostgreSQL 15.
 
 **Symptom:** As a zone, `+0100` and `GMT+0100` are an offset of one hour. PostgreSQL reads 100 hours, and refuses `+0530`. An ISO offset in a literal, as in `10:30+0100`, is not affected.
 

@@ -1,6 +1,6 @@
 # Some time zones have other offsets before 1970 than in Debian's PostgreSQL
 
-**Found by:** the SQL tester.
+**Found by:** testing of SQL.
 
 **Symptom:** `timestamp '1880-01-01' AT TIME ZONE 'EST5EDT'` is 04:56:02 UTC, and 05:00:00 in PostgreSQL 15 with Debian's tzdata 2025b. A comparison of all zones on one day in each of 14 years from 1800 to 2026 found over 100 that differ, among them `Europe/Amsterdam`. From 1970 on, only `America/Tijuana` and its aliases did, last in 1975.
 
