@@ -118,14 +118,19 @@ public record ResultPage(Key key, int checksum, byte[] payload) {
             return ZstdFrames.decompress(payload);
         }
 
+        /** Returns the rows without keeping them. A pending timer can refer to this object for seconds after its use. */
+        public List<List<@Nullable String>> decodeCopy() {
+            try {
+                return Json.MAPPER.readValue(decompressPayload(), ROWS_TYPE);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+
         private List<List<@Nullable String>> getDecoded() {
             List<List<@Nullable String>> rows = decoded;
             if (rows == null) {
-                try {
-                    rows = Json.MAPPER.readValue(decompressPayload(), ROWS_TYPE);
-                } catch (IOException e) {
-                    throw new UncheckedIOException(e);
-                }
+                rows = decodeCopy();
                 decoded = rows;
             }
             return rows;

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param resultId identifies the task too
  * @param inputs one for each fragment of the compiled query
+ * @param maxResultMib the user's limit; 0 for result.max_mib
  * @param replicaHubs the other live hubs, in order of preference. One of them stores the second copy of the result.
  * @param ageLimit null to answer at any snapshot age
  * @param partitioning null to run the whole residual at the merge hub
@@ -26,6 +27,7 @@ public record RunQuery(
         List<Input> inputs,
         String residualSql,
         int columnCount,
+        long maxResultMib,
         Map<String, List<String>> referenceColumns,
         List<String> replicaHubs,
         @Nullable AgeLimit ageLimit,
@@ -57,7 +59,18 @@ public record RunQuery(
     /** Returns a request that runs other SQL on other inputs, on one hub and at any snapshot age. */
     public RunQuery withResidual(List<Input> newInputs, String sql) {
         return new RunQuery(
-                term, windowId, resultId, newInputs, sql, columnCount, referenceColumns, replicaHubs, null, null, null);
+                term,
+                windowId,
+                resultId,
+                newInputs,
+                sql,
+                columnCount,
+                maxResultMib,
+                referenceColumns,
+                replicaHubs,
+                null,
+                null,
+                null);
     }
 
     /**

@@ -32,7 +32,7 @@ import org.duckdb.DuckDBTableFunctionBuilder;
 
 /** Moves rows between DuckDB and chunks. An empty result has no chunks. */
 public final class ChunkIo {
-    private static final int CHUNK_ROWS = 131_072;
+    public static final int CHUNK_ROWS = 131_072;
 
     private ChunkIo() {}
 

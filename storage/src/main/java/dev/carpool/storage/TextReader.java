@@ -3,12 +3,13 @@ package dev.carpool.storage;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import org.duckdb.DuckDBReadableVector;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a vector of text, and returns the same String for most repeated values. The driver makes a native call and two
- * copies for each. An entry of the vector has 16 bytes: the length, then a short text padded with zeros, or the first 4
+ * copies for each long one. An entry of the vector has 16 bytes: the length, then a short text padded with zeros, or the first 4
  * bytes of a longer text and its address. ChunkIoTest holds that against a driver upgrade.
  */
 final class TextReader {
@@ -20,6 +21,7 @@ final class TextReader {
 
     private final DuckDBReadableVector vector;
     private final ByteBuffer data;
+    private final byte[] inlineBytes = new byte[MAX_INLINE_LENGTH];
     private final long[] heads = new long[1 << SLOT_BITS];
     private final long[] tails = new long[1 << SLOT_BITS];
     private final @Nullable String[] texts = new String[1 << SLOT_BITS];
@@ -55,12 +57,17 @@ final class TextReader {
         if (text == null
                 || heads[slot] != head
                 || (tails[slot] != tail && (isInline || !haveEqualBytes(tails[slot], tail, length)))) {
-            text = vector.getString(row);
+            text = isInline ? readInlineText(offset, length) : vector.getString(row);
             texts[slot] = text;
             heads[slot] = head;
             tails[slot] = tail;
         }
         return text;
+    }
+
+    private String readInlineText(int offset, int length) {
+        data.get(offset + Integer.BYTES, inlineBytes);
+        return new String(inlineBytes, 0, length, StandardCharsets.UTF_8);
     }
 
     /** {@code length} is at least 8. */

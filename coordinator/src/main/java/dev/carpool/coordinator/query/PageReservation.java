@@ -28,10 +28,15 @@ public final class PageReservation implements AutoCloseable {
         this.availableMib = availableMib;
     }
 
+    /** Returns whether the rows must be reserved before their first use. */
+    public static boolean isLarge(List<?> rows) {
+        return rows instanceof ResultPage.Rows page && page.getJsonLength() > LARGE_PAGE_BYTES;
+    }
+
     /** Replaces the reservation by one for these rows, and returns them. Throws INSUFFICIENT_RESOURCES after a wait. */
     public <T extends List<?>> T reserveRows(T rows) {
         close();
-        if (rows instanceof ResultPage.Rows page && page.getJsonLength() > LARGE_PAGE_BYTES) {
+        if (rows instanceof ResultPage.Rows page && isLarge(page)) {
             int mib = Math.clamp((COPY_COUNT * page.getJsonLength()) >> 20, 1, MAX_MIB);
             try {
                 if (!availableMib.tryAcquire(mib, WAIT_SECONDS, TimeUnit.SECONDS)) {

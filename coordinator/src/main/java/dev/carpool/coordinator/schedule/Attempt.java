@@ -71,6 +71,7 @@ final class Attempt {
             long version,
             boolean isPast,
             IntRanges excludedSites,
+            long maxResultMib,
             boolean allowsRerun) {}
 
     /** Where an attempt runs. */

@@ -459,6 +459,7 @@ final class DispatchedWindow implements Attempt.Execution {
                 run.inputs,
                 SiteExclusion.insertSites(compiled.residualSql(), attempt.key.excludedSites()),
                 compiled.columns().size(),
+                attempt.key.maxResultMib(),
                 compiled.referenceColumns(),
                 run.replicaHubs,
                 attempt.key.allowsRerun() ? ageLimit : null,

@@ -130,6 +130,11 @@ final class PlannerQueue {
                 .or(() -> isPlanOnly || attempt.key.isSizeChecked()
                         ? Optional.empty()
                         : options.transferLimit()
-                                .findDecision(attempt.key.compiled(), demand.fragments(), planner, view));
+                                .findDecision(
+                                        attempt.key.compiled(),
+                                        attempt.key.maxResultMib(),
+                                        demand.fragments(),
+                                        planner,
+                                        view));
     }
 }

@@ -11,6 +11,7 @@ import dev.carpool.core.config.HubComputeSettings;
 import dev.carpool.core.config.QuerySettings;
 import dev.carpool.core.config.SchedulerSettings;
 import dev.carpool.core.config.Settings;
+import dev.carpool.core.fairness.ResultLimit;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.planner.ClusterView;
 import dev.carpool.planner.Planner;
@@ -41,15 +42,17 @@ record TransferLimit(long maxSiteMib, long maxFragmentMib, long maxResultMib) {
     }
 
     /** Runs on the planner's thread. A derived source, such as the first rows of each site, has no usable estimate. */
-    Optional<PlanDecision> findDecision(CompiledQuery query, List<Slice> fragments, Planner planner, ClusterView view) {
+    Optional<PlanDecision> findDecision(
+            CompiledQuery query, long userResultMib, List<Slice> fragments, Planner planner, ClusterView view) {
+        ResultLimit resultLimit = ResultLimit.choose(maxResultMib, userResultMib);
         for (Slice fragment : fragments) {
             if (!(fragment.definition().source() instanceof Source.Table)) {
                 continue;
             }
             if (query.returnsEveryRow()
-                    && planner.findEstimateAbove(fragment, view, (maxResultMib << 20) / COUNT_THRESHOLD_DIVISOR)
+                    && planner.findEstimateAbove(fragment, view, resultLimit.getBytes() / COUNT_THRESHOLD_DIVISOR)
                             .isPresent()) {
-                return Optional.of(createCountFirst(query));
+                return Optional.of(createCountFirst(query, resultLimit));
             }
             long siteLimit = (maxSiteMib << 20) * fragment.sites().getSize();
             long hubLimit = (maxFragmentMib << 20) * view.topology().hubs().size();
@@ -75,20 +78,20 @@ record TransferLimit(long maxSiteMib, long maxFragmentMib, long maxResultMib) {
         return hasLargeResult ? Optional.of(new PlanDecision.AwaitSlot()) : Optional.empty();
     }
 
-    private PlanDecision createCountFirst(CompiledQuery query) {
+    private static PlanDecision createCountFirst(CompiledQuery query, ResultLimit resultLimit) {
         List<Fragment> counts = query.fragments().stream()
                 .map(rows -> rows.withDefinition(new AggregateDefinition(
                         rows.definition().source(), rows.definition().predicate(), List.of(), List.of())))
                 .toList();
         String sql = """
                 SELECT CASE WHEN sum(%1$s) > %2$d THEN error('%3$s: The result would have ' || sum(%1$s) \
-                || ' rows, and exceed result.max_mib=%4$d; add a filter, an aggregate or a LIMIT') ELSE '' END FROM %5$s""".formatted(
+                || ' rows, and exceed %4$s') ELSE '' END FROM %5$s""".formatted(
                         AggregateRows.ROW_COUNT.name(),
-                        (maxResultMib << 20)
+                        resultLimit.getBytes()
                                 / ResultPage.VALUE_OVERHEAD_BYTES
                                 / query.columns().size(),
                         ErrorCode.PROGRAM_LIMIT_EXCEEDED.getSqlState(),
-                        maxResultMib,
+                        resultLimit.formatSetting() + "; " + ResultLimit.ADVICE,
                         SqlText.quoteIdentifier(CompiledQuery.getFragmentName(0)));
         return new PlanDecision.CountFirst(new CompiledQuery(
                 counts,

@@ -138,6 +138,7 @@ final class WindowBuilder {
                 version,
                 query.request.isPast(),
                 query.excludedSites,
+                query.request.limits().maxResultMib(),
                 query.retries.allowsRerun());
     }
 }

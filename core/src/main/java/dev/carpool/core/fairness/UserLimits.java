@@ -8,22 +8,29 @@ import java.util.Map;
 
 /**
  * The priority and the limits that an operator has given a user. They are stored with the user's settings, but a session cannot
- * change them. A limit of 0 is none.
+ * change them. A limit of 0 is none, except that {@code maxResultMib} is then the cluster's.
  */
 @JsonInclude(JsonInclude.Include.NON_DEFAULT)
 public record UserLimits(
-        int priority, long maxActiveQueries, long maxQueryCpuMs, long maxQueryBytes, long maxTimeoutMs) {
-    public static final UserLimits DEFAULT = new UserLimits(Share.DEFAULT_WEIGHT, 0, 0, 0, 0);
+        int priority,
+        long maxActiveQueries,
+        long maxQueryCpuMs,
+        long maxQueryBytes,
+        long maxTimeoutMs,
+        long maxResultMib) {
+    public static final UserLimits DEFAULT = new UserLimits(Share.DEFAULT_WEIGHT, 0, 0, 0, 0, 0);
 
     public static final String PRIORITY = "carpool.priority";
     public static final String MAX_ACTIVE_QUERIES = "carpool.max_active_queries";
     public static final String MAX_QUERY_CPU_MS = "carpool.max_query_cpu_ms";
     public static final String MAX_QUERY_BYTES = "carpool.max_query_bytes";
     public static final String MAX_TIMEOUT_MS = "carpool.max_timeout_ms";
+    public static final String MAX_RESULT_MIB = "carpool.max_result_mib";
     public static final List<String> SETTING_NAMES =
-            List.of(PRIORITY, MAX_ACTIVE_QUERIES, MAX_QUERY_CPU_MS, MAX_QUERY_BYTES, MAX_TIMEOUT_MS);
+            List.of(PRIORITY, MAX_ACTIVE_QUERIES, MAX_QUERY_CPU_MS, MAX_QUERY_BYTES, MAX_TIMEOUT_MS, MAX_RESULT_MIB);
 
     private static final int MAX_PRIORITY = 100;
+    private static final long MAX_MIB = 1_000_000_000;
     private static final long MAX_LIMIT = 1_000_000_000_000_000L;
 
     /** Throws INVALID_PARAMETER_VALUE if one of {@link #SETTING_NAMES} has an invalid value. */
@@ -35,7 +42,8 @@ public record UserLimits(
                         parseValue(userSettings, MAX_ACTIVE_QUERIES, 0, 0, MAX_LIMIT),
                         parseValue(userSettings, MAX_QUERY_CPU_MS, 0, 0, MAX_LIMIT),
                         parseValue(userSettings, MAX_QUERY_BYTES, 0, 0, MAX_LIMIT),
-                        parseValue(userSettings, MAX_TIMEOUT_MS, 0, 0, MAX_LIMIT));
+                        parseValue(userSettings, MAX_TIMEOUT_MS, 0, 0, MAX_LIMIT),
+                        parseValue(userSettings, MAX_RESULT_MIB, 0, 0, MAX_MIB));
     }
 
     /** Returns the timeout of a query that asks for {@code requestedMs}. */

@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
-import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the data of COPY TO, as PostgreSQL does. */
@@ -45,9 +44,14 @@ public final class CopyEncoder {
 
     public byte[] encodeRow(List<@Nullable String> row) throws IOException {
         if (format.kind() != CopyFormat.Kind.BINARY) {
-            return encodeLine(row, format.forcedQuoteColumns());
+            return encodeLine(row);
         }
         return encodeTuple(row.size(), row);
+    }
+
+    /** Encodes a row of the text or CSV format. Any thread may call it. */
+    public byte[] encodeLine(List<@Nullable String> row) {
+        return encodeLine(row, format.forcedQuoteColumns());
     }
 
     public Optional<byte[]> encodeTrailer() throws IOException {
@@ -73,41 +77,44 @@ public final class CopyEncoder {
     }
 
     private byte[] encodeLine(List<@Nullable String> row, List<String> quotedColumns) {
-        StringJoiner line = new StringJoiner(String.valueOf(format.delimiter()), "", "\n");
+        StringBuilder line = new StringBuilder(16 * row.size());
         for (int index = 0; index < row.size(); index++) {
+            if (index > 0) {
+                line.append(format.delimiter());
+            }
             String value = row.get(index);
             if (value == null) {
-                line.add(format.nullText());
+                line.append(format.nullText());
             } else if (format.kind() == CopyFormat.Kind.TEXT) {
-                line.add(escapeText(value));
+                appendEscaped(line, value);
             } else {
                 boolean isForced = quotedColumns.contains("*")
                         || quotedColumns.contains(fields.get(index).name());
-                line.add(isForced || needsQuotes(value) ? quoteValue(value) : value);
+                line.append(isForced || needsQuotes(value) ? quoteValue(value) : value);
             }
         }
-        return line.toString().getBytes(StandardCharsets.UTF_8);
+        return line.append('\n').toString().getBytes(StandardCharsets.UTF_8);
     }
 
-    private String escapeText(String value) {
-        StringBuilder text = new StringBuilder();
+    private void appendEscaped(StringBuilder text, String value) {
         for (int index = 0; index < value.length(); index++) {
             char character = value.charAt(index);
             int escapeIndex = ESCAPED_CHARACTERS.indexOf(character);
             text.append(escapeIndex >= 0 || character == format.delimiter() ? "\\" : "")
                     .append(escapeIndex >= 0 ? ESCAPE_LETTERS.charAt(escapeIndex) : character);
         }
-        return text.toString();
     }
 
     private boolean needsQuotes(String value) {
-        return value.equals(format.nullText())
-                || (fields.size() == 1 && value.equals("\\."))
-                || value.chars()
-                        .anyMatch(character -> character == format.delimiter()
-                                || character == format.quote()
-                                || character == '\n'
-                                || character == '\r');
+        char delimiter = format.delimiter();
+        char quote = format.quote();
+        for (int index = 0; index < value.length(); index++) {
+            char character = value.charAt(index);
+            if (character == delimiter || character == quote || character == '\n' || character == '\r') {
+                return true;
+            }
+        }
+        return value.equals(format.nullText()) || (fields.size() == 1 && value.equals("\\."));
     }
 
     private String quoteValue(String value) {

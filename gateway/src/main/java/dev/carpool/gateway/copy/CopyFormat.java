@@ -37,20 +37,24 @@ public record CopyFormat(
     static final String BINARY_HEADER = "PGCOPY\n\377\r\n\0" + "\0".repeat(8);
 
     private static final Map<Kind, Set<String>> OPTION_NAMES = Map.of(
-            Kind.TEXT, Set.of("format", "encoding", "header", "delimiter", "null"),
+            Kind.TEXT,
+            Set.of("format", "encoding", "header", "delimiter", "null"),
             Kind.CSV,
-                    Set.of(
-                            "format",
-                            "encoding",
-                            "header",
-                            "delimiter",
-                            "null",
-                            "quote",
-                            "escape",
-                            "force_quote",
-                            "force_null",
-                            "force_not_null"),
-            Kind.BINARY, Set.of("format", "encoding"));
+            Set.of(
+                    "format",
+                    "encoding",
+                    "header",
+                    "delimiter",
+                    "null",
+                    "quote",
+                    "escape",
+                    "force_quote",
+                    "force_null",
+                    "force_not_null"),
+            Kind.BINARY,
+            Set.of("format", "encoding"),
+            Kind.PARQUET,
+            Set.of("format"));
 
     /** PostgreSQL's names of the encodings that COPY FROM reads, without punctuation. */
     private static final String INPUT_ENCODINGS = "utf8|latin[129]|iso8859([1-9]|1[35])|win(dows)?125[0-8]";
@@ -59,7 +63,8 @@ public record CopyFormat(
     public enum Kind {
         TEXT,
         CSV,
-        BINARY
+        BINARY,
+        PARQUET
     }
 
     /** Parses the rest of a statement, in the parenthesized syntax or in that of PostgreSQL 8. */
@@ -111,8 +116,9 @@ public record CopyFormat(
     private static CopyFormat create(Map<String, List<String>> options, boolean isInput) {
         BinaryOperator<String> getOption = (name, fallback) ->
                 options.getOrDefault(name, List.of(fallback)).getFirst();
-        Kind kind = Kind.valueOf(checkValue("format", getOption.apply("format", "text"), "text|csv|binary")
-                .toUpperCase(Locale.ROOT));
+        Kind kind = Kind.valueOf(
+                checkValue("format", getOption.apply("format", "text"), "text|csv|binary" + (isInput ? "" : "|parquet"))
+                        .toUpperCase(Locale.ROOT));
         for (String name : options.keySet()) {
             if (!OPTION_NAMES.getOrDefault(kind, Set.of()).contains(name)
                     || name.matches(isInput ? "force_quote" : "force.*null")) {

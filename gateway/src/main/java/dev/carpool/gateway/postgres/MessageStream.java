@@ -91,6 +91,11 @@ final class MessageStream {
         message.writeTo(output);
     }
 
+    /** Writes messages that are already framed. */
+    void writeFrames(byte[] frames) throws IOException {
+        output.write(frames);
+    }
+
     /** Sends the one-byte reply to a request for encryption. */
     void sendByte(char reply) throws IOException {
         output.write(reply);

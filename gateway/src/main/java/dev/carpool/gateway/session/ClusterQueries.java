@@ -12,11 +12,13 @@ import dev.carpool.coordinator.schedule.QueryScheduler.QueryOutcome;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.Lists;
 import dev.carpool.core.SqlText;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.config.User;
 import dev.carpool.core.query.Namespace;
 import dev.carpool.core.query.QueryContext;
+import dev.carpool.core.query.ResultColumn;
 import dev.carpool.core.query.SiteExclusion;
 import dev.carpool.core.query.View;
 import dev.carpool.core.syntax.Lexer;
@@ -34,6 +36,7 @@ import java.util.NoSuchElementException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -336,7 +339,7 @@ final class ClusterQueries {
     }
 
     /** A position in a result. It holds no rows, so an open cursor takes no memory that the page cache does not bound. */
-    private final class RowIterator implements Iterator<List<@Nullable String>> {
+    private final class RowIterator implements PagedRows, PagePrefetcher.Source {
         private final QueryRecord.Finished query;
         private final Outcome.Succeeded success;
         private int pageIndex;
@@ -360,22 +363,52 @@ final class ClusterQueries {
                 if (pageIndex >= success.answer().result().pageCount()) {
                     return false;
                 }
-                if (isCancelRequested) {
-                    throw createCancellation();
-                }
+                checkAccess();
                 readBatch();
             }
             return true;
         }
 
-        private void readBatch() {
+        @Override
+        public List<SqlType> getTypes() {
+            return Lists.map(success.columns(), ResultColumn::type);
+        }
+
+        @Override
+        public int getPageCount() {
+            return success.answer().result().pageCount();
+        }
+
+        @Override
+        public <T> Iterator<T> encodePages(Function<List<List<@Nullable String>>, T> encoder) {
+            int startIndex = pageIndex;
+            pageIndex = getPageCount();
+            return new PagePrefetcher<>(this, startIndex, encoder);
+        }
+
+        @Override
+        public void checkAccess() {
+            if (isCancelRequested) {
+                throw createCancellation();
+            }
             service.getRoles().checkResult(user, query);
+        }
+
+        @Override
+        public List<List<@Nullable String>> tryReadPage(int index) {
+            return service.readPage(success, index);
+        }
+
+        @Override
+        public List<List<@Nullable String>> readPage(int index) {
+            return reservation.reserveRows(callUntilAvailable(System.nanoTime(), () -> tryReadPage(index)));
+        }
+
+        private void readBatch() {
             PageCache cache = service.getPageCache();
             ResultPage.Key key = new ResultPage.Key(success.answer().result().resultId(), pageIndex);
             List<List<@Nullable String>> page = cache.getPage(
-                    key,
-                    reservation,
-                    () -> callUntilAvailable(System.nanoTime(), () -> service.readPage(success, pageIndex)));
+                    key, reservation, () -> callUntilAvailable(System.nanoTime(), () -> tryReadPage(pageIndex)));
             pageRowCount = page.size();
             int endIndex = rowIndex;
             for (long byteCount = 0; endIndex < page.size() && byteCount < MAX_BATCH_BYTES; endIndex++) {

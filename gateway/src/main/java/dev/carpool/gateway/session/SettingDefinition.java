@@ -45,6 +45,7 @@ record SettingDefinition(
             new SettingDefinition(UserLimits.MAX_QUERY_CPU_MS, "0", false, null),
             new SettingDefinition(UserLimits.MAX_QUERY_BYTES, "0", false, null),
             new SettingDefinition(UserLimits.MAX_TIMEOUT_MS, "0", false, null),
+            new SettingDefinition(UserLimits.MAX_RESULT_MIB, "0", false, null),
             new SettingDefinition(SessionSettings.ROLE, SessionSettings.NO_ROLE, false, Optional::of),
             defineChoice("password_encryption", "scram-sha-256", "scram-sha-256"),
             new SettingDefinition("application_name", "", true, Optional::of),

@@ -90,6 +90,7 @@ public final class HubExecutor implements AutoCloseable {
                 resources.parallel,
                 () -> 2 * resources.workers.getIdleCount() > resources.workers.getWorkerCount(),
                 settings.get(QuerySettings.RESULT_MAX_MIB) << 20,
+                config.dataDirectory(),
                 resources.memory,
                 DatabaseMemory.from(settings).createGuard(resources.serial),
                 tableFiles);

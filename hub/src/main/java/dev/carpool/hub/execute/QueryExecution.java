@@ -132,31 +132,32 @@ final class QueryExecution {
         List<List<String>> digests = inputs.stream()
                 .map(input -> input.stream().map(PartialResultData::digest).toList())
                 .toList();
-        EncodedResult result = services.cache.getResult(
-                request, digests, references, () -> computeResult(inputs, references, profiles));
-        RunQuery.Profile profile = new RunQuery.Profile(
-                profiles,
-                readyAtNanos - receivedAtNanos,
-                services.nanoClock.getAsLong() - readyAtNanos,
-                WorkOwner.getCurrent().meter().getCost().hubCpuMicros());
-        List<String> hubs = task.await(services.results.storeResult(request.resultId(), result, request.replicaHubs()));
-        return new RunQuery.Completed(
-                hubs,
-                result.rowCount(),
-                result.payloads().size(),
-                result.digest(),
-                freshness
-                        .map(known -> Replies.toConfirmation(known, window.dispatchedAtNanos))
-                        .orElse(null),
-                profile,
-                findFirstPage(result));
+        try (EncodedResult result = services.cache.getResult(
+                request, digests, references, () -> computeResult(inputs, references, profiles))) {
+            RunQuery.Profile profile = new RunQuery.Profile(
+                    profiles,
+                    readyAtNanos - receivedAtNanos,
+                    services.nanoClock.getAsLong() - readyAtNanos,
+                    WorkOwner.getCurrent().meter().getCost().hubCpuMicros());
+            List<String> hubs =
+                    task.await(services.results.storeResult(request.resultId(), result, request.replicaHubs()));
+            return new RunQuery.Completed(
+                    hubs,
+                    result.getRowCount(),
+                    result.getPayloads().size(),
+                    result.getDigest(),
+                    freshness
+                            .map(known -> Replies.toConfirmation(known, window.dispatchedAtNanos))
+                            .orElse(null),
+                    profile,
+                    findFirstPage(result));
+        }
     }
 
     private @Nullable ResultPage findFirstPage(EncodedResult result) {
-        byte[] payload = result.payloads().getFirst();
-        return payload.length > MAX_FIRST_PAGE_BYTES
+        return result.getPayloads().getFirst().length > MAX_FIRST_PAGE_BYTES
                 ? null
-                : ResultPage.create(new ResultPage.Key(request.resultId(), 0), result.digest(), payload);
+                : result.createPage(request.resultId(), 0);
     }
 
     private ReferenceSnapshot openReferences() {

@@ -28,14 +28,18 @@ public final class ResidualCache {
     private final Cache<Key, EncodedResult> results;
 
     private record Key(
-            String sql, List<List<Column>> columns, List<List<String>> digests, List<Long> referenceVersions) {}
+            String sql,
+            List<List<Column>> columns,
+            List<List<String>> digests,
+            List<Long> referenceVersions,
+            long maxResultMib) {}
 
     public ResidualCache(Catalog catalog, MemoryPool memory) {
         this.catalog = catalog;
         results = memory.createCache(
                 1,
                 Caffeine.newBuilder().expireAfterAccess(Duration.ofHours(2)).executor(Runnable::run),
-                (_, result) -> ENTRY_OVERHEAD_BYTES + ChunkCodec.getByteCount(result.payloads()));
+                (_, result) -> ENTRY_OVERHEAD_BYTES + ChunkCodec.getByteCount(result.getPayloads()));
     }
 
     /**
@@ -58,13 +62,16 @@ public final class ResidualCache {
                 digests,
                 request.getReferenceTables().stream()
                         .map(table -> getLastChangeVersion(table, Objects.requireNonNull(references)))
-                        .toList());
+                        .toList(),
+                request.maxResultMib());
         EncodedResult result = results.getIfPresent(key);
         Metrics.counter("carpool.hub.residuals", "source", result == null ? "sql" : "cache")
                 .increment();
         if (result == null) {
             result = runner.get();
-            results.put(key, result);
+            if (result.isOnHeap()) {
+                results.put(key, result);
+            }
         }
         return result;
     }

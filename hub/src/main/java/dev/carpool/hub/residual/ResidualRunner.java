@@ -9,6 +9,7 @@ import dev.carpool.core.aggregate.RowPlan;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.core.fairness.ResultLimit;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.PartitionedResidual;
 import dev.carpool.engine.memory.MemoryPool;
@@ -35,6 +36,7 @@ import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.ColumnVector;
 import dev.carpool.transport.codec.Compression;
 import io.micrometer.core.instrument.Metrics;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -69,6 +71,7 @@ public final class ResidualRunner {
     private final Database serial;
     private final Database parallel;
     private final long maxResultSize;
+    private final Path spillDirectory;
     private final NativeMemoryGuard memoryGuard;
     private final TableScans.FileReader tableFiles;
 
@@ -78,6 +81,7 @@ public final class ResidualRunner {
             Database parallel,
             BooleanSupplier isIdle,
             long maxResultSize,
+            Path spillDirectory,
             MemoryPool memory,
             NativeMemoryGuard memoryGuard,
             TableScans.FileReader tableFiles) {
@@ -100,6 +104,7 @@ public final class ResidualRunner {
         this.serial = serial;
         this.parallel = parallel;
         this.maxResultSize = maxResultSize;
+        this.spillDirectory = spillDirectory;
     }
 
     /**
@@ -115,30 +120,32 @@ public final class ResidualRunner {
             List<List<byte[]>> chunks,
             @Nullable ReferenceSnapshot references,
             CompletableFuture<?> query) {
+        ResultLimit limit = ResultLimit.choose(maxResultSize >> 20, request.maxResultMib());
         Optional<List<List<@Nullable String>>> rows = interpreter.interpretResidual(request, chunks, references);
         if (rows.isPresent()) {
-            EncodedResult.Builder builder = new EncodedResult.Builder(maxResultSize);
-            rows.get().forEach(builder::addRow);
-            return builder.build();
+            return EncodedResult.encodeRows(limit, spillDirectory, rows.get()::forEach);
         }
         Metrics.counter("carpool.hub.duckdb_residuals").increment();
-        return memoryGuard.call(() -> {
-            EncodedResult.Builder builder = new EncodedResult.Builder(maxResultSize);
-            List<SqlType> types = Collections.nCopies(request.columnCount(), SqlType.TEXT);
-            Statement statement =
-                    new Statement(request.inputs(), request.getReferenceTables(), request.residualSql(), types);
-            // The rows stream, so that a result past the size limit is never materialized.
-            executeStatement(statement, version, chunks, references, query, batch -> {
-                for (int row = 0; row < batch.rowCount(); row++) {
-                    List<@Nullable String> values = new ArrayList<>(types.size());
-                    for (ColumnVector column : batch.columns()) {
-                        values.add(((ColumnVector.Texts) column).get(row));
+        List<SqlType> types = Collections.nCopies(request.columnCount(), SqlType.TEXT);
+        Statement statement = new Statement(
+                request.inputs(),
+                request.getReferenceTables(),
+                request.residualSql(),
+                types,
+                EncodedResult.MAX_PAGE_ROWS);
+        // The rows stream, so that a result past the size limit is never materialized.
+        return memoryGuard.call(() -> EncodedResult.encodeRows(
+                limit,
+                spillDirectory,
+                consumer -> executeStatement(statement, version, chunks, references, query, batch -> {
+                    for (int row = 0; row < batch.rowCount(); row++) {
+                        List<@Nullable String> values = new ArrayList<>(types.size());
+                        for (ColumnVector column : batch.columns()) {
+                            values.add(((ColumnVector.Texts) column).get(row));
+                        }
+                        consumer.accept(values);
                     }
-                    builder.addRow(values);
-                }
-            });
-            return builder.build();
-        });
+                })));
     }
 
     /** Runs one partition of a step, like {@link #runResidual}. Its encoded rows have the size limit of a result. */
@@ -151,7 +158,7 @@ public final class ResidualRunner {
         List<SqlType> types =
                 request.step().columns().stream().map(Column::type).toList();
         Statement statement = new Statement(
-                request.inputs(), request.referenceTables(), request.step().sql(), types);
+                request.inputs(), request.referenceTables(), request.step().sql(), types, ChunkIo.CHUNK_ROWS);
         List<byte[]> result = new ArrayList<>();
         Consumer<ColumnBatch> consumer = batch -> {
             result.add(ChunkCodec.encode(batch, Compression.FAST));
@@ -225,7 +232,11 @@ public final class ResidualRunner {
     }
 
     private record Statement(
-            List<RunQuery.Input> inputs, List<String> referenceTables, String sql, List<SqlType> types) {}
+            List<RunQuery.Input> inputs,
+            List<String> referenceTables,
+            String sql,
+            List<SqlType> types,
+            int batchRowCount) {}
 
     private void executeStatement(
             Statement request,
@@ -262,7 +273,7 @@ public final class ResidualRunner {
             CancellationScope.callDatabase(database, connection -> {
                 try (ConnectionInterrupter interrupter = new ConnectionInterrupter(connection)) {
                     var _ = query.whenComplete((_, _) -> interrupter.interruptUntilClosed());
-                    return ChunkIo.exportBatches(connection, sql, request.types(), consumer);
+                    return ChunkIo.exportBatches(connection, sql, request.types(), request.batchRowCount(), consumer);
                 }
             });
         } finally {

@@ -3,40 +3,101 @@ package dev.carpool.hub.result;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.Checksums;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.fairness.ResultLimit;
 import dev.carpool.protocol.ResultPage;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.security.MessageDigest;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The pages of a result; there is at least one.
- *
- * @param digest the first 64 bits of the SHA-256 digest of the payloads
- */
-public record EncodedResult(List<byte[]> payloads, long rowCount, long digest) {
-    /** Splits rows into pages, and enforces the size limit. */
-    public static final class Builder {
-        private static final int MAX_PAGE_ROWS = 10_000;
-        private static final int MAX_PAGE_SIZE = 1 << 20;
-        /** A row is never split, so this bounds what a coordinator needs to read one page. */
-        private static final int MAX_ROW_SIZE = 20 << 20;
+/** The pages of a result; there is at least one. Closing it has no effect if it {@linkplain #isOnHeap is on the heap}. */
+public final class EncodedResult implements AutoCloseable {
+    public static final int MAX_PAGE_ROWS = 10_000;
 
-        private final long maxSize;
-        private final List<byte[]> payloads = new ArrayList<>();
-        private final List<List<@Nullable String>> pageRows = new ArrayList<>();
+    private static final int MAX_PAGE_SIZE = 1 << 20;
+
+    /** A row is never split, so this bounds what a coordinator needs to read one page. */
+    private static final int MAX_ROW_SIZE = 20 << 20;
+
+    /** The full pages that other threads encode while the next one is filled. */
+    private static final int MAX_PENDING_PAGE_COUNT = 3;
+
+    private final PagePayloads payloads;
+    private final long rowCount;
+    private final long digest;
+
+    private EncodedResult(PagePayloads payloads, long rowCount, long digest) {
+        this.payloads = payloads;
+        this.rowCount = rowCount;
+        this.digest = digest;
+    }
+
+    /**
+     * Splits the rows that {@code source} produces into pages. Its consumer throws PROGRAM_LIMIT_EXCEEDED past the limit.
+     *
+     * @param spillDirectory holds the pages of a large result until it is closed
+     */
+    public static EncodedResult encodeRows(
+            ResultLimit limit, Path spillDirectory, Consumer<Consumer<List<@Nullable String>>> source) {
+        Builder builder = new Builder(limit, new PagePayloads(spillDirectory));
+        try {
+            source.accept(builder::addRow);
+            return builder.build();
+        } catch (RuntimeException e) {
+            builder.payloads.close();
+            throw e;
+        }
+    }
+
+    public List<byte[]> getPayloads() {
+        return Collections.unmodifiableList(payloads);
+    }
+
+    public long getRowCount() {
+        return rowCount;
+    }
+
+    /** Returns the first 64 bits of the SHA-256 digest of the payloads. */
+    public long getDigest() {
+        return digest;
+    }
+
+    public boolean isOnHeap() {
+        return payloads.isOnHeap();
+    }
+
+    public ResultPage createPage(String resultId, int pageIndex) {
+        return ResultPage.create(new ResultPage.Key(resultId, pageIndex), digest, payloads.get(pageIndex));
+    }
+
+    @Override
+    public void close() {
+        payloads.close();
+    }
+
+    private static final class Builder {
+        private final ResultLimit limit;
+        private final PagePayloads payloads;
+        private final MessageDigest digest = Checksums.createSha256();
+        private final Queue<CompletableFuture<byte[]>> pendingPayloads = new ArrayDeque<>();
+        private List<List<@Nullable String>> pageRows = new ArrayList<>();
         private long pageSize;
         private long totalSize;
         private long rowCount;
 
-        public Builder(long maxSize) {
-            this.maxSize = maxSize;
+        Builder(ResultLimit limit, PagePayloads payloads) {
+            this.limit = limit;
+            this.payloads = payloads;
         }
 
-        /** Throws PROGRAM_LIMIT_EXCEEDED if the result grows past the limit. */
-        public void addRow(List<@Nullable String> row) {
+        void addRow(List<@Nullable String> row) {
             long size = 0;
             for (String value : row) {
                 size += ResultPage.VALUE_OVERHEAD_BYTES + (value == null ? 0 : value.length());
@@ -47,40 +108,38 @@ public record EncodedResult(List<byte[]> payloads, long rowCount, long digest) {
                         "A row of the result has %d characters; the limit is %d".formatted(size, MAX_ROW_SIZE));
             }
             totalSize += Math.max(ResultPage.VALUE_OVERHEAD_BYTES, size);
-            if (totalSize > maxSize) {
+            if (totalSize > limit.getBytes()) {
                 throw new CarpoolException(
                         ErrorCode.PROGRAM_LIMIT_EXCEEDED,
-                        "Result exceeds result.max_mib=%d after row_count=%d; add a filter, an aggregate or a LIMIT"
-                                .formatted(maxSize >> 20, rowCount));
+                        "Result exceeds %s after row_count=%d; %s"
+                                .formatted(limit.formatSetting(), rowCount, ResultLimit.ADVICE));
             }
             if (pageRows.size() == MAX_PAGE_ROWS || pageSize >= MAX_PAGE_SIZE) {
-                finishPage();
+                List<List<@Nullable String>> rows = pageRows;
+                pendingPayloads.add(CompletableFuture.supplyAsync(() -> ResultPage.encodeRows(rows)));
+                // A page with a large row takes too much memory to overlap with others.
+                awaitPayloads(pageSize > 2 * MAX_PAGE_SIZE ? 0 : MAX_PENDING_PAGE_COUNT);
+                pageRows = new ArrayList<>();
+                pageSize = 0;
             }
             pageRows.add(row);
             pageSize += size;
             rowCount++;
         }
 
-        public EncodedResult build() {
-            finishPage();
-            MessageDigest digest = Checksums.createSha256();
-            payloads.forEach(digest::update);
+        EncodedResult build() {
+            pendingPayloads.add(CompletableFuture.completedFuture(ResultPage.encodeRows(pageRows)));
+            awaitPayloads(0);
             return new EncodedResult(
-                    List.copyOf(payloads),
-                    rowCount,
-                    ByteBuffer.wrap(digest.digest()).getLong());
+                    payloads, rowCount, ByteBuffer.wrap(digest.digest()).getLong());
         }
 
-        private void finishPage() {
-            payloads.add(ResultPage.encodeRows(pageRows));
-            pageRows.clear();
-            pageSize = 0;
+        private void awaitPayloads(int maxPendingCount) {
+            while (pendingPayloads.size() > maxPendingCount) {
+                byte[] payload = pendingPayloads.remove().join();
+                digest.update(payload);
+                payloads.add(payload);
+            }
         }
-    }
-
-    List<ResultPage> toPages(String resultId) {
-        return IntStream.range(0, payloads.size())
-                .mapToObj(index -> ResultPage.create(new ResultPage.Key(resultId, index), digest, payloads.get(index)))
-                .toList();
     }
 }

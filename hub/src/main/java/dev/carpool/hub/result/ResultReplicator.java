@@ -5,17 +5,22 @@ import dev.carpool.protocol.HubCaller;
 import dev.carpool.protocol.HubMethods;
 import dev.carpool.protocol.ResultPage;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** Makes a result durable on this hub and on one other. */
 public final class ResultReplicator {
     private static final Duration HEDGE_DELAY = Duration.ofMillis(300);
     private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(60);
+    private static final long BATCH_BYTES = 512 << 10;
+    private static final int MAX_BATCH_PAGE_COUNT = 32;
 
     private final String hubName;
     private final ResultLog log;
@@ -34,9 +39,9 @@ public final class ResultReplicator {
     /** Returns the hubs that hold the result: this one, and the first of {@code replicaHubs} to store it, if any. */
     public CompletableFuture<List<String>> storeResult(
             String resultId, EncodedResult result, List<String> replicaHubs) {
-        List<ResultPage> pages = result.toPages(resultId);
-        return storePages(pages, replicaHubs).thenApply(hubs -> {
-            pages.forEach(page -> repairer.recordCopy(page.key(), hubs.getLast()));
+        return storePages(resultId, result, replicaHubs).thenApply(hubs -> {
+            IntStream.range(0, result.getPayloads().size())
+                    .forEach(index -> repairer.recordCopy(new ResultPage.Key(resultId, index), hubs.getLast()));
             return hubs;
         });
     }
@@ -46,17 +51,25 @@ public final class ResultReplicator {
         return log.appendPage(page).thenRun(() -> repairer.recordCopy(page.key(), sourceHub));
     }
 
-    private CompletableFuture<List<String>> storePages(List<ResultPage> pages, List<String> replicaHubs) {
-        CompletableFuture<Void> local =
-                CompletableFuture.allOf(pages.stream().map(log::appendPage).toArray(CompletableFuture<?>[]::new));
+    private CompletableFuture<List<String>> storePages(
+            String resultId, EncodedResult result, List<String> replicaHubs) {
+        CompletableFuture<Void> local = storeBatches(resultId, result, 0, log::appendPage);
         if (replicaHubs.isEmpty()) {
             return local.thenApply(_ -> List.of(hubName));
         }
-        Duration hedgeDelay = HEDGE_DELAY.multipliedBy(pages.size());
+        Duration hedgeDelay = HEDGE_DELAY.multipliedBy(result.getPayloads().size());
         return HedgedCalls.callUntilSuccess(
                         sortOverdueLast(replicaHubs),
                         hedgeDelay,
-                        hub -> trackOverdue(hub, sendPages(hub, pages), hedgeDelay))
+                        hub -> trackOverdue(
+                                hub,
+                                storeBatches(
+                                                resultId,
+                                                result,
+                                                0,
+                                                page -> peers.call(hub, HubMethods.STORE_PAGE, page, PAGE_TIMEOUT))
+                                        .thenApply(_ -> hub),
+                                hedgeDelay))
                 .thenCombine(local, (replicaHub, _) -> List.of(hubName, replicaHub));
     }
 
@@ -80,13 +93,27 @@ public final class ResultReplicator {
         overdueCounts.merge(hub, delta, Integer::sum);
     }
 
-    /** Sends one page at a time, so that a large result does not fill the connection. */
-    private CompletableFuture<String> sendPages(String hub, List<ResultPage> pages) {
-        CompletableFuture<String> stored = CompletableFuture.completedFuture(hub);
-        for (ResultPage page : pages) {
-            stored = stored.thenCompose(_ -> peers.call(hub, HubMethods.STORE_PAGE, page, PAGE_TIMEOUT))
-                    .thenApply(_ -> hub);
+    /** Stores the pages from startIndex on, in batches. Each takes one fsync, and is too small to fill a connection or the heap. */
+    private static CompletableFuture<Void> storeBatches(
+            String resultId,
+            EncodedResult result,
+            int startIndex,
+            Function<ResultPage, CompletableFuture<?>> storePage) {
+        List<CompletableFuture<?>> stores = new ArrayList<>();
+        int pageCount = result.getPayloads().size();
+        for (long byteCount = 0;
+                byteCount < BATCH_BYTES
+                        && stores.size() < MAX_BATCH_PAGE_COUNT
+                        && startIndex + stores.size() < pageCount; ) {
+            ResultPage page = result.createPage(resultId, startIndex + stores.size());
+            byteCount += page.payload().length;
+            stores.add(storePage.apply(page));
         }
-        return stored;
+        CompletableFuture<Void> stored = CompletableFuture.allOf(stores.toArray(CompletableFuture<?>[]::new));
+        int endIndex = startIndex + stores.size();
+        return endIndex == pageCount
+                ? stored
+                : stored.thenComposeAsync(
+                        _ -> storeBatches(resultId, result, endIndex, storePage), Thread::startVirtualThread);
     }
 }

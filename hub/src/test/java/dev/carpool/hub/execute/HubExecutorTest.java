@@ -587,6 +587,7 @@ class HubExecutorTest {
                 List.of(new RunQuery.Input(AggregateRows.getColumns(COUNT), List.of(0))),
                 sql,
                 1,
+                0,
                 Map.of("stores", List.of("id")),
                 List.of("hub-3", "hub-2"),
                 limit,

@@ -19,6 +19,7 @@ import dev.carpool.storage.ChunkIo;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.NativeMemoryGuard;
 import dev.carpool.storage.schema.SchemaParser;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -41,6 +42,7 @@ class ResidualCacheTest {
             parallel,
             () -> false,
             1 << 20,
+            Path.of("unused"),
             new MemoryPool(1 << 20),
             NativeMemoryGuard.create(1024),
             (_, _) -> List.of());
@@ -106,7 +108,18 @@ class ResidualCacheTest {
         List<List<byte[]>> chunks = List.of(aggregateRows);
         RunQuery.Input input = new RunQuery.Input(List.of(new Column("k0", SqlType.BIGINT)), List.of());
         RunQuery request = new RunQuery(
-                1, 1, "result", List.of(input), sql, 1, Map.of("stores", List.of("id")), List.of(), null, null, null);
+                1,
+                1,
+                "result",
+                List.of(input),
+                sql,
+                1,
+                0,
+                Map.of("stores", List.of("id")),
+                List.of(),
+                null,
+                null,
+                null);
         Snapshot snapshot = new Snapshot(changeVersion);
         EncodedResult result = cache.getResult(
                 request,
@@ -118,8 +131,8 @@ class ResidualCacheTest {
                     return runner.runResidual(request, 7, chunks, snapshot, new CompletableFuture<>());
                 });
         ResultPage.Key key = new ResultPage.Key("result", 0);
-        return ResultPage.create(key, result.digest(), result.payloads().getFirst())
-                .decodeRows(key, result.digest())
+        return result.createPage("result", 0)
+                .decodeRows(key, result.getDigest())
                 .getFirst()
                 .getFirst();
     }

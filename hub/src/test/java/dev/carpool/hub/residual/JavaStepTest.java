@@ -24,6 +24,7 @@ import dev.carpool.storage.ChunkScan;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.NativeMemoryGuard;
 import dev.carpool.storage.schema.SchemaParser;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -139,6 +140,7 @@ class JavaStepTest {
                 database,
                 () -> false,
                 1 << 24,
+                Path.of("unused"),
                 new MemoryPool(poolBytes),
                 NativeMemoryGuard.create(1024),
                 (_, _) -> List.of());

@@ -1,0 +1,17 @@
+package dev.carpool.gateway.session;
+
+import dev.carpool.core.catalog.SqlType;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The rows of a stored result, which an export can read by whole pages instead. */
+public interface PagedRows extends Iterator<List<@Nullable String>> {
+    List<SqlType> getTypes();
+
+    int getPageCount();
+
+    /** Consumes the rows, and returns each page's encoding, in order. Other threads read and encode a few pages ahead. */
+    <T> Iterator<T> encodePages(Function<List<List<@Nullable String>>, T> encoder);
+}
