@@ -268,3 +268,21 @@ The table has each role's node that was never killed. A file size is the largest
 | A site's | 20 | 17 | 19 | 22 | 21 | 23 |
 
 Threads and open files stayed level. Retained files grow with the sources, up to `retention.budget_mib`. The hour fills neither a hub's pool of 8 GiB nor a coordinator's compiler cache and window history, so their heaps had not levelled off. A hub with a small heap [did level off](bugs/hub_heap_grows_in_soak.md).
+
+## A warm cluster at its peak
+
+4 stores and a warehouse, on four cores of a machine with a load average of 60 to 220. Each figure is one run. The second run has the
+longer timeouts of starved nodes, and on these cores every node is starved: a silent hub took about 4 s to detect, and a zone's leader 4 s to replace.
+
+| p99, s | First run | Second run, at 2bef7f13 |
+| --- | --- | --- |
+| No fault | 3.2 | 2.5 |
+| Hub killed, paused, cut off | 2.1, 4.4, 4.7 | 3.1, 6.2, 6.9 |
+| Zone killed, cut off | 4.6, 9.8 | 4.3, 9.5 |
+
+A run in between gave 4.0 and 9.1 for the zone.
+
+- **The 743 kB after a warm kill did not recur.** That scenario's second burst comes before the columns have arrived, so they were probably first copies. With converged hubs, a kill and restart cost 55 kB against 11, of which transfers were 2.2 against 1.4. The rest is control traffic, which includes the restarted hub's handshakes.
+- **A coordinator that was cut off held submissions for 8 s**, so 105 of 600 were acknowledged at 11.5 s. It now answers 503 a second after it has lost its leader and its connections. Failing read barriers as well was built and undone: PostgreSQL clients do not retry a Describe, and would lose a wait that bridges a peer's restart. The longer timeouts hid most of the gain here.
+- **Standbys are warm.** A takeover scanned 1.18 times the rows of the burst before it, and 2.31 times in a build without `AggregateMirror`.
+- **A store and a hub that were a day ahead** for 25 s made no answer stale, and no version was more than 420 s off.

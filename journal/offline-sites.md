@@ -41,6 +41,24 @@ at most the diff that the query would have cost without an outage. It keeps the 
 The first test of overlapping outages passed without checkpoints. An attempt that fails at the offline site still updates the connected ones, so
 three sites fell behind by only two outages.
 
+## The start of an outage
+
+With two stores offline in turn, the waits came at each outage's start. Queries moved to the next version 4 s after its announcement, and the
+hub needed 5 s to give up on the site, so queries with `exclude` waited up to 2.8 s. Later, the site's last version passed 30 s before the outage had
+lasted 20 s, so the others waited up to 5.5 s for a possible restart.
+
+Hubs now report a site while they probe it, and queries keep their version for up to 7 s. A last version of up to 40 s is taken without a wait.
+The cost is answers of up to 17 s while any site is silent, and 20 s instead of 30 for a query at a last version to finish before it is stale.
+
+| Seconds, one run each | Before | After |
+| --- | --- | --- |
+| Recurring queries: normal p99 | 0.060 | 0.049 |
+| Their p99 and longest wait during outages | 0.44, 5.5 | 0.13, 0.27 |
+| p99 with `exclude` | 2.35 | 0.084 |
+
+That still misses twice the normal p99. About half of the slowest queries came 3 s after a site's return, when the common version moves; the others
+waited for their acknowledgement. Hubs that hold only aggregates gain nothing, since a query fetches its own diff and so meets the silent site. That run's p99 was 1.9 s, while builds shared its cores.
+
 ## Leaving sites out
 
 The excluded sites are a property of the snapshot, like its version, and not only those that the query selects. A transaction needs the whole
