@@ -1,0 +1,49 @@
+# A store of 1.1 billion rows
+
+## Problem
+
+The customer's stores hold 200 GB, and the largest that had run with [segments](site-segments.md) had 220 million rows. Its cold burst had a p99 of 28 s against 20, and
+its build suggested 40 minutes at full size.
+
+The test bed was `generate --stores 1 --warehouses 1 --days 3650 --lines-per-day 300000 --products 40000`: 1,098,833,786 rows at the store, generated in 7.7 minutes. The
+store had two cores. The hub had two others, which it shared with the coordinator and the client except in the long runs. The machine's load average was 55 to 190. All
+figures are single runs, most under a profiler.
+
+## Changes
+
+| Change | Gain by itself | Cost |
+| --- | --- | --- |
+| Partitions are built on several threads while the site is idle (337b675d) | About 20 minutes on two cores, against the estimated 40. The build was interrupted and partly had more cores, so this is from its first 5 minutes. | 200 MiB of heap for each builder |
+| Base aggregates are summed by month (a0088db6) | A year by product reads at most 0.5 million rows. The gain in time was not isolated. | Disk: 17.6 bytes a row with them, against 16.4 at the dense store |
+| A moved product's rows come from those aggregates (b258f467) | A popular product has a tenth of the rows, but one aggregate row a month. The 81 diffs of a quarter hour took 3.4 s; there is no figure without it. | A cache of those rows |
+| The warm-up scans all dates once for each key, and runs [more scans](cold-burst.md#a-new-process) (d880d233) | A cold burst ran 173 statements instead of 1,175, and took 27.5 CPU-s instead of 37, of which debug logging had about 1. | The start takes 26 CPU-s instead of 20. |
+| A large result borrows from the caches, and merges in Java (d880d233) | Merging in DuckDB fell from 11.4 to 3.7 CPU-s in a quarter hour, and in Java rose by 3. Those results now use the key dictionaries too. | Up to half of the cached columns are evicted. |
+| Two C2 options that prevented vectorization are gone (be113e15) | That burst from 27.5 to 20 to 22 CPU-s. The coordinator was also warm, which shortens the burst. | None that shows |
+| A hub of up to four cores inlines less (79dd4774) | Its C2 thread took 11 CPU-s between the first two bursts instead of 26, and the second burst 8 CPU-s instead of 14. Other changes of the hub came in between. | Not measured on more cores |
+| A restart reads each file's header before it maps the file | 12 files of 139 MB read 0.8 MB instead of 101 MB, on a disk with a read-ahead of 8 MiB. | |
+
+Each growth of a dictionary costs every expression over it one more statement. A scan back through ten years found new dates and hours in each block, which explains the statements.
+
+## The hour
+
+[Performance](../docs/performance.md#large-sites) has the table. It ran at twice the speed, with `snapshot.interval_ms=5000`, because the only copy of the store was needed for other runs.
+
+| Quarter hour | Its burst: median, p99 | Afterwards: median, p99 |
+| --- | --- | --- |
+| 1 | 10.7 s, 15.2 s | 0.11 s, 8.2 s |
+| 2 | 1.8 s, 3.9 s | 0.047 s, 0.63 s |
+| 3 | 0.84 s, 5.1 s | 0.053 s, 1.1 s |
+| 4 | 1.0 s, 4.8 s | 0.034 s, 0.58 s |
+
+The links carried 138 MB: 97 of columns and 40 of aggregates. In a later burst about 200 of 960 queries need the store, and about as many take over 2 s.
+In the first quarter hour, 26 commits took 0.6 to 3.3 s within 35 s. A Maven build ran on the same cores then, which was a mistake, and so did the scans of seven years.
+
+## What failed, or was left
+
+- *A filter on an amount over years*, such as `net_amount >= 10`, has no base aggregate. It costs 10 ns a row, of which decoding takes 1.3 for the product and 3.6 and 2.7 for two
+  amounts, each of which decodes the product again. Ten such scans took nearly half of the store's time in a quarter hour. Sharing the product would save a quarter; the target needs a factor of four.
+- *The C2 options slow the decoder.* Wrong: it has the same speed with any of them.
+- *Evaluating text comparisons in Java* would save 60 statements, or 0.1 s. Not built.
+- A prototype that built only the latest dates gave the undated `stock` table two partitions with all rows each. The oracle found the doubled rows in a later run on those files. That code was never committed.
+- The page cache was not limited. With 4 GiB, a scan of all rows reads its columns from the disk.
+- The store of 2 billion rows needs about 80 GB and an hour, which were not available.
