@@ -8,6 +8,7 @@ from collections import Counter
 from collections.abc import Iterator
 
 import model
+import saved_tables
 from client import UNIQUE_VIOLATION
 from faults import LONG_OUTAGE_S
 from history import Answer, History, Violation, get_commit_version, index_first, is_applied, is_finished
@@ -23,13 +24,14 @@ TIMEOUT_CODES = ("57014", "08006")
 STALE_CODE = "72000"
 # Over the PostgreSQL protocol, these stand for 429 and 503.
 RETRYABLE_CODES = ("53000", "57P03")
+SAVED_VERSION_COUNT = 64
 CANCELLATION_CODE = "57014"
 CONFLICT_CODE = "40001"
 UNKNOWN_COMMIT_CODE = "08007"
 DENIAL_CODES = ("28000", "28P01", "42501", "42703", "42P01", "57P01")
-# After all nodes have become healthy, the leader may need this long to see every site.
-RECONNECTION_TIMEOUT_S = 10
 LOST_CONNECTION_PATTERN = re.compile("Connection refused|Connection reset|closed (the connection )?unexpectedly|EOF detected")
+# A role's login needs a majority of the coordinators.
+NO_MAJORITY_PATTERN = re.compile("FATAL: +No majority")
 OUTCOME_FIELDS = (
     *("state", "error", "snapshot_version", "completed_at_ms"),
     *("staleness_ms", "stale", "lagging_sites", "excluded_sites"),
@@ -82,10 +84,23 @@ def check_rejections(history: History) -> Iterator[Violation]:
                 yield Violation("invalid request not rejected", request, f"kind={kind}, reply={request.reply}")
 
 
-def is_expected_outcome(body: model.Row, reply: model.Row, is_cancelled: bool) -> bool:
+def is_version_unreadable(history: History, body: model.Row, outcome: Exchange) -> bool:
+    """Returns whether as_of_version may precede a site's recovery, or the versions that a saved table keeps."""
+    if "as_of_version" not in body:
+        return False
+    version_time = body["as_of_version"] / 1e6
+    later_batch_count = sum(version_time < batch.end and batch.start < outcome.end for batch in history.by_kind["batch"])
+    is_recovered = any(fault.key.startswith("roll_back") for fault in history.find_faults(version_time, outcome.end))
+    return is_recovered or (saved_tables.find_writer(body["sql"]) is not None and later_batch_count >= SAVED_VERSION_COUNT)
+
+
+def is_expected_outcome(history: History, body: model.Row, outcome: Exchange, is_cancelled: bool) -> bool:
     """docs/guarantees.md says that these faults cause no error, so a query may fail only for a cause of its own."""
+    reply = outcome.reply
     if reply["state"] == "failed":
         code = reply["error"]["code"]
+        if code == STALE_CODE:
+            return is_version_unreadable(history, body, outcome)
         return body["sql"] == FAILING_SQL if code == DIVISION_BY_ZERO else code in TIMEOUT_CODES and "timeout_ms" in body
     return is_cancelled if reply["state"] == "cancelled" else body["sql"] != FAILING_SQL
 
@@ -114,7 +129,7 @@ def check_outcomes(history: History) -> Iterator[Violation]:
         outcome = history.outcomes.get(key)
         if outcome is None or key not in reread_keys:
             yield Violation("acknowledged query lost", submit, "no outcome, or none at the end")
-        elif not is_expected_outcome(submit.body, outcome.reply, key in cancelled_keys):
+        elif not is_expected_outcome(history, submit.body, outcome, key in cancelled_keys):
             yield Violation("unexpected outcome", outcome, f"{outcome.reply['error']} {submit.body['sql']}")
 
 
@@ -145,6 +160,8 @@ def check_freshness(history: History) -> Iterator[Violation]:
         reply = answer.read.reply
         if answer.version < answer.request.get("min_version", 0):
             yield Violation("snapshot below min_version", answer.read)
+        if answer.version != answer.request.get("as_of_version", answer.version):
+            yield Violation("snapshot differs from as_of_version", answer.read)
         if reply["stale"] != (reply["staleness_ms"] > STALE_AGE_MS):
             yield Violation("wrong stale flag", answer.read, f"staleness_ms={reply['staleness_ms']}")
         completion_time = answer.submit_time
@@ -157,14 +174,8 @@ def check_freshness(history: History) -> Iterator[Violation]:
 
 
 def is_connection_lost_in_fault(history: History, read: Exchange) -> bool:
-    has_fault = has_node_fault(history, read.node, read.start, read.end)
+    has_fault = history.has_node_fault(read.node, read.start, read.end)
     return has_fault and bool(LOST_CONNECTION_PATTERN.search(read.reply["message"]))
-
-
-def has_node_fault(history: History, node: str, start_time: float, end_time: float) -> bool:
-    """A fault without a node affects all, and `load` records none."""
-    faults = history.find_faults(start_time - RECONNECTION_TIMEOUT_S, end_time)
-    return not history.begin.body["has_shared_clock"] or any(not each.node or node in each.node.split() for each in faults)
 
 
 def check_postgres_replies(history: History) -> Iterator[Violation]:
@@ -193,6 +204,7 @@ def check_lagging_sites(history: History) -> Iterator[Violation]:
             pause.node
             for pause in pauses
             if pause.start < answer.submit_time and answer.read.end < pause.start + LONG_OUTAGE_S
+            if "as_of_version" not in answer.request
         ]
         if (paused and actual != paused) if reply["stale"] else actual:
             yield Violation("wrong lagging sites", answer.read, f"stale={reply['stale']}, {actual=}, {paused=}")
@@ -203,10 +215,12 @@ def check_exclusions(history: History) -> Iterator[Violation]:
         reply = answer.read.reply
         is_requested = "unavailable_sites" in answer.request
         for site_id in answer.excluded_site_ids:
-            is_offline = has_node_fault(history, f"site-{site_id}", answer.submit_time, answer.read.end)
+            is_offline = history.has_node_fault(f"site-{site_id}", answer.submit_time, answer.read.end)
             if not is_requested or site_id == 0 or not is_offline:
                 yield Violation("site wrongly excluded", answer.read, f"{site_id=}, {is_requested=}, {is_offline=}")
-        if is_requested and reply.get("stale") and reply["lagging_sites"] != [0]:
+        # A query on a saved table keeps its first version, so a long delay makes it stale without a lagging site.
+        allowed_lags = ([0], []) if saved_tables.find_writer(answer.sql) else ([0],)
+        if is_requested and reply.get("stale") and reply["lagging_sites"] not in allowed_lags:
             yield Violation("stale despite exclusion", answer.read, f"{reply['lagging_sites']} {answer.sql}")
 
 
@@ -229,6 +243,8 @@ def check_denials(history: History) -> Iterator[Violation]:
     for query in history.by_kind["role_query"]:
         code = query.reply.get("error_code")
         if "rows" in query.reply or code in RETRYABLE_CODES or is_connection_lost_in_fault(history, query):
+            continue
+        if NO_MAJORITY_PATTERN.search(query.reply["message"]) and history.find_faults(query.start, query.end):
             continue
         rights = history.find_rights(query.start, query.end)
         # NOLOGIN cancels a running statement and closes its connection. psql has no SQLSTATE for that, or for a refused login.
@@ -303,6 +319,10 @@ def print_report(history: History, violations: list[Violation]) -> None:
         print(f"{kind}_outcomes={dict(Counter(each.reply.get('error_code', 'succeeded') for each in history.by_kind[kind]))}")
     print(f"role_reread_statuses={dict(Counter(read.status for read in history.by_kind['role_reread']))}")
     print(f"answers_by_excluded_sites={dict(Counter(each.excluded_site_ids for each in answers + history.postgres_answers))}")
+    past_outcomes = Counter(
+        read.reply["state"] for key, read in history.outcomes.items() if "as_of_version" in history.acknowledgements[key].body
+    )
+    print(f"as_of_version_outcomes={dict(past_outcomes)}")
     print(f"refusals={sum(submit.status == 429 for submit in history.by_kind['submit'])}")
     print(f"distinct_queries={len({answer.sql for answer in answers})}, versions={len({a.version for a in answers})}")
     print(f"stale_answers_by_lagging_sites={dict(stale_sites)}, ledger_samples={len(history.by_kind['ledger'])}")

@@ -14,7 +14,7 @@ import model
 import queries
 from api import ClusterApi
 from postgres_client import run_script
-from record import ACTIVE_STATES, UNKNOWN_OUTCOME_STATUSES, Exchange, Recorder
+from record import UNKNOWN_OUTCOME_STATUSES, Exchange, Recorder, is_pending
 
 RETRY_DELAY_S = 0.25
 MAX_ACTIVE_QUERIES = 600
@@ -32,6 +32,8 @@ class Client:
         self.recorder = recorder
         self.ids = itertools.count(1)
         self.acknowledged_queries: list[tuple[str, model.Row]] = []
+        # The text and the snapshot version of each answer.
+        self.answers: list[tuple[str, int]] = []
         self.commits: list[Exchange] = []
         self._threads: list[threading.Thread] = []
         self._query_slots = threading.Semaphore(MAX_ACTIVE_QUERIES)
@@ -119,8 +121,10 @@ class Client:
         self.acknowledged_queries.append((query_id, body))
         if is_cancelled:
             self.send_request(Exchange("cancel", self.api.choose_coordinator(), key), f"/v1/queries/{query_id}", "DELETE")
-        while not self._read_outcome("poll", key, query_id):
+        while (outcome := self._read_outcome("poll", key, query_id)) is None:
             time.sleep(RETRY_DELAY_S)
+        if outcome.status == 200 and outcome.reply["state"] == "succeeded":
+            self.answers.append((body["sql"], outcome.reply["snapshot_version"]))
         return key
 
     def read_again(self, query: tuple[str, model.Row]) -> None:
@@ -133,14 +137,12 @@ class Client:
         if key.endswith(("0", "5")):
             self.send_request(Exchange("submit", self.api.choose_coordinator(), key, body), "/v1/queries")
 
-    def _read_outcome(self, kind: str, key: str, query_id: str) -> bool:
-        """Returns False if the outcome is not known yet."""
+    def _read_outcome(self, kind: str, key: str, query_id: str) -> Exchange | None:
+        """Returns None if the outcome is not known yet."""
         read = self.api.read_pages(Exchange(kind, self.api.choose_coordinator(), key), query_id)
         if read.status == 200:
             read.reply["rows_digest"] = hashlib.sha256(json.dumps(read.reply.get("rows")).encode()).hexdigest()
             if kind == "reread":
                 read.reply.pop("rows", None)
         self.recorder.write_exchange(read)
-        if read.status == 200:
-            return read.reply["state"] not in ACTIVE_STATES
-        return read.status not in UNKNOWN_OUTCOME_STATUSES
+        return None if is_pending(read) else read

@@ -108,6 +108,11 @@ def ignore_min_version(history: History) -> None:
     history.answers.append(replace(answer, request=answer.request | {"min_version": answer.version + 1}))
 
 
+def ignore_past_version(history: History) -> None:
+    answer = find_answer(history)
+    history.answers.append(replace(answer, request=answer.request | {"as_of_version": answer.version - 1}))
+
+
 def lose_query(history: History) -> None:
     history.reads.append(replace(find_answer(history).read, status=404))
 
@@ -174,6 +179,7 @@ DEFECTS: dict[Callable[[History], None], str] = {
     accept_conflicting_key: "invalid request not rejected",
     return_stale_rows_to_psql: "stale answer not refused",
     ignore_min_version: "snapshot below min_version",
+    ignore_past_version: "snapshot differs from as_of_version",
     lose_query: "acknowledged query lost",
     never_finish_query: "acknowledged query lost",
     change_outcome: "two outcomes for one query",

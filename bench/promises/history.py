@@ -13,6 +13,9 @@ from client import UNIQUE_VIOLATION
 from oracle import Scope
 from record import ACTIVE_STATES, Exchange
 
+# After all nodes have become healthy, the leader may need this long to see every site.
+RECONNECTION_TIMEOUT_S = 10
+
 
 @dataclass(frozen=True)
 class Violation:
@@ -84,6 +87,8 @@ class History:
             for writer in (*saved_tables.WRITERS, saved_tables.EXTRACT_WRITER, roles.WRITER)
         }
         first_submits = index_first(self.by_kind["submit"])
+        # For each text and version, the submission time of the first query that was answered with them.
+        self._first_submit_times: dict[tuple[str, int], float] = {}
         self.answers = [
             self._create_answer(self.acknowledgements[key].body, first_submits[key].start, read)
             for key, read in self.outcomes.items()
@@ -108,6 +113,11 @@ class History:
             if fault.start < end_time and start_time < recovery_time
         ]
 
+    def has_node_fault(self, node: str, start_time: float, end_time: float) -> bool:
+        """A fault without a node affects all, and `load` records none."""
+        faults = self.find_faults(start_time - RECONNECTION_TIMEOUT_S, end_time)
+        return not self.begin.body["has_shared_clock"] or any(not each.node or node in each.node.split() for each in faults)
+
     def _create_answer(self, request: model.Row, submit_time: float, read: Exchange) -> Answer:
         answer = Answer(request, submit_time, read, ())
         site_sets = [set(model.SITE_IDS)]
@@ -115,16 +125,21 @@ class History:
             granted_sets = (rights.find_sites(answer.sql) for rights in self.find_rights(submit_time, read.end))
             site_sets = [site_ids for site_ids in granted_sets if site_ids is not None]
         writer = saved_tables.find_writer(answer.sql)
+        first_submit_time = self._first_submit_times.setdefault((answer.sql, answer.version), submit_time)
+        start_time = first_submit_time if "as_of_version" in request else submit_time
         scopes = [
             Scope(tuple(sorted(site_ids.difference(answer.excluded_site_ids))), answer.excluded_site_ids, sequence)
             for site_ids in site_sets
-            for sequence in (self.batches[writer].find_sequences(submit_time, read.end) if writer else [0])
+            for sequence in (self.batches[writer].find_sequences(start_time, read.end) if writer else [0])
         ]
         return replace(answer, scopes=tuple(dict.fromkeys(scopes)))
 
 
 def index_first(exchanges: list[Exchange]) -> dict[str, Exchange]:
-    return {exchange.key: exchange for exchange in reversed(exchanges)}
+    first_exchanges: dict[str, Exchange] = {}
+    for exchange in exchanges:
+        first_exchanges.setdefault(exchange.key, exchange)
+    return first_exchanges
 
 
 def get_commit_version(commit: Exchange) -> int:

@@ -93,6 +93,7 @@ class Load:
                 *((2, partial(tables.write_targets, writer)) for writer in saved_tables.WRITERS),
                 (5, tables.save_extract),
                 (0.5, tables.start_query),
+                (1, self._repeat_answer),
                 (3, roles.change_rights),
                 (0.4, roles.start_query),
                 (0.2, roles.read_again),
@@ -198,6 +199,12 @@ class Load:
         panels = dashboards.draw_page(generator)
         for sql in (*panels, *([queries.EXCLUSION_SQL] if "unavailable_sites" in fields else [])):
             self._client.start_query(sql, **fields)
+
+    def _repeat_answer(self, generator: random.Random) -> None:
+        """Runs an earlier query at its version, with all sites."""
+        if self._client.answers:
+            sql, version = generator.choice(self._client.answers[-generator.choice((50, 500, 0)) :])
+            self._client.start_query(sql, as_of_version=version)
 
     def _draw_exclusion(self, generator: random.Random) -> model.Row:
         return queries.draw_exclusion(generator) if self.has_current_release.is_set() else {}

@@ -29,6 +29,11 @@ class Exchange:
     end: float = field(default_factory=time.time)
 
 
+def is_pending(read: Exchange) -> bool:
+    """Returns whether the read of a query must be repeated to get its outcome."""
+    return read.reply["state"] in ACTIVE_STATES if read.status == 200 else read.status in UNKNOWN_OUTCOME_STATUSES
+
+
 class Recorder:
     """Appends exchanges to a file, from any thread."""
 

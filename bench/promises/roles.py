@@ -14,7 +14,7 @@ import model
 import queries
 from client import RETRY_DELAY_S, Client
 from postgres_client import run_psql
-from record import ACTIVE_STATES, UNKNOWN_OUTCOME_STATUSES, Exchange
+from record import UNKNOWN_OUTCOME_STATUSES, Exchange, is_pending
 
 WRITER = "rights"
 USER = PASSWORD = "clerk"
@@ -122,7 +122,7 @@ class RoleLoad:
         query_id = request.reply.get("query_id")
         while query_id:
             request = self._api.read_pages(Exchange("poll", self._api.choose_coordinator()), query_id, authorization)
-            if request.reply["state"] not in ACTIVE_STATES if request.status == 200 else request.status not in UNKNOWN_OUTCOME_STATUSES:
+            if not is_pending(request):
                 break
             time.sleep(RETRY_DELAY_S)
         query.node, query.status, query.end = request.node, request.status, time.time()

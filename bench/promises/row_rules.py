@@ -63,9 +63,14 @@ def check_saved_versions(answers: list[Answer]) -> Iterator[Violation]:
 
 
 def check_stored_results(history: History, answers: list[Answer]) -> Iterator[Violation]:
-    """A user reads a stored result only while its rights cover that result's columns and sites."""
+    """A user reads a stored result only while its rights cover that result's columns and sites.
+
+    A coordinator that is cut off may not know of a revocation.
+    """
     answers_by_key = {answer.read.key: answer for answer in answers}
     for read in history.by_kind["role_reread"]:
+        if any(read.node in fault.node.split() for fault in history.find_faults(read.start, read.end)):
+            continue
         if read.status == 200 and read.reply["has_rows"] and (answer := answers_by_key.get(read.key)):
             granted_sets = [rights.find_sites(answer.sql) for rights in history.find_rights(read.start, read.end)]
             needed_sets = [replace(answer, scopes=(scope,)).find_read_sites() - {0} for scope in answer.scopes]
