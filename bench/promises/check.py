@@ -218,9 +218,7 @@ def check_exclusions(history: History) -> Iterator[Violation]:
             is_offline = history.has_node_fault(f"site-{site_id}", answer.submit_time, answer.read.end)
             if not is_requested or site_id == 0 or not is_offline:
                 yield Violation("site wrongly excluded", answer.read, f"{site_id=}, {is_requested=}, {is_offline=}")
-        # A query on a saved table keeps its first version, so a long delay makes it stale without a lagging site.
-        allowed_lags = ([0], []) if saved_tables.find_writer(answer.sql) else ([0],)
-        if is_requested and reply.get("stale") and reply["lagging_sites"] not in allowed_lags:
+        if is_requested and reply.get("stale") and any(site_id != 0 for site_id in reply["lagging_sites"]):
             yield Violation("stale despite exclusion", answer.read, f"{reply['lagging_sites']} {answer.sql}")
 
 

@@ -19,9 +19,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Opens the directories of killed clusters of earlier releases, which create-upgrade-fixture.sh has written. */
 class UpgradeIT {
@@ -151,10 +153,24 @@ class UpgradeIT {
         "9749675, site-[12], SELECT sum(amount) FROM sales, 08006",
         "77df4f52, site-[12], SELECT sum(amount) FROM sales, [[\"3.50\"]]",
         // The hub copied the reference tables before their first row.
-        "77df4f52, site-0, SELECT count(*) FROM products, [[\"0\"]]"
+        "77df4f52, site-0, SELECT count(*) FROM products, [[\"0\"]]",
+        "77df4f52-aggregates, site-[01], 'SELECT name, sum(amount) FROM sales JOIN products USING (product_id) GROUP BY 1', '[[\"milk\",\"3.50\"]]'"
     })
     void servesAnOfflineSiteOnlyFromDataOfTheLastRelease(
             String release, String offlineNames, String sql, String expectedText) throws Exception {
+        assertThat(runWithOfflineSites(release, offlineNames, sql)).contains(expectedText);
+    }
+
+    @Test
+    @ExpectedToFail(value = "upgrade_stops_serving_date_measures", withExceptions = AssertionError.class)
+    void servesAnOfflineSiteAMeasureUnderADateCondition() throws Exception {
+        String sql = "SELECT max(amount) FILTER (WHERE day < '2024-12-02'), count(*) FROM sales";
+
+        assertThat(runWithOfflineSites("77df4f52-aggregates", "site-1", sql)).contains("[[\"2.25\",\"2\"]]");
+    }
+
+    /** Starts the nodes whose names do not match offlineNames, and returns the JSON of the query's outcome. */
+    private String runWithOfflineSites(String release, String offlineNames, String sql) throws Exception {
         extractCluster(release);
         try (TestingCluster chain = new TestingCluster(directory)) {
             ClusterFile nodes = chain.cluster.readClusterFile();
@@ -168,9 +184,8 @@ class UpgradeIT {
                     .path("query_id")
                     .asText();
 
-            assertThat(chain.send(coordinator, "/v1/queries/" + queryId + "?wait_ms=60000", null)
-                            .toString())
-                    .contains(expectedText);
+            return chain.send(coordinator, "/v1/queries/" + queryId + "?wait_ms=60000", null)
+                    .toString();
         }
     }
 

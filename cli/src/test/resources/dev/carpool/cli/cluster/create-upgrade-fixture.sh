@@ -2,6 +2,7 @@
 # Writes the cluster directory that UpgradeIT opens: create-upgrade-fixture.sh OLD_RELEASE/bin/carpool FIRST_PORT OUTPUT.tar.gz
 # Run it under "faketime 2025-01-01", so that its versions lie in the past on every machine.
 # Set WITH_USERS=1 for a release that has users in its log, and views.
+# Set WITH_AGGREGATES=1 for a hub that retains aggregates, and no columns.
 set -euo pipefail
 carpool=$1 port=$2 output=$(realpath "$3")
 cd "$(mktemp -d)"
@@ -16,8 +17,9 @@ cat >topology.json <<JSON
  "sites": [{"site_id": 0, $host $((port + 6))}, {"site_id": 1, $host $((port + 7))}, {"site_id": 2, $host $((port + 8))}],
  "settings": {"raft.snapshot_entries": "4", "snapshot.interval_ms": "200"}}
 JSON
-"$carpool" cluster configure --directory . --topology topology.json
 edit_json() { jq "${@:2}" "$1" >edited.json && mv edited.json "$1"; }
+[[ -z ${WITH_AGGREGATES:-} ]] || edit_json topology.json '.settings["retention.materialization"] = "never"'
+"$carpool" cluster configure --directory . --topology topology.json
 if [[ -n ${WITH_USERS:-} ]]; then
   edit_json topology.json '.users = [{name: "north", role: "analyst"}, {name: "removed", role: "analyst"}]'
   "$carpool" cluster configure --directory . --topology topology.json
@@ -41,6 +43,13 @@ for number in 1 2 3 4 5; do
   call 0 queries -d "{\"sql\": \"SELECT sum(amount) FROM sales\", \"idempotency_key\": \"query-$number\", \"min_version\": $version}"
   call 0 "queries/$number?wait_ms=60000"
 done
+if [[ -n ${WITH_AGGREGATES:-} ]]; then
+  for sql in "SELECT name, sum(amount) FROM sales JOIN products USING (product_id) GROUP BY 1" \
+    "SELECT max(amount) FILTER (WHERE day < '2024-12-02'), count(*) FROM sales"; do
+    call 0 "queries/$(call 0 queries -d "{\"sql\": \"$sql\"}" | jq -r .query_id)?wait_ms=60000"
+  done
+  sleep 3 # The hub saves every second.
+fi
 archived=(schema.sql topology.json started.marker nodes)
 if [[ -n ${WITH_USERS:-} ]]; then
   cp -a nodes configured
