@@ -74,6 +74,7 @@ class SavedTableTest {
                 assertSqlState("42P01", bob, sql);
             }
             assertSqlState("42501", bob, "CREATE TABLE hr.other (n int)");
+            assertSqlState("42501", bob, "CREATE TABLE IF NOT EXISTS hr.pay (n int)");
             assertSqlState("42501", bob, "DROP SCHEMA hr CASCADE");
             assertThat(queryRows(operator, "TABLE pay_view")).containsExactly("7");
         }

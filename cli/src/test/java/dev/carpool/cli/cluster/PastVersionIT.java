@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -129,6 +130,35 @@ class PastVersionIT extends RestoreTestBase {
         startAndAcceptLoss();
         try (Connection connection = testing.connect()) {
             assertRefused(connection, "SET carpool.as_of_version = %d; TABLE kept".formatted(version));
+        }
+    }
+
+    @Test
+    void grantedViewRevealsNothingThroughAPastVersionOrASchemaChange() throws Exception {
+        try (Connection owner = testing.connect()) {
+            execute(
+                    owner,
+                    "CREATE USER ana PASSWORD 'secret'; CREATE TABLE readers AS SELECT 'ana' AS name;"
+                            + " CREATE VIEW own_sales AS SELECT sale_id FROM sales WHERE current_user IN (TABLE readers);"
+                            + " CREATE VIEW all_sales AS SELECT sale_id FROM sales WHERE amount > 0; GRANT SELECT ON own_sales, all_sales TO ana");
+            try (Connection ana =
+                    DriverManager.getConnection(owner.getMetaData().getURL(), "ana", "secret")) {
+                assertThat(queryText(ana, "TABLE own_sales")).isEqualTo("1");
+                execute(ana, "SET carpool.as_of_version = " + getSnapshotVersion(ana));
+                execute(owner, "TRUNCATE readers");
+
+                assertRefused(ana, "TABLE own_sales");
+                assertThat(queryText(ana, "SELECT current_user || sale_id FROM all_sales"))
+                        .isEqualTo("ana1");
+
+                Path schemaFile = directory.resolve("schema.sql");
+                Files.writeString(schemaFile, Files.readString(schemaFile).replace("amount bigint,", ""));
+                new ClusterSchema(testing.clusterDirectory, _ -> {}).setSchema(schemaFile, Map.of(), false, true);
+                assertThatThrownBy(() -> execute(ana, "TABLE all_sales"))
+                        .hasMessageContaining("no longer")
+                        .hasMessageNotContaining("amount");
+                assertThatThrownBy(() -> execute(owner, "TABLE all_sales")).hasMessageContaining("amount");
+            }
         }
     }
 

@@ -127,7 +127,7 @@ public final class Namespaces {
     }
 
     /** Only such a query gets the user's name, since it shares its compilation with no other user. */
-    private static boolean refersToUser(String sql) {
+    public static boolean refersToUser(String sql) {
         return mayReferToUser(sql)
                 && Lexer.tokenize(sql).stream()
                         .anyMatch(token -> token.type() == Token.Type.WORD && USER_KEYWORDS.contains(token.text()));

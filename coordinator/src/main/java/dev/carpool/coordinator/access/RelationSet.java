@@ -251,13 +251,18 @@ public final class RelationSet {
         return getSchema(name);
     }
 
-    /** Throws unless the requester may put a relation into a schema, and no other has its name there. */
-    void checkNewName(String schemaName, String localName) {
+    /** Throws unless the requester may put a relation into a schema. */
+    public void checkCreatePrivilege(String schemaName) {
         boolean isOpen =
                 schemaName.equals(RelationName.PUBLIC_SCHEMA) || schemaName.equals(RelationName.TEMPORARY_SCHEMA);
         if (!isOpen && (ViewChange.isBuiltInSchema(schemaName) || !mayCreateIn(getSchema(schemaName)))) {
             throw fail(ErrorCode.INSUFFICIENT_PRIVILEGE, "permission denied for schema %s", schemaName);
         }
+    }
+
+    /** Throws unless the requester may put a relation into a schema, and no other has its name there. */
+    void checkNewName(String schemaName, String localName) {
+        checkCreatePrivilege(schemaName);
         if (isNameTaken(schemaName, localName)) {
             throw fail(ErrorCode.DUPLICATE_TABLE, "relation \"%s\" already exists", localName);
         }

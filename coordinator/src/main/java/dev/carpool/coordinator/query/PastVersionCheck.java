@@ -1,5 +1,6 @@
 package dev.carpool.coordinator.query;
 
+import dev.carpool.coordinator.access.Namespaces;
 import dev.carpool.coordinator.log.Redefinitions;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
@@ -23,6 +24,12 @@ record PastVersionCheck(Redefinitions redefinitions, Catalog catalog, long versi
             throw createError("the cluster was restored since then, or too many relations were replaced");
         }
         namespace.views().values().stream().filter(view -> !view.isTemporary()).forEach(this::checkRelation);
+        // A table that lists a view's readers is a privilege, and must not be read as it was.
+        if (namespace.roles() != null
+                && !namespace.roles().ownersByName().isEmpty()
+                && namespace.views().values().stream().anyMatch(view -> Namespaces.refersToUser(view.sql()))) {
+            throw createError("a view that filters by its reader has no past versions");
+        }
         query.referenceColumns().forEach(this::checkColumns);
         for (Fragment fragment : query.fragments()) {
             fragment.definition().getReadColumns().forEach(this::checkColumns);

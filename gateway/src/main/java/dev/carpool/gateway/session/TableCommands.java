@@ -124,6 +124,7 @@ final class TableCommands {
         String schemaName = current.chooseSchema(create.name());
         String localName = create.name().localName();
         Query query = create.query();
+        current.checkCreatePrivilege(schemaName);
         if (create.allowsExisting() && current.isNameTaken(schemaName, localName)) {
             return Result.ofCommand(query == null ? "CREATE TABLE" : "CREATE TABLE AS");
         }

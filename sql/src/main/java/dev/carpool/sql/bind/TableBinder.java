@@ -213,12 +213,16 @@ final class TableBinder {
                         : findTable(name))
                 .map(reference -> input.isView() ? restoreColumnNames(reference, input) : reference)
                 .filter(reference -> reference.plan().names().containsAll(input.usedColumnNames()))
-                .orElseThrow(() -> fail(
-                        ErrorCode.UNDEFINED_COLUMN,
-                        "view \"%s\" reads the columns %s of \"%s\", which no longer all exist",
-                        view.name(),
-                        new TreeSet<>(input.usedColumnNames()),
-                        name));
+                .orElseThrow(() -> ownerName != null
+                        ? fail(
+                                ErrorCode.UNDEFINED_COLUMN,
+                                "a granted view reads columns that no longer exist; its owner must replace it")
+                        : fail(
+                                ErrorCode.UNDEFINED_COLUMN,
+                                "view \"%s\" reads the columns %s of \"%s\", which no longer all exist",
+                                view.name(),
+                                new TreeSet<>(input.usedColumnNames()),
+                                name));
         Plan plan = current.plan();
         List<Expression> values = input.columnNames().stream()
                 .map(plan.names()::indexOf)
