@@ -8,12 +8,14 @@
 
 In the two runs, it came 1.68 and 1.85 s into the burst. Only 458 and 459 of the 1,000 queries had finished by then, so the median includes that time. The throttled hub holds its limit because it is excluded 0.6 s before the burst. Repeated transfers are not the cause: the second run had 4.7 kB on the site links.
 
-**Fix:** `BandwidthProbes` pads one heartbeat of each round with 64 KiB, which takes 0.5 s at 1 Mbit/s. A hub whose padded heartbeat was slow is probed again at once, so the existing rule excludes it while the link is still idle.
+**Fix:** Partial. `BandwidthProbes` pads one heartbeat of each round with 64 KiB, which takes 0.5 s at 1 Mbit/s. A hub whose padded heartbeat was slow is probed again at once, so the existing rule excludes it while the link is still idle.
 
-A link that becomes slow only as the burst is placed remains. The leader then has the same messages as with a healthy link, on which the hub must get its share. That costs the time of the exclusion, under 3 s.
+It stays open for a link that becomes slow only as the burst is placed. That costs the time of the exclusion, under 3 s.
 
 **What failed on the way:** Excluding a hub after one overdue heartbeat would still take 300 ms, and would also exclude a healthy hub after a single pause.
 
+The remainder was briefly called a limit, since the leader places the burst with the same messages as on a healthy link. That argument covers only the placement. One round trip later the two runs differ, and a warm burst's parts could then also be sent to the standbys, at no cost on the site links. That was not built.
+
 **Cost:** At most 330 kB/s from the leader on the backbone, at any number of hubs. With 100 hubs, each is probed every 20 s.
 
-**Test:** `CongestedHubTest.slowLinkThatOnlyTheBurstWouldCongestDoesNotDelayIt` models a link by its bandwidth. It replaces the test with a fixed delay that starts with the burst, which is the remainder above; `delayThatStartsWithABurstAddsAtMostThreeSeconds` holds its bound.
+**Test:** `CongestedHubTest.slowLinkThatOnlyTheBurstWouldCongestDoesNotDelayIt` models a link by its bandwidth. For a delay that starts with the burst, `congestionThatStartsWithABurstDoesNotDelayIt` is expected to fail, and `delayThatStartsWithABurstAddsAtMostThreeSeconds` holds the present bound.

@@ -14,4 +14,4 @@ The PostgreSQL port and the ports between nodes have no such eviction, so the bu
 
 **Cost:** A node holds at most three quarters of its limit on open files in HTTP connections, and 32 for each MiB of heap.
 
-**Test:** `HttpServerTest.closesTheLongestIdleConnectionAtTheLimit`. `DescriptorLimitTest.connectionsWithoutHandshakeLeaveDescriptorsForFiles` is expected to fail. It runs the server of a port between nodes with a limit of 256 open files.
+**Test:** `HttpServerTest.closesTheLongestIdleConnectionAtTheLimit`. `DescriptorLimitTest.connectionsWithoutHandshakeLeaveDescriptorsForFiles` is expected to fail. It runs the server of a port between nodes with a limit of 256 open files, and counts its descriptors from outside. A server that ends, or stops serving with free descriptors, is not the expected failure.

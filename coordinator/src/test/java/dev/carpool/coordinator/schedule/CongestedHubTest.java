@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One hub's slow link adds at most 10% to the median wait of a burst. It runs on virtual time. */
 class CongestedHubTest {
@@ -30,7 +31,13 @@ class CongestedHubTest {
                 .isLessThanOrEqualTo(MAX_WAIT_RATIO);
     }
 
-    /** Nothing tells the leader of this delay before it places the burst. */
+    @Test
+    @ExpectedToFail(value = "congested_hub_delays_burst", withExceptions = AssertionError.class)
+    void congestionThatStartsWithABurstDoesNotDelayIt() {
+        assertThat(measureWaitRatio(hub -> hub.linkDelay = LINK_DELAY, Duration.ZERO))
+                .isLessThanOrEqualTo(MAX_WAIT_RATIO);
+    }
+
     @Test
     void delayThatStartsWithABurstAddsAtMostThreeSeconds() {
         assertThat(measureMedianWaitNanos(hub -> hub.linkDelay = LINK_DELAY, Duration.ZERO)

@@ -246,6 +246,20 @@ class OfflineReadTest {
         assertThat(measureCatchUpShare(TOTAL_SLICE)).isLessThan(0.25);
     }
 
+    @ExpectedToFail(value = "failover_repeats_transfers", withExceptions = AssertionError.class)
+    @Test
+    void standbyRepeatsNoTransferThatItsPrimaryHadReceived() {
+        try (TestingHub standby = new TestingHub(sources, TestingHub.AGGREGATES, directory.resolve("standby"))) {
+            try (TestingHub primary = new TestingHub(sources, TestingHub.AGGREGATES, directory.resolve("primary"))) {
+                standby.copyFrom(primary);
+                primary.verifyRead(FINE_SLICE, 1);
+            }
+            standby.verifyRead(FINE_SLICE, 1);
+
+            assertThat(standby.gateway.fetches).isEmpty();
+        }
+    }
+
     @Test
     void standbyRepeatsOnlyTheTransfersAfterItsLastCopy() {
         try (TestingHub standby = new TestingHub(sources, TestingHub.AGGREGATES, directory.resolve("standby"))) {

@@ -4,16 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.carpool.core.config.TlsFiles;
 import dev.carpool.transport.security.CertificateAuthority;
-import java.io.FileInputStream;
-import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketException;
 import java.net.SocketTimeoutException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,8 +25,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 @Timeout(120)
 final class DescriptorLimitTest {
     private static final int MAX_DESCRIPTOR_COUNT = 256;
-    private static final int EXHAUSTED_EXIT_CODE = 24;
-    private static final int CLOSE_TIMEOUT_MS = 90_000;
+    private static final int POLL_INTERVAL_MS = 100;
+    private static final int MAX_POLL_COUNT = 900;
     private static final String PORT_PREFIX = "port=";
 
     @Test
@@ -39,28 +41,47 @@ final class DescriptorLimitTest {
                     .mapToInt(line -> Integer.parseInt(line.substring(PORT_PREFIX.length())))
                     .findFirst()
                     .orElseThrow();
-            try {
-                while (sockets.size() < MAX_DESCRIPTOR_COUNT) {
-                    sockets.add(new Socket(InetAddress.getLoopbackAddress(), port));
-                }
-                // Returns once the server has accepted every connection, and has closed the last one.
-                sockets.getLast().setSoTimeout(CLOSE_TIMEOUT_MS);
-                sockets.getLast().getInputStream().readAllBytes();
-            } catch (SocketTimeoutException e) {
-                throw new AssertionError("The server stopped serving with " + sockets.size() + " idle connections", e);
-            } catch (SocketException _) {
-                // The server has exited, and its exit code gives the cause.
+            while (sockets.size() < MAX_DESCRIPTOR_COUNT) {
+                sockets.add(new Socket(InetAddress.getLoopbackAddress(), port));
             }
-            server.getOutputStream().close();
 
-            assertThat(server.waitFor())
-                    .withFailMessage("The server cannot open a file with %d idle connections", sockets.size())
-                    .isNotEqualTo(EXHAUSTED_EXIT_CODE);
+            // The server closes the last connection only after it has accepted all of them.
+            for (int pollCount = 0; !waitForClose(sockets.getLast()); pollCount++) {
+                assertThat(countDescriptors(server))
+                        .as("The server's descriptors with %d idle connections", sockets.size())
+                        .isLessThan(MAX_DESCRIPTOR_COUNT);
+                // Only exhausted descriptors are the expected failure, so this is no AssertionError.
+                if (pollCount == MAX_POLL_COUNT) {
+                    throw new TimeoutException("The server has free descriptors, but keeps an idle connection open");
+                }
+            }
+            if (server.waitFor(POLL_INTERVAL_MS, TimeUnit.MILLISECONDS)) {
+                throw new IOException("The server ended with exit_code=" + server.exitValue());
+            }
         } finally {
             server.destroyForcibly();
             for (Socket socket : sockets) {
                 socket.close();
             }
+        }
+    }
+
+    /** Returns whether the peer closes {@code socket} within one poll interval. */
+    private static boolean waitForClose(Socket socket) throws IOException {
+        socket.setSoTimeout(POLL_INTERVAL_MS);
+        try {
+            socket.getInputStream().readAllBytes();
+            return true;
+        } catch (SocketTimeoutException _) {
+            return false;
+        } catch (SocketException _) {
+            return true;
+        }
+    }
+
+    private static long countDescriptors(Process process) throws IOException {
+        try (Stream<Path> descriptors = Files.list(Path.of("/proc/" + process.pid() + "/fd"))) {
+            return descriptors.count();
         }
     }
 
@@ -82,27 +103,17 @@ final class DescriptorLimitTest {
                 .start();
     }
 
-    /** Listens, and opens a file repeatedly until that fails or the standard input ends. */
+    /** Listens until the standard input ends. */
     static final class ServerMain {
-        public static void main(String[] arguments) throws IOException, InterruptedException {
+        public static void main(String[] arguments) throws IOException {
             Path directory = Path.of(arguments[0]);
             TlsFiles tls = CertificateAuthority.loadOrCreate(directory).issue("hub-1", List.of(), directory);
             RpcServer server = RpcServer.start("127.0.0.1", 0, RpcOptions.of("hub-1", tls), new RpcHandlers());
             System.out.println(PORT_PREFIX + server.getPort());
             // Nothing reads the standard output from here on, and a full pipe would block the logger.
             System.setOut(System.err);
-            Thread.ofPlatform().start(() -> {
-                IO.readln();
-                Runtime.getRuntime().halt(0);
-            });
-            while (true) {
-                try {
-                    new FileInputStream(tls.caFile().toFile()).close();
-                } catch (FileNotFoundException _) {
-                    Runtime.getRuntime().halt(EXHAUSTED_EXIT_CODE);
-                }
-                Thread.sleep(10);
-            }
+            IO.readln();
+            Runtime.getRuntime().halt(0);
         }
     }
 }
