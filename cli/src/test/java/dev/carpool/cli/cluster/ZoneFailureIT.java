@@ -143,7 +143,7 @@ class ZoneFailureIT {
             JsonNode answer = sendUntil(
                     "/v1/queries/" + query.getKey() + "?wait_ms=10000",
                     null,
-                    reply -> reply.has("rows") || reply.hasNonNull("error"));
+                    reply -> reply.hasNonNull("rows") || reply.hasNonNull("error"));
             assertThat(answer.at("/rows/0/0").asLong()).as(answer.toString()).isEqualTo(query.getValue());
         }
     }
