@@ -24,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ChangedSchemaSessionTest {
     private static TestingCoordinators cluster;
     private static Connection connection;
+    private static TableSchema items;
 
     @BeforeAll
     static void changeSchema(@TempDir Path directory) throws IOException, SQLException {
@@ -31,7 +32,7 @@ class ChangedSchemaSessionTest {
         connection = cluster.connect(0, "");
         execute("CREATE VIEW prices AS SELECT price FROM items");
         execute("CREATE VIEW labels AS SELECT CASE WHEN now() > '2000-01-01' THEN 'old' ELSE name END FROM items");
-        TableSchema items = new TableSchema(
+        items = new TableSchema(
                 "items",
                 List.of(
                         new ColumnSchema("id", SqlType.INTEGER, false),
@@ -81,6 +82,39 @@ class ChangedSchemaSessionTest {
 
         assertThatThrownBy(() -> execute("INSERT INTO levels VALUES ('tin')")).hasMessageContaining("tin");
         assertThat(queryRows(connection, "SELECT * FROM levels ORDER BY 1")).containsExactly("silver", "gold");
+    }
+
+    @Test
+    void savedTableKeepsTheOrderOfAWidenedEnumThatTheSchemaDrops() throws Exception {
+        setMoods(List.of("sad", "glad"));
+        execute("CREATE TABLE saved AS SELECT 'glad'::mood AS value");
+        setMoods(List.of("sad", "calm", "glad"));
+        execute("INSERT INTO saved VALUES ('calm')");
+        setMoods(List.of());
+
+        assertThat(queryRows(connection, "SELECT * FROM saved ORDER BY 1")).containsExactly("calm", "glad");
+    }
+
+    /** Gives the schema a table with the enum mood, or none if there are no labels. */
+    private static void setMoods(List<String> labels) throws IOException {
+        List<TableSchema> tables = labels.isEmpty()
+                ? List.of(items)
+                : List.of(
+                        items,
+                        new TableSchema(
+                                "moods",
+                                List.of(
+                                        new ColumnSchema("id", SqlType.INTEGER, false),
+                                        new ColumnSchema("value", SqlType.ofEncoded("mood", labels), true)),
+                                List.of("id"),
+                                null));
+        long version = cluster.send(0, "operator", "GET", "/v1/catalog", "")
+                .body()
+                .findValue("version")
+                .asLong();
+        String body = Json.MAPPER.writeValueAsString(new MembershipRoutes.CatalogChange(version, tables, true));
+        assertThat(cluster.send(0, "operator", "PUT", "/v1/catalog", body))
+                .matches(response -> response.status() == 200);
     }
 
     private static void execute(String sql) throws SQLException {

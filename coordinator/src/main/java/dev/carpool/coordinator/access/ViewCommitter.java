@@ -128,12 +128,15 @@ public final class ViewCommitter {
                     if (TableFile.countBytes(change.addedFiles()) > TableFile.countBytes(change.removedFiles())) {
                         checkQuota(relations, table.ownerName(), 0);
                     }
+                    // The new rows may have labels that an enum has gained, and the schema may later drop that enum.
                     relations
                             .getViews()
                             .put(
                                     table.name(),
-                                    table.withTable(table.getTable()
-                                            .withUncommittedFiles(files.mergeLastFiles(table.getFiles()))));
+                                    relations
+                                            .updateTypes(table)
+                                            .withTable(table.getTable()
+                                                    .withUncommittedFiles(files.mergeLastFiles(table.getFiles()))));
                 }));
         if (relations.getRoles().hasChanges()
                 && !relations

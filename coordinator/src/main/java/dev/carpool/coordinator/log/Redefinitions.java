@@ -86,7 +86,7 @@ public record Redefinitions(long minVersion, Map<String, Long> versionsByName) {
 
     private static List<?> getIdentity(View view) {
         return view.isTable()
-                ? List.of(view.id(), view.columns())
+                ? List.of(view.id(), view.getColumnNames())
                 : List.of(
                         view.sql(),
                         view.columns(),
