@@ -12,9 +12,12 @@ import dev.carpool.core.SqlText;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.core.statistics.TableStatistics;
 import dev.carpool.storage.ChunkIo;
 import dev.carpool.storage.Database;
+import dev.carpool.storage.transfer.ColumnCostSampler;
 import dev.carpool.storage.transfer.ColumnTransferEncoder;
+import dev.carpool.storage.transfer.TransferModels;
 import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.Compression;
@@ -151,7 +154,7 @@ final class CentralCopy {
         return byteCount;
     }
 
-    /** Encodes each site's file as one column transfer. */
+    /** Encodes each site's file as one column transfer, with the plan that a site would choose. */
     private long encodeTable(Path directory, CopiedTable table) throws InterruptedException {
         List<Callable<Long>> tasks = IntStream.rangeClosed(
                         0, spec.chain().getSpec().getLastSiteId())
@@ -176,11 +179,20 @@ final class CentralCopy {
         List<IntRanges> ranges = schema.findDateColumn()
                 .map(date -> splitDates(relationSql, date.name()))
                 .orElse(List.of(IntRanges.ALL));
+        TableStatistics statistics = new TableStatistics(
+                database.queryLong("SELECT count(*) FROM " + relationSql),
+                IntRanges.unionAll(ranges),
+                Map.of(),
+                List.of(),
+                List.of());
         AtomicLong bytes = new AtomicLong();
         ColumnTransferEncoder encoder = new ColumnTransferEncoder(
                 database,
                 schema,
                 new ColumnRequest(table.schema().name(), 1, List.of(), table.getColumnNames(), ranges),
+                ColumnCostSampler.measureSample(database, schema, relationSql, statistics)
+                        .plan(),
+                new TransferModels(),
                 chunk -> bytes.addAndGet(chunk.length));
         ranges.forEach(range -> encoder.encodeRange(relationSql, range));
         return bytes.get();

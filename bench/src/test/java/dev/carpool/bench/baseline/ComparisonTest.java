@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.carpool.bench.check.HistoryChecker;
+import dev.carpool.bench.data.BodegaSchema;
 import dev.carpool.bench.data.Chain;
 import dev.carpool.bench.data.ChainSpec;
 import dev.carpool.bench.data.DataGenerator;
@@ -15,6 +16,7 @@ import dev.carpool.bench.workload.QueryTemplate;
 import dev.carpool.bench.workload.TraceQuery;
 import dev.carpool.bench.workload.WorkloadGenerator;
 import dev.carpool.bench.workload.WorkloadSpec;
+import dev.carpool.core.catalog.ColumnSchema;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -100,6 +102,15 @@ class ComparisonTest {
         assertThat(whole.isExtrapolated()).isFalse();
         assertThat(half.curve().getBytesAt(0)).isCloseTo(whole.curve().getBytesAt(0), withinPercentage(25));
         assertThat(directory.resolve("table.md")).content().contains("extrapolated from the latest days");
+    }
+
+    @Test
+    void centralCopyCodesSalesByDateAsASiteDoes() {
+        assertThat(BodegaSchema.parseCatalog()
+                        .getTable("sales")
+                        .findDateColumn()
+                        .map(ColumnSchema::name))
+                .contains("sale_date");
     }
 
     @ParameterizedTest
