@@ -62,6 +62,24 @@ It is the best other baseline after one hour, and the central copy is after eigh
 
 Sorting by product separates a receipt's lines, which share the time, customer and channel. `stock_daily` is the opposite: 0.17 MB by product against 0.50 by date. So each table tries all orders. No query names `line_number`, so it is not copied, although a real replica would need it to apply updates.
 
+### It was 14% too large
+
+A run came out at 1.03 times the copy, although it had sent 8 MB of aggregates besides all columns. The baseline parsed the schema with every table as a reference table, so `sales` had no date column
+and the codec could not learn from day to day. It took 68.7 MB for three stores, and 60.1 with its date. My first guesses were an unqueried `line_number` and a missing plan. The ratio is 1.18.
+Earlier ratios to a copy by this command may be too low.
+
+## Compressed time
+
+Bytes depended on the machine's speed in two ways. A backlog let queries share more. And a site gives a background copy a tenth of its time while it serves queries, which at speed 20 is always.
+
+| The trace stops for | The copy of 3 stores ended after | Aggregates and diffs, MB |
+| --- | --- | --- |
+| A query that is a minute late | 110 minutes | 25.5 |
+| Also a copy that is a minute old | 40 minutes | 8.3 |
+
+At speed 6 they took 7.1 MB. A full-size store's first hour took 135 MB at speed 20 with both pauses, and 138 MB at speed 2 without them.
+Timers in real time still differ: misses decay during a pause, and a site reports at most one commit in a real second. So a converged hour took 0.43 MB at speed 20, and about 0.58 at speed 6.
+
 ## Peers
 
 - With default estimates, postgres_fdw fetched raw rows and aggregated at the head office. A large `reltuples` makes it push down, and each plan is checked.

@@ -101,6 +101,20 @@ A second, fast codec for columns was not built. `FAST` chunks take about 7 bytes
 would win the time and lose the byte targets by a factor of 3.7. CPU time enters the policy instead: copies run in the background, and a query waits for
 over a million rows only if each saves half a byte.
 
+## Models that outlive a transfer
+
+The policy copies a table in many short transfers, and each learned the store's products, prices and customers again. Since 9a8de3c0 both ends keep the last transfer's models, under an id that
+they derive from its chunks. A store of 5.2 million rows, in two steps:
+
+| Transfers for each step | Bits a row |
+| --- | --- |
+| 8, each with new models | 5.43 + 13.39 = 18.82 |
+| 8, with kept models | 4.96 + 13.01 = 17.97 |
+| 1 | 4.96 + 13.01 = 17.97 |
+
+So short transfers are free, and background ones were cut to 2 MiB, which lets them stop for a burst. The models take at most 1/16 of each heap, for 20 minutes. In exchange a site's background transfers run in turn.
+The same commit took branches out of the segment writer, which was not timed by itself. Decoding to segments now takes 1.4 to 1.5 us a row under load, against 1.5 to 1.6.
+
 ## Result
 
 `bench/links/ColumnBenchmark.java` measured these. For store 1 of `carpool generate --stores 8 --days 430 --products 40000 --lines-per-day 25000`:

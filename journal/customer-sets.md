@@ -33,9 +33,9 @@ One store of 300,000 lines on each of 430 days, a warehouse, and the first 40 mi
 Templates about customers caused 85% of the bytes that were charged to queries. After about half an hour the misses had cost more than the rest of this short history, so
 it counted as a small table. Ten years would not.
 
-## A shared dictionary, not built
+## A shared dictionary
 
-Both ends would keep the sorted values of a key that have crossed the link, and a transfer would send ranks and the new values. The first hour's
+In the prototype, both ends keep the sorted values of a key that have crossed the link, and a transfer sends ranks and the new values. The first hour's
 transfers were encoded again in that way.
 
 | Transfers | Now | Ranks and dictionary |
@@ -47,7 +47,24 @@ transfers were encoded again in that way.
 I expected a factor of three. The largest transfers are by customer and category, where a card number is already shared by 19 cells. The gain is 11% of
 a large store's 8 hours and 2% of a typical store's, for a state that both ends must agree on across spools, concurrent transfers and failovers.
 
+9b54b0b2 built it without that agreement. Only the site assigns codes, in the order of first use, so the dictionary only grows. A payload names a prefix of it, and any hub reads the part that it lacks.
+A restarted site has a new dictionary id. It costs a round trip for new values, about 48 bytes of heap for each at the site, and at most 1/32 of a hub's heap. The table above is the only measurement of its gain by itself.
+`none` uses the dictionary too.
+
 A first hour at a third of `none`, which is 6.4, needs the dictionary *and* no columns in that hour. The columns then come an hour later, and the total rises.
+
+## Customers without receipts, not built
+
+The codec predicts a customer from the receipt, so the policy always copies both. On 20 days of 200,000 lines:
+
+| Step | Bits a row |
+| --- | --- |
+| Date, product, channel, promotion and amounts | 2.80 |
+| Then the customer alone | 7.38 |
+| Then receipt and time | 4.89 |
+
+A large store could thus save a third of its columns by leaving basket counts and hours at the site, whose aggregates are small. But `ColumnCosts` estimates that second step at 10.95, since it
+cannot price a pairing in which 40% of the values are NULL. That estimate is the next thing to fix.
 
 ## Reference changes
 

@@ -67,6 +67,38 @@ On a cluster of four hotels, 100 random distinct queries took 370 kB, against 36
 | Overlap measured in bytes | After the cold burst, sharing had saved only a fifth of the bytes, but 55% of the reads. |
 | Base aggregates as a separate kind of transfer | The multiset codec already sends a subset of columns as counts by key, and encodes further columns given it. |
 
+## Three typical stores on a cluster
+
+3 stores (32.6 million sales rows), a warehouse and two hubs on four cores of a busy machine, with `dashboards` at 18,000 queries an hour. Single runs of
+`carpool bench`; each agreed with the oracle. A central copy takes 63.4 MB.
+
+| First 45 minutes, at speed 6 | Aggregates, MB | Columns, MB | Reads that needed a site after minute 15 |
+| --- | --- | --- | --- |
+| 7090449b | 10.8 | 63.9 | 3.8% |
+| Columns replace an aggregate of an eighth of their size, once their table's copy has begun | 7.1 | 64.0 | 1.6% |
+
+The second run also paused for its bursts, and its sites still held their reference columns, so not all of the gain is the rule's. I had expected thousands of small misses to be
+the waste. At the largest store, 1,662 aggregates of amounts took 0.7 MB, and six sets of customers by product attributes 2.8 MB. Each was a tenth to two fifths of the columns that
+followed it minutes later. The rule does not apply before the first background copy, since the cold burst's p99 would pay for it. A site still computes the aggregate that is then declined.
+
+Over 8 hours, at speed 20, the total was 77.6 MB against 65.7. The excess is 8.3 MB of aggregates, 2.1 of requests, commit reports and pings, 0.7 of reference columns for the sites,
+and 0.8 for sending columns in steps. Minutes 15 to 20 had 16% of site reads, the next five 2.3%, and the next five 0.6%. By the hubs' own account the unshared bytes were 26 MB after the second burst, so
+the limit of 2N allowed 52 MB until the third. The bound decides both misses.
+
+| Not done | Why |
+| --- | --- |
+| A query waits for a queued background transfer in place of its aggregate | It would wait for up to 2 MiB of other dates, and then perhaps for a second tier. |
+| A reserve of the budget for replacements | Batches already leave a tenth of the copied bytes unspent, and a burst raises N while no batch starts. |
+| Pausing copies whenever a hub has a backlog | In six profiles of bursts at 192 sites, copying had 0 to 3.8% of a hub's samples. |
+
+## Large tables
+
+A diff costs about 100 bytes, so by bytes alone a recurring query needs a large site for ever. 1b320e19 therefore counted each miss's penalty for large tables too, within N/3. That limit
+would have been spent, and then rules out a fivefold saving. It is N/10 now. This was reasoned, not measured.
+
+A store of 200,000 lines on 430 days was a bad model of a full-size one: its estimate of 134 MB counted as small, and it was copied whole in 70 minutes.
+[customer-sets.md](customer-sets.md#a-full-size-store) has the run on a full-size store.
+
 ## Where the policy lives
 
 | Option | Why or why not |
