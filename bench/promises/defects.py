@@ -193,7 +193,8 @@ DEFECTS: dict[Callable[[History], None], str] = {
 def check_defects(record: list[Exchange]) -> bool:
     """Returns whether a sample of the record's queries passes, and each defect then breaks its rule."""
     history = History(record)
-    answers = history.answers
+    # A repetition at a past version cannot be checked without its original.
+    answers = [answer for answer in history.answers if "as_of_version" not in answer.request]
     keys = {answer.read.key for answer in answers[:: len(answers) // SAMPLE_SIZE + 1]}
     kept_texts = (*TABLE_DUMPS[1:], *saved_tables.TABLE_DUMPS, EXCLUSION_SQL, roles.VIEW_SQL, *dashboards.create_page(0)[:1])
     keys.update(answer.read.key for answer in answers if answer.sql in kept_texts)
