@@ -89,9 +89,10 @@ public final class MembershipService implements AutoCloseable {
 
     public CommitIndexStore.Request createHubRequest(CommitIndexStore.Marks marks) {
         boolean isPublishing = log.findLeaderTerm().isPresent() && isLogCurrent();
+        // A reply without the topology must not overtake the listener that adds this node's peers.
         return new CommitIndexStore.Request(
                 marks,
-                topology.getVersioned().version(),
+                topology.getAppliedVersion(),
                 catalog.getNewestVersion(),
                 isPublishing ? evidence.createPublication(log.getTable().getRestoreState()) : null);
     }

@@ -32,6 +32,7 @@ public final class LiveTopology {
     private final Map<String, NodeAddress> firstHubs = new ConcurrentHashMap<>();
 
     private volatile Versioned current;
+    private volatile long appliedVersion;
     private volatile Map<Integer, LinkLimit> linkLimits = Map.of();
     private volatile boolean isStored = true;
 
@@ -65,6 +66,7 @@ public final class LiveTopology {
         file = new NodeStateFile<>(config, "topology", Content.class);
         configured = config.topology();
         current = file.readIfIntact().map(this::mergeSaved).orElseGet(() -> new Versioned(0, config.topology()));
+        appliedVersion = current.version();
         subscribe(topology -> linkLimits = topology.sites().stream()
                 .collect(Collectors.toUnmodifiableMap(SiteLink::siteId, SiteLink::limit, (first, _) -> first)));
     }
@@ -75,6 +77,11 @@ public final class LiveTopology {
 
     public Versioned getVersioned() {
         return current;
+    }
+
+    /** Returns the version of the newest topology that every listener has handled. */
+    public long getAppliedVersion() {
+        return appliedVersion;
     }
 
     /**
@@ -129,6 +136,7 @@ public final class LiveTopology {
             LOG.info("The topology has changed: membership_version={}", received.version());
             listeners.forEach(listener -> listener.accept(received.topology()));
         }
+        appliedVersion = received.version();
         writeFile(Level.WARN);
     }
 

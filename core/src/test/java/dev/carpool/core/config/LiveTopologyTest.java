@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -56,6 +57,19 @@ class LiveTopologyTest {
         openTopology().update(earlier);
 
         assertThat(openTopology().getVersioned().joiningSites()).isEqualTo(IntRanges.of(3));
+    }
+
+    @Test
+    void versionIsAppliedOnlyAfterItsListenersHaveRun() {
+        LiveTopology topology = openTopology();
+        List<Long> versionsInListener = new ArrayList<>();
+        topology.subscribe(_ -> versionsInListener.add(topology.getAppliedVersion()));
+
+        topology.update(new LiveTopology.Versioned(3, createTopology(FIRST)));
+
+        assertThat(versionsInListener).containsExactly(0L, 0L);
+        assertThat(topology.getAppliedVersion()).isEqualTo(3);
+        assertThat(openTopology().getAppliedVersion()).isEqualTo(3);
     }
 
     private static Topology createTopology(NodeAddress hub) {
