@@ -53,6 +53,22 @@ A restarted site has a new dictionary id. It costs a round trip for new values, 
 
 A first hour at a third of `none`, which is 6.4, needs the dictionary *and* no columns in that hour. The columns then come an hour later, and the total rises.
 
+## A full-size store
+
+8 hours of `dashboards` at 12,000 queries an hour, at 503e8696. [Performance](../docs/performance.md#a-full-size-store) has the command. One run, whose sampled answers equal the oracle's.
+
+| Minutes | Aggregates, MB | Columns, MB | Reads that needed a site | `none`, MB, extrapolated |
+| --- | --- | --- | --- | --- |
+| 0 to 15 | 19.4 | 25.3 | 61% | 35 |
+| 15 to 60 | 21.5 | 67.1 | 17% | 105 |
+| 60 to 240 | 10.7 | 10.6 | 13% | 370 |
+| 240 to 480 | 10.0 | 0.2 | 9% | 537 |
+
+The total is 171 MB, against 1,048. The prototype had predicted 181. The first hour only equals `none`. A policy that waits would win that hour and lose more later, as the first table shows, so the 8 hours were preferred.
+The run's pauses made misses decay faster than their half-life of an hour. The sites held their reference columns from an earlier run, which saved about 0.2 MB.
+
+The first sample of `none` had 18 wrong answers, in which `stock` counted twice. An uncommitted experiment had built that store's segments from a minimum date, which gave the undated table two partitions. The sample was repeated after their deletion.
+
 ## Customers without receipts, not built
 
 The codec predicts a customer from the receipt, so the policy always copies both. On 20 days of 200,000 lines:
