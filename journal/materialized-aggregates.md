@@ -122,3 +122,9 @@ A year of decoded columns does not fit the cache of a 20 GB heap. With 13 GB, th
 - Aggregates that sites send, and a site's base aggregates, are scanned directly. No coarser ones are derived from them.
 - Distinct customers and per-receipt subqueries are not materialized.
 - Analysts' sessions look like lasting demand, so much of what is built between bursts is read little.
+
+## Samples by period, and a bound on a query's catch-up
+
+Sizes were estimated from a sample of one block, which misses the keys that vary by date, so aggregates came out up to 28 times too large. Since 7cf8c59a the sample spans the period and the sites of the candidate.
+A query also corrected a kept result for a moved popular product at many times the cost of a scan, under one lock. It now estimates the product's rows, values each at 400 scanned rows, and scans instead if that
+is cheaper, or if the lock takes longer. Neither change was timed by itself.
