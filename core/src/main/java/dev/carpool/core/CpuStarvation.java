@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
@@ -49,8 +51,12 @@ public final class CpuStarvation {
         }
     }
 
-    private record ThreadTimes(long runNanos, long waitNanos) {
+    record ThreadTimes(long runNanos, long waitNanos) {
         static final ThreadTimes ZERO = new ThreadTimes(0, 0);
+
+        ThreadTimes subtract(ThreadTimes earlier) {
+            return new ThreadTimes(runNanos - earlier.runNanos, waitNanos - earlier.waitNanos);
+        }
     }
 
     CpuStarvation(long nowNanos) {
@@ -90,6 +96,20 @@ public final class CpuStarvation {
         state = new State(nowNanos, state.getScaledNanos(nowNanos), factor);
     }
 
+    /**
+     * Returns the sums of one sample, without the waits that the process can have caused itself. On cores of its own, a thread
+     * waits only while another of its threads runs, and so for at most the run time of all.
+     */
+    static ThreadTimes sumThreadTimes(List<ThreadTimes> threads) {
+        long runNanos = threads.stream().mapToLong(ThreadTimes::runNanos).sum();
+        return new ThreadTimes(
+                runNanos,
+                threads.stream()
+                        .mapToLong(ThreadTimes::waitNanos)
+                        .filter(waitNanos -> waitNanos > runNanos)
+                        .sum());
+    }
+
     private static CpuStarvation startSampler() {
         CpuStarvation starvation = new CpuStarvation(System.nanoTime());
         Thread.ofPlatform()
@@ -107,21 +127,19 @@ public final class CpuStarvation {
         long sampledCpuNanos = system.getProcessCpuTime();
         while (true) {
             LockSupport.parkNanos(SAMPLE_INTERVAL_NANOS);
-            long runNanos = 0;
-            long waitNanos = 0;
+            List<ThreadTimes> threads = new ArrayList<>();
             double elapsedNanos = (double) (System.nanoTime() - sampledAtNanos);
             if (system.getProcessCpuTime() - sampledCpuNanos > MIN_SAMPLED_CPU_NANOS) {
                 Map<String, ThreadTimes> current = readThreadTimes();
                 for (Map.Entry<String, ThreadTimes> thread : current.entrySet()) {
-                    ThreadTimes before = previous.getOrDefault(thread.getKey(), ThreadTimes.ZERO);
-                    runNanos += thread.getValue().runNanos - before.runNanos;
-                    waitNanos += thread.getValue().waitNanos - before.waitNanos;
+                    threads.add(thread.getValue().subtract(previous.getOrDefault(thread.getKey(), ThreadTimes.ZERO)));
                 }
                 previous = current;
                 sampledAtNanos = System.nanoTime();
                 sampledCpuNanos = system.getProcessCpuTime();
             }
-            addSample(System::nanoTime, runNanos / elapsedNanos, waitNanos / elapsedNanos);
+            ThreadTimes total = sumThreadTimes(threads);
+            addSample(System::nanoTime, total.runNanos / elapsedNanos, total.waitNanos / elapsedNanos);
         }
     }
 

@@ -2,7 +2,9 @@ package dev.carpool.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.carpool.core.CpuStarvation.ThreadTimes;
 import java.time.Duration;
+import java.util.Collections;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -25,6 +27,18 @@ class CpuStarvationTest {
     })
     void factorGrowsOnlyIfABusyProcessGetsLittleOfACore(double runningCount, double waitingCount, int expectedFactor) {
         runSampler(Duration.ofSeconds(1), runningCount, waitingCount);
+
+        assertThat(starvation.readFactor()).isEqualTo(expectedFactor);
+    }
+
+    /** The first two cases are threads that wake together on two cores of their own. */
+    @ParameterizedTest
+    @CsvSource({"20, 2, 9, 1", "10, 8, 30, 1", "3, 20, 230, 2", "3, 4, 246, 16", "1, 60, 190, 2"})
+    void onlyWaitsForOtherProcessesCount(int threadCount, int runMs, int waitMs, int expectedFactor) {
+        ThreadTimes total = CpuStarvation.sumThreadTimes(
+                Collections.nCopies(threadCount, new ThreadTimes(runMs * 1_000_000L, waitMs * 1_000_000L)));
+
+        runSampler(Duration.ofMillis(250), total.runNanos() / 250e6, total.waitNanos() / 250e6);
 
         assertThat(starvation.readFactor()).isEqualTo(expectedFactor);
     }
