@@ -144,7 +144,7 @@ public final class CoordinatorNode implements Node {
                 () -> membership.isReconciled() && users.isReconciled(),
                 peers,
                 schedulerFactory,
-                resultReader,
+                new RelayedResultReader(resultReader, peers),
                 history.getSubmissions(),
                 tableFiles,
                 InstantSource.system()));

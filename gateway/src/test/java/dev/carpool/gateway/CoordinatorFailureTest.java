@@ -12,6 +12,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -80,6 +82,22 @@ class CoordinatorFailureTest {
             TestingCoordinators.waitUntil(
                     "another node leads", () -> !List.of(-1, leader).contains(cluster.getLeaderIndex(leader)));
             assertAnswers(cluster, leader, runQueries(cluster, leader, 1));
+        }
+    }
+
+    @Test
+    void followerThatReachesNoHubReadsResultsThroughItsPeers() throws IOException, SQLException {
+        try (TestingCoordinators cluster = new TestingCoordinators(directory, 3, Map.of())) {
+            int leader = cluster.getLeaderIndex(0);
+            int follower = (leader + 1) % 3;
+            cluster.stopNode((leader + 2) % 3);
+            cluster.indexWithoutResults = follower;
+
+            try (Connection connection = cluster.connect(follower, "socketTimeout=60")) {
+                assertThat(TestingCoordinators.queryRows(connection, "SELECT 1 UNION ALL SELECT NULL ORDER BY 1"))
+                        .containsExactly("1", "null");
+            }
+            assertAnswers(cluster, follower, runQueries(cluster, follower, 1));
         }
     }
 

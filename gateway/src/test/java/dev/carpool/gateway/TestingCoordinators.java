@@ -56,6 +56,9 @@ final class TestingCoordinators implements AutoCloseable {
 
     volatile List<String> cutHubNames = HUB_NAMES;
 
+    /** The node that reaches no hub with a result, or -1. */
+    volatile int indexWithoutResults = -1;
+
     private final Path hubDirectory;
     private final Map<String, CommitIndexStore> commitIndexStoresByHub = new HashMap<>();
 
@@ -165,7 +168,10 @@ final class TestingCoordinators implements AutoCloseable {
                             return Gateway.start(services, routes);
                         },
                         scheduler::startScheduler,
-                        scheduler,
+                        (result, pageIndex) -> index == indexWithoutResults
+                                ? CompletableFuture.failedFuture(
+                                        new CarpoolException(ErrorCode.CONNECTION_FAILURE, "No hub"))
+                                : scheduler.readPage(result, pageIndex),
                         request -> HUB_NAMES.stream()
                                 .collect(Collectors.toMap(name -> name, name -> exchangeMark(index, name, request)))));
     }

@@ -51,6 +51,9 @@ public record ResultPage(Key key, int checksum, byte[] payload) {
     }
 
     public static byte[] encodeRows(List<List<@Nullable String>> rows) {
+        if (rows instanceof Rows encoded) {
+            return encoded.payload;
+        }
         try {
             return ZstdFrames.compress(Json.MAPPER.writeValueAsBytes(rows), COMPRESSION_LEVEL);
         } catch (IOException e) {
