@@ -38,17 +38,18 @@ public final class CertificateRotation {
     public void runStep(Step step) throws IOException {
         List<ClusterFile.Node> nodes = directory.readClusterFile().nodes();
         try (var _ = directory.lockMembership()) {
-            Settings settings = new Settings(directory.readSpec().settings());
             String bundle = updateAuthority(step);
             CertificateAuthority issuer = CertificateAuthority.loadOrCreate(authority);
             for (ClusterFile.Node node : nodes) {
                 Path tlsDirectory = directory.getNodeDirectory(node.name()).resolve("tls");
+                boolean isCoordinator = node.postgresUrl() != null;
+                Settings settings = isCoordinator
+                        ? NodeFile.read(directory.getNodeFile(node.name())).settings()
+                        : Settings.EMPTY;
                 issuer.loadOrIssue(
                         node.name(),
                         CertificateNames.listNames(
-                                node.httpUrl().replaceAll("^https?://|:\\d+$", ""),
-                                node.postgresUrl() != null,
-                                settings),
+                                node.httpUrl().replaceAll("^https?://|:\\d+$", ""), isCoordinator, settings),
                         tlsDirectory);
                 DurableFiles.replacePrivateFile(
                         tlsDirectory.resolve("ca.pem"), bundle.getBytes(StandardCharsets.UTF_8));

@@ -158,6 +158,9 @@ class AccessIT {
         assertThatThrownBy(() -> rotation.runStep(CertificateRotation.Step.FINISH))
                 .hasMessageContaining("No rotation");
 
+        // The directory of a cluster on several machines has no specification.
+        Path specFile = testing.clusterDirectory.getSpecFile();
+        Path movedSpecFile = Files.move(specFile, specFile.resolveSibling("moved.json"));
         try (Connection opened = connect(operator, oldCaFile)) {
             for (CertificateRotation.Step step : CertificateRotation.Step.values()) {
                 rotation.runStep(step);
@@ -165,6 +168,8 @@ class AccessIT {
                 assertThat(TestingCluster.queryLong(opened, SUM)).isEqualTo(3);
                 checkBalancerName(caFile);
             }
+        } finally {
+            Files.move(movedSpecFile, specFile);
         }
         assertThatThrownBy(() -> connect(operator, oldCaFile)).hasMessageContaining("PKIX");
 
