@@ -82,6 +82,23 @@ Every one of these bursts came while the hub was still copying columns. At 209a4
 CPU time between bursts went into arriving columns: 74 of 189 s in `SegmentWriter`, and 39 s in decoding. The hub's resident memory reached 25 GB, with a heap of 19 GiB.
 A repeated burst took the hub 39 CPU-seconds and scanned 3.4 billion rows.
 
+### CPU time at 8 stores
+
+Single runs on 6 cores, at load averages of 50 to 200. The second and third shared those cores with differential tests for about half of their time, so their waits mean nothing.
+DuckDB ran only in the first, on the same queries, and took 192 s.
+
+| CPU seconds of the hub; of all nodes | New burst | Repetition | Period, extrapolated | Answers checked, all right |
+| --- | --- | --- | --- | --- |
+| 97f27fce, all columns, hub of 3 cores | 13.3; 21.4 | 7.6; 10.5 | | 180 |
+| 46daf814, default settings | 18.3; 31.4 | 9.2; 11.9 | 458 | 218 |
+| 77df4f52, default settings | 63; 293 | 53; 248 | 1,109 | 140 |
+| ec62da75, all columns, hub of 2 cores with `-Xmx4915m` | 16.0; 23.7 | 8.9; 11.0 | 348 | 218 |
+
+- 77df4f52 refused 1,294 queries of the cold burst and 470 of the new one, so its new burst did less work, and its sites still answered much in the period.
+- 46daf814 copied 42 MB of columns in the period's 5 minutes, which the extrapolation counts three times. Of the hub's 77 s in them, decoding those took 18, moved products 14 and builds 10.
+- Builds of aggregates took about half of the hub's time during the new percentiles and cross-site joins.
+- The hub of 2 cores peaked at 7.7 GB, without a limit on its memory. Ten answers of its cold burst were stale, which took 208 s because it copied every column. It was not tried with 32 stores.
+
 ## Limits
 
 - `one-store` uses HTTP, with two requests and a history entry for each query, so that its answers are checked. The earlier figure of
