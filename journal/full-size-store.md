@@ -38,6 +38,15 @@ Each growth of a dictionary costs every expression over it one more statement. A
 The links carried 138 MB: 97 of columns and 40 of aggregates. In a later burst about 200 of 960 queries need the store, and about as many take over 2 s.
 In the first quarter hour, 26 commits took 0.6 to 3.3 s within 35 s. A Maven build ran on the same cores then, which was a mistake, and so did the scans of seven years.
 
+## The first minutes again
+
+A run of 390 s in real time at 3a814aa0, with nothing else started on its cores, answered all 1,803 queries; they were not compared with the oracle.
+
+- The first answer over all years came 9.7 s after the restart instead of 18.
+- The cold burst had a p99 of **24.6 s** instead of 15.2. The probable cause is that the slow restart had filled the page cache by accident. That was not isolated.
+- From the 30th second on, the p99 was 1.3 s, and 5 of 816 queries took over 2 s. The scans of seven years took up to 9.4 s, and the longest commit 0.44 s. So the build had caused the hour's slow commits.
+- Two roll-ups of about three years equalled the same queries with a predicate that no base aggregate serves.
+
 ## What failed, or was left
 
 - *A filter on an amount over years*, such as `net_amount >= 10`, has no base aggregate. It costs 10 ns a row, of which decoding takes 1.3 for the product and 3.6 and 2.7 for two
