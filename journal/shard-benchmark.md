@@ -31,7 +31,7 @@ shifts its clock expressions to the data's dates instead.
 
 ## First figures
 
-Commits 77df4f52 and 09b4237c ran alternately on an otherwise idle machine, with [this command](../docs/performance.md#one-shards-first-bursts) and `--gap 15`. The second has the redesigned restores, merges, copy barriers and revocations, and no speed work. No query missed, and no compared answer differed.
+Commits 77df4f52 and 09b4237c ran alternately on an otherwise idle machine, with [this command](../docs/performance.md#against-earlier-commits) and `--gap 15`. The second has the redesigned restores, merges, copy barriers and revocations, and no speed work. No query missed, and no compared answer differed.
 
 | Three runs each | 77df4f52 | 09b4237c |
 | --- | --- | --- |
@@ -53,7 +53,7 @@ Sites are the bottleneck: in the fourth burst they take three quarters of the CP
 
 ## With materialized aggregates
 
-[Performance](../docs/performance.md#one-shards-first-bursts) has the comparison of 77df4f52 with a4a46325. These are its single runs:
+Commit 77df4f52 was then compared with a4a46325. These are the single runs:
 
 | Three runs each | 77df4f52 | a4a46325 |
 | --- | --- | --- |
