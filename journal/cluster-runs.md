@@ -16,7 +16,7 @@
   The largest store still took 55 CPU-seconds, and a hub 230 to 310, with 30% of its Java samples in decoding. Replacement stays.
 - *Pre-aggregates built on demand explain the repeated burst that took 30 s.* The largest store built none. The cause is unknown;
   that store used 34 CPU-seconds, and under 9 in the next run.
-- *`none` costs many copies an hour.* On the held-out workload it costs 1.9, so converging leaves only 1.5x in the first hour.
+- *`none` costs many copies an hour.* On the extended workload, then held out, it costs 1.9, so converging leaves only 1.5x in the first hour.
 
 Listing retained slices and writing manifests were about 14% of a hub's samples in a cold burst. Over hours 2 to 8, the busiest of
 4 hubs used 25% more CPU time than the median. Neither was changed.

@@ -21,7 +21,7 @@ The trace is generated in steps of 15 minutes from one random sequence, so the f
 
 Two choices make it easier than it could be. 88% of the sessions limit distinct counts and percentiles to 31 days, and no grouping exceeds about 400,000 groups.
 
-The held-out group has its own 30 templates. Its answers have been checked on small data; its bytes have not been looked at.
+The extended group has its own 30 templates. It was named `held-out` until a final measurement used it; the name does not enter the trace.
 
 ## Commit 0ee5987 does not converge
 
@@ -103,6 +103,6 @@ The default "today" is 31 December, so "year to date" and "month to date" have t
 | 77df4f52 | `--rate 8000 --duration 1000 --speed 25`; the four cores refused another 682 queries | 2,002 |
 | 77df4f52 | Page panels at speed 1, across a midnight set with libfaketime | 700 |
 | 4f9c3ee2 | `--rate 10000 --duration 130 --seed 2` | 940 |
-| 4f9c3ee2 | `--templates held-out`, whose waits were not read | 1,351 |
+| 4f9c3ee2 | `--templates extended` (then named `held-out`), whose waits were not read | 1,351 |
 
 In the first run, 7% of the page panels selected no row. Of 148 texts with `current_date` that were answered at several versions, 127 had changing answers.

@@ -20,7 +20,7 @@ public final class QueryTemplate {
     /** A selectable group of templates. */
     public enum Group {
         STANDARD,
-        HELD_OUT,
+        EXTENDED,
         ALL;
 
         /** Reads the templates under a resource directory, such as "bodega". */
@@ -41,7 +41,7 @@ public final class QueryTemplate {
         }
 
         Stream<Group> getMembers() {
-            return this == ALL ? Stream.of(STANDARD, HELD_OUT) : Stream.of(this);
+            return this == ALL ? Stream.of(STANDARD, EXTENDED) : Stream.of(this);
         }
 
         @Override

@@ -69,8 +69,8 @@ class WorkloadGeneratorTest {
     }
 
     @Test
-    void heldOutTemplatesAreNotInTheStandardWorkload() {
-        assertThat(getTemplateNames(generate(WorkloadSpec.Kind.COLD_BURST, QueryTemplate.Group.HELD_OUT)))
+    void extendedTemplatesAreNotInTheStandardWorkload() {
+        assertThat(getTemplateNames(generate(WorkloadSpec.Kind.COLD_BURST, QueryTemplate.Group.EXTENDED)))
                 .isNotEmpty()
                 .doesNotContainAnyElementsOf(
                         getTemplateNames(generate(WorkloadSpec.Kind.MIXED, QueryTemplate.Group.STANDARD)));

@@ -1,4 +1,4 @@
--- Pages for a final measurement only, never for tuning. standard-pages.sql describes the format.
+-- The pages of the second workload. standard-pages.sql describes the format.
 
 -- page: pricing_overview, chain, 24
 -- panels: pricing_totals pricing_districts pricing_campaigns pricing_shoppers pricing_periods pricing_last_year

@@ -1,4 +1,4 @@
--- Templates for evaluation only: do not tune the planner on them. The format is that of standard.sql.
+-- A second workload, of other subjects. The format is that of standard.sql.
 
 -- template: district_by_mechanic, roll-up, 4
 SELECT t.district, m.mechanic, sum(s.net_amount) AS net, sum(s.discount_amount) AS discount
