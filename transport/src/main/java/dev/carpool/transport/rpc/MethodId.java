@@ -71,6 +71,7 @@ public enum MethodId {
     READ_TABLE_FILE(170),
     HOLD_TABLE_FILES(171),
     STORE_TABLE_FILE(172),
+    LIST_TABLE_FILES(173),
     RUN_PARTITION(110);
 
     private final int value;
