@@ -1,4 +1,4 @@
-# Idle HTTP connections blocked a node
+# Idle connections blocked a node
 
 **Found by:** a review of the HTTP server, confirmed on a cluster.
 
@@ -6,18 +6,12 @@
 
 **Cause:** The server accepted any number of connections, and kept an idle one for 30 minutes.
 
-**Fix:** `ConnectionLimit` bounds them by the limit on open files and by the heap. A new connection closes the one that has been idle longest. One with an authorized request in progress stays open.
+**Fix:** One `ConnectionLimit` counts the accepted connections of all ports of a process. At the limit, a new connection closes the oldest unauthenticated one of the port that has the most, so a flood on one port closes no handshake on another. An HTTP connection counts as unauthenticated between authorized requests. A listener accepts nothing until the evicted descriptor is free. `postgres.max_connections` counts only authenticated sessions; idle sockets had used it up.
 
-The PostgreSQL port and the ports between nodes have no such eviction, so the bug stays open there. With a limit of 1,024 open files, 1,300 idle connections there block the node until their handshakes time out. Eviction was not tried there: during a mass reconnection it would close legitimate handshakes, and first those of the slowest links. Nor would the same bound on each port suffice, since two ports would then exceed the limit. All ports need one shared bound.
+Reaching the limit also did lasting damage. `CpuStarvation.readThreadTimes` threw, which ended the sampler, so the clock for timeouts stood still. It now keeps its previous readings. Periodic tasks that caught only checked exceptions ended in the same way, and now run through `PeriodicTasks`.
 
-**What failed on the way:** Nothing.
+**What failed on the way:** The first fix covered only HTTP: with a limit of 1,024 open files, 1,300 idle connections on another port still blocked the node. Eviction had been avoided there for fear of closing legitimate handshakes in a mass reconnection, but 3,000 sites are far below the bound. Rarely, the unfixed server kept an idle connection open for 90 s after its descriptors were free again; the cause of that was not isolated.
 
-**Cost:** A node holds at most three quarters of its limit on open files in HTTP connections, and 32 for each MiB of heap.
+**Cost:** A node accepts at most three quarters of the descriptors that are free at its start, and 32 connections for each MiB of heap. A flood on a port can evict a legitimate handshake on that same port.
 
-**Test:** `HttpServerTest.closesTheLongestIdleConnectionAtTheLimit`. `DescriptorLimitTest.connectionsWithoutHandshakeLeaveDescriptorsForFiles` is expected to fail. It runs the server of a port between nodes with a limit of 256 open files, and counts its descriptors from outside. A server that ends is not the expected failure.
-
-**A second symptom, with an unknown cause:** In two runs of the whole suite, the test's last connection was never closed. In the second, the server had free descriptors at every poll for 90 s.
-The same server showed no such state in 111 short runs outside the suite, and the kernel had counted no overflow of a listen queue. A class that fails to load at the limit is a guess.
-The test accepts this outcome as an expected failure too.
-
-By reading, `CpuStarvation`'s sampler also ends if it cannot list the process's threads at the limit. Its clock then stands still, so a stalled disk would go undetected until a restart. This was not tried.
+**Test:** `DescriptorLimitTest` floods two ports of a process that may open 256 files. `ConnectionLimitTest`, `HttpServerTest.closesTheLongestIdleConnectionAtTheLimit`, `CpuStarvationTest.unreadableThreadTimesKeepTheirPreviousValues` and `PeriodicTasksTest` cover the parts.

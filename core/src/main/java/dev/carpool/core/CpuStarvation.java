@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 
@@ -122,7 +121,7 @@ public final class CpuStarvation {
 
     private void runSampler() {
         OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-        Map<String, ThreadTimes> previous = readThreadTimes();
+        Map<String, ThreadTimes> previous = readThreadTimes(THREAD_DIRECTORY, Map.of());
         long sampledAtNanos = System.nanoTime();
         long sampledCpuNanos = system.getProcessCpuTime();
         while (true) {
@@ -130,7 +129,7 @@ public final class CpuStarvation {
             List<ThreadTimes> threads = new ArrayList<>();
             double elapsedNanos = (double) (System.nanoTime() - sampledAtNanos);
             if (system.getProcessCpuTime() - sampledCpuNanos > MIN_SAMPLED_CPU_NANOS) {
-                Map<String, ThreadTimes> current = readThreadTimes();
+                Map<String, ThreadTimes> current = readThreadTimes(THREAD_DIRECTORY, previous);
                 for (Map.Entry<String, ThreadTimes> thread : current.entrySet()) {
                     threads.add(thread.getValue().subtract(previous.getOrDefault(thread.getKey(), ThreadTimes.ZERO)));
                 }
@@ -143,14 +142,19 @@ public final class CpuStarvation {
         }
     }
 
-    private static Map<String, ThreadTimes> readThreadTimes() {
+    /** Keeps the {@code previous} times of what cannot be read, as at the limit on open files. */
+    static Map<String, ThreadTimes> readThreadTimes(File threadDirectory, Map<String, ThreadTimes> previous) {
+        String[] threadIds = threadDirectory.list();
+        if (threadIds == null) {
+            return previous;
+        }
         Map<String, ThreadTimes> timesByThreadId = new HashMap<>();
-        for (String threadId : Objects.requireNonNull(THREAD_DIRECTORY.list())) {
-            try (FileInputStream input = new FileInputStream(THREAD_DIRECTORY + "/" + threadId + "/schedstat")) {
+        for (String threadId : threadIds) {
+            try (FileInputStream input = new FileInputStream(threadDirectory + "/" + threadId + "/schedstat")) {
                 String[] fields = new String(input.readNBytes(64), StandardCharsets.US_ASCII).split(" ", -1);
                 timesByThreadId.put(threadId, new ThreadTimes(Long.parseLong(fields[0]), Long.parseLong(fields[1])));
-            } catch (IOException _) {
-                // The thread has ended.
+            } catch (IOException | NumberFormatException _) {
+                timesByThreadId.put(threadId, previous.getOrDefault(threadId, ThreadTimes.ZERO));
             }
         }
         return timesByThreadId;

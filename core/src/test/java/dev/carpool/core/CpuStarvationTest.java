@@ -3,9 +3,14 @@ package dev.carpool.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.carpool.core.CpuStarvation.ThreadTimes;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -41,6 +46,16 @@ class CpuStarvationTest {
         runSampler(Duration.ofMillis(250), total.runNanos() / 250e6, total.waitNanos() / 250e6);
 
         assertThat(starvation.readFactor()).isEqualTo(expectedFactor);
+    }
+
+    @Test
+    void unreadableThreadTimesKeepTheirPreviousValues(@TempDir Path directory) throws IOException {
+        Map<String, ThreadTimes> previous = Map.of("7", new ThreadTimes(5, 6));
+        Files.createDirectory(directory.resolve("7"));
+
+        assertThat(CpuStarvation.readThreadTimes(directory.resolve("unlistable").toFile(), previous))
+                .isEqualTo(previous);
+        assertThat(CpuStarvation.readThreadTimes(directory.toFile(), previous)).isEqualTo(previous);
     }
 
     @Test

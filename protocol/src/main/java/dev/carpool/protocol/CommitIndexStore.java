@@ -10,6 +10,7 @@ import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.NodeStateFile;
 import dev.carpool.core.config.RestoreDetector;
 import dev.carpool.core.config.SiteLink;
+import dev.carpool.transport.PeriodicTasks;
 import dev.carpool.transport.rpc.ConnectionListener;
 import dev.carpool.transport.rpc.FindSiteCatalog;
 import dev.carpool.transport.rpc.MethodId;
@@ -145,7 +146,7 @@ public final class CommitIndexStore implements ConnectionListener, AutoCloseable
                 .register(EXCHANGE, (request, _) -> exchangeMark(request));
         FindSiteCatalog.register(
                 handlers.restrictTo(topology::isCoordinator), () -> changeRelay.getSiteCatalogs().stream());
-        var _ = writer.scheduleWithFixedDelay(this::storeState, 0, WRITE_INTERVAL_MS, TimeUnit.MILLISECONDS);
+        PeriodicTasks.scheduleTask(writer, this::storeState, 0, WRITE_INTERVAL_MS, TimeUnit.MILLISECONDS);
     }
 
     /** Never lowers the mark: the caller may be a deposed leader. The reply does not wait for the disk. */

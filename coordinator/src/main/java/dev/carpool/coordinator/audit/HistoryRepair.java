@@ -7,6 +7,7 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ChecksummedJson;
 import dev.carpool.core.DurableFiles;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.transport.PeriodicTasks;
 import dev.carpool.transport.rpc.MethodId;
 import dev.carpool.transport.rpc.Priority;
 import dev.carpool.transport.rpc.RpcMethod;
@@ -66,7 +67,7 @@ final class HistoryRepair implements AutoCloseable {
             gap = new Gap(readPeriod(file), new HashMap<>());
         }
         peers.getHandlers().register(COPY, (period, _) -> readBatch(period));
-        var _ = timer.scheduleWithFixedDelay(this::copyGap, 1, 1, TimeUnit.SECONDS);
+        PeriodicTasks.scheduleTask(timer, this::copyGap, 1, 1, TimeUnit.SECONDS);
     }
 
     synchronized void addGap(Period period) {

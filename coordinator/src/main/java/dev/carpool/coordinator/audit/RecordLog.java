@@ -6,6 +6,7 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
 import dev.carpool.core.config.NodeConfig;
+import dev.carpool.transport.PeriodicTasks;
 import dev.carpool.transport.rpc.MethodId;
 import dev.carpool.transport.rpc.Priority;
 import dev.carpool.transport.rpc.RpcMethod;
@@ -68,8 +69,8 @@ public final class RecordLog implements AutoCloseable {
         searchMethod = new RpcMethod<>(methodId, RecordFilter.class, Page.class, Priority.BULK);
         writer = Executors.newSingleThreadScheduledExecutor(
                 Thread.ofPlatform().daemon().name(name + "-writer").factory());
-        var _ = writer.scheduleWithFixedDelay(this::writeQueued, 0, WRITE_INTERVAL_MS, TimeUnit.MILLISECONDS);
-        var _ = writer.scheduleWithFixedDelay(this::compressAndExpire, 1, 1, TimeUnit.MINUTES);
+        PeriodicTasks.scheduleTask(writer, this::writeQueued, 0, WRITE_INTERVAL_MS, TimeUnit.MILLISECONDS);
+        PeriodicTasks.scheduleTask(writer, this::compressAndExpire, 1, 1, TimeUnit.MINUTES);
         peers.getHandlers().register(searchMethod, (filter, _) -> new Page(findLocalRecords(filter), List.of()));
     }
 

@@ -23,6 +23,7 @@ import dev.carpool.core.config.User;
 import dev.carpool.core.config.User.UserRole;
 import dev.carpool.core.query.QueryContext;
 import dev.carpool.sql.QueryDescription;
+import dev.carpool.transport.PeriodicTasks;
 import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
 import java.time.Instant;
@@ -125,10 +126,14 @@ public final class QueryService implements AutoCloseable {
                 controller -> controller.getBacklog().toMillis() / 1000.0);
         Metrics.gauge("carpool.queries.active", log.getTable(), QueryTable::getActiveCount);
         Metrics.gauge("carpool.queries.retained", log.getTable(), QueryTable::getRetainedCount);
-        var _ = backlogPoller.scheduleWithFixedDelay(
-                loadPoller::pollLoad, 0, BACKLOG_POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
-        var _ = backlogPoller.scheduleWithFixedDelay(
-                canceller::cancelAbandonedQueries, 0, BACKLOG_POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+        PeriodicTasks.scheduleTask(
+                backlogPoller, loadPoller::pollLoad, 0, BACKLOG_POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+        PeriodicTasks.scheduleTask(
+                backlogPoller,
+                canceller::cancelAbandonedQueries,
+                0,
+                BACKLOG_POLL_INTERVAL.toMillis(),
+                TimeUnit.MILLISECONDS);
     }
 
     /** Returns the current value of {@code now()}. */

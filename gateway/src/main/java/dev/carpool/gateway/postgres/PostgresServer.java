@@ -13,6 +13,7 @@ import dev.carpool.gateway.activity.SessionRegistry;
 import dev.carpool.gateway.catalog.CatalogDatabase;
 import dev.carpool.gateway.session.Session;
 import dev.carpool.gateway.session.StatementAudit;
+import dev.carpool.transport.ConnectionLimit;
 import dev.carpool.transport.security.LiveUsers;
 import dev.carpool.transport.security.TlsContexts;
 import io.netty.handler.ssl.JdkSslContext;
@@ -21,9 +22,11 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
-import java.util.Set;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -37,10 +40,9 @@ public final class PostgresServer implements AutoCloseable {
     private static final int GSS_REQUEST = 80877104;
     private static final int PROTOCOL_VERSION = 3 << 16;
     private static final int HANDSHAKE_TIMEOUT_MS = 30_000;
-    /** Sockets beyond the session limit, which serve cancel requests and refusals. */
-    private static final int SPARE_SOCKET_COUNT = 1000;
 
-    private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
+    private final Map<Socket, ConnectionLimit.Connection> connections = new ConcurrentHashMap<>();
+    private final AtomicInteger sessionCount = new AtomicInteger();
     private final QueryService service;
     private final CatalogDatabase catalog;
     private final ActivityService activity;
@@ -90,7 +92,7 @@ public final class PostgresServer implements AutoCloseable {
     public void close() throws IOException {
         try (catalog) {
             listener.close();
-            for (Socket socket : sockets) {
+            for (Socket socket : connections.keySet()) {
                 socket.close();
             }
         }
@@ -100,12 +102,12 @@ public final class PostgresServer implements AutoCloseable {
         while (!listener.isClosed()) {
             try {
                 Socket socket = listener.accept();
-                if (sockets.size() >= maxConnectionCount + SPARE_SOCKET_COUNT) {
-                    socket.close();
-                } else {
-                    sockets.add(socket);
-                    Thread.ofVirtual().name("postgres-connection").start(() -> serveConnection(socket));
-                }
+                connections.computeIfAbsent(
+                        socket,
+                        _ -> ConnectionLimit.PROCESS.addConnection(
+                                listener.getLocalPort(), () -> evictConnection(socket)));
+                Thread.ofVirtual().name("postgres-connection").start(() -> serveConnection(socket));
+                ConnectionLimit.PROCESS.evictExcessConnection().join();
             } catch (IOException e) {
                 if (!listener.isClosed()) {
                     LOG.warn("Cannot accept a PostgreSQL connection: {}", e.toString());
@@ -114,6 +116,22 @@ public final class PostgresServer implements AutoCloseable {
                 }
             }
         }
+    }
+
+    /** The connection's thread may be waiting for an LDAP server, so the connection is released without it. */
+    private void evictConnection(Socket socket) {
+        Thread.startVirtualThread(() -> {
+            try {
+                socket.close();
+            } catch (IOException e) {
+                LOG.debug("Cannot close an evicted PostgreSQL connection: {}", e.toString());
+            }
+            releaseConnection(socket);
+        });
+    }
+
+    private void releaseConnection(Socket socket) {
+        Optional.ofNullable(connections.remove(socket)).ifPresent(ConnectionLimit.Connection::release);
     }
 
     private void serveConnection(Socket socket) {
@@ -131,7 +149,7 @@ public final class PostgresServer implements AutoCloseable {
         } catch (IOException e) {
             LOG.debug("A PostgreSQL connection ended: {}", e.toString());
         } finally {
-            sockets.remove(socket);
+            releaseConnection(socket);
             logins.removeLogin(socket);
         }
     }
@@ -177,10 +195,6 @@ public final class PostgresServer implements AutoCloseable {
                     ErrorCode.INVALID_AUTHORIZATION_SPECIFICATION,
                     "this server requires TLS; connect with sslmode=require");
         }
-        if (sockets.size() > maxConnectionCount) {
-            throw new CarpoolException(
-                    ErrorCode.TOO_MANY_CONNECTIONS, "too many clients: postgres.max_connections=" + maxConnectionCount);
-        }
         AuditLog.Actor actor = new AuditLog.Actor(
                 parameters.userName(), socket.getInetAddress().getHostAddress());
         Login login;
@@ -190,6 +204,22 @@ public final class PostgresServer implements AutoCloseable {
             audit.recordRefusal(actor, "authentication_failed", e.getMessage());
             throw e;
         }
+        try {
+            if (sessionCount.incrementAndGet() > maxConnectionCount) {
+                throw new CarpoolException(
+                        ErrorCode.TOO_MANY_CONNECTIONS,
+                        "too many clients: postgres.max_connections=" + maxConnectionCount);
+            }
+            Optional.ofNullable(connections.get(socket)).ifPresent(connection -> connection.setEvictable(false));
+            serveLogin(socket, stream, parameters, actor, login);
+        } finally {
+            sessionCount.decrementAndGet();
+        }
+    }
+
+    private void serveLogin(
+            Socket socket, MessageStream stream, StartupParameters parameters, AuditLog.Actor actor, Login login)
+            throws IOException {
         audit.recordEvent(actor, "login", parameters.settings().getOrDefault("application_name", ""));
         logins.addLogin(socket, login);
         stream.write(new BackendMessage('R').addInt(0));

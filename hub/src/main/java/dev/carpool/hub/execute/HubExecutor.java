@@ -20,6 +20,7 @@ import dev.carpool.protocol.HubCaller;
 import dev.carpool.protocol.HubMethods;
 import dev.carpool.protocol.PublishTopology;
 import dev.carpool.storage.Database;
+import dev.carpool.transport.PeriodicTasks;
 import dev.carpool.transport.protocol.PublishCatalog;
 import dev.carpool.transport.rpc.RpcHandlers;
 import io.micrometer.core.instrument.Metrics;
@@ -121,8 +122,8 @@ public final class HubExecutor implements AutoCloseable {
                 "carpool.hub.open_windows",
                 windows,
                 registry -> registry.getWindows().size());
-        var _ = timer.scheduleWithFixedDelay(
-                this::maintainWindows, MAINTENANCE_INTERVAL_MS, MAINTENANCE_INTERVAL_MS, TimeUnit.MILLISECONDS);
+        PeriodicTasks.scheduleTask(
+                timer, this::maintainWindows, MAINTENANCE_INTERVAL_MS, MAINTENANCE_INTERVAL_MS, TimeUnit.MILLISECONDS);
         Metrics.gauge("carpool.hub.reserved.bytes", resources.memory, MemoryPool::getReservedBytes);
     }
 

@@ -6,6 +6,7 @@ import dev.carpool.core.config.SiteLink;
 import dev.carpool.engine.memory.MemoryPool;
 import dev.carpool.protocol.HubMethods;
 import dev.carpool.storage.Database;
+import dev.carpool.transport.PeriodicTasks;
 import dev.carpool.transport.protocol.LinkProtocol;
 import dev.carpool.transport.protocol.ListSiteMarks;
 import dev.carpool.transport.rpc.Empty;
@@ -91,11 +92,11 @@ public final class SiteLinks implements AutoCloseable {
                     return Empty.INSTANCE;
                 });
         handlers.addListener(sites);
-        var _ = timer.scheduleWithFixedDelay(sites::checkTimeouts, 0, TIMEOUT_CHECK_INTERVAL_MS, TimeUnit.MILLISECONDS);
-        var _ = timer.scheduleWithFixedDelay(localReferences::storeCopy, 1, 1, TimeUnit.SECONDS);
-        var _ = timer.scheduleWithFixedDelay(this::flushHighWaterMarks, 1, 1, TimeUnit.SECONDS);
-        var _ = timer.scheduleWithFixedDelay(
-                () -> markExchange.copyPeerMarks(sites::refreshHighWaterMark), 1, 1, TimeUnit.SECONDS);
+        PeriodicTasks.scheduleTask(timer, sites::checkTimeouts, 0, TIMEOUT_CHECK_INTERVAL_MS, TimeUnit.MILLISECONDS);
+        PeriodicTasks.scheduleTask(timer, localReferences::storeCopy, 1, 1, TimeUnit.SECONDS);
+        PeriodicTasks.scheduleTask(timer, this::flushHighWaterMarks, 1, 1, TimeUnit.SECONDS);
+        PeriodicTasks.scheduleTask(
+                timer, () -> markExchange.copyPeerMarks(sites::refreshHighWaterMark), 1, 1, TimeUnit.SECONDS);
     }
 
     /** Starts to copy the reference tables as soon as site 0 or another hub has them. */

@@ -7,6 +7,7 @@ import dev.carpool.core.config.QuerySettings;
 import dev.carpool.core.config.Settings;
 import dev.carpool.protocol.HubCaller;
 import dev.carpool.protocol.HubMethods;
+import dev.carpool.transport.PeriodicTasks;
 import dev.carpool.transport.rpc.Empty;
 import dev.carpool.transport.rpc.RpcHandlers;
 import java.time.Duration;
@@ -40,8 +41,8 @@ public final class ResultService implements AutoCloseable {
                 config.name(), resultLog, peers, () -> topology.get().hubs(), InstantSource.system());
         replicator = new ResultReplicator(config.name(), resultLog, peers, repairer);
         long repairIntervalMs = ResultRepairer.PASS_INTERVAL.toMillis();
-        var _ = repairTimer.scheduleWithFixedDelay(
-                repairer::runPass, repairIntervalMs, repairIntervalMs, TimeUnit.MILLISECONDS);
+        PeriodicTasks.scheduleTask(
+                repairTimer, repairer::runPass, repairIntervalMs, repairIntervalMs, TimeUnit.MILLISECONDS);
     }
 
     public void registerMethods(RpcHandlers handlers, LiveTopology topology) {

@@ -5,6 +5,7 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.config.Privileges;
 import dev.carpool.core.config.User;
 import dev.carpool.transport.EventLoops;
+import dev.carpool.transport.TcpListener;
 import dev.carpool.transport.security.LiveUsers;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -49,13 +50,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             new User("certificate authority", User.UserRole.OPERATOR, 0, "", "", null, Map.of(), Privileges.ALL);
 
     /** The state that all connections of a server share. */
-    record Shared(
-            Routes routes,
-            LiveUsers users,
-            int siteId,
-            int maxBodyBytes,
-            BodyBudget bodyBudget,
-            ConnectionLimit connectionLimit) {}
+    record Shared(Routes routes, LiveUsers users, int siteId, int maxBodyBytes, BodyBudget bodyBudget) {}
 
     /**
      * The result of an authentication.
@@ -329,7 +324,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private void updateIdleState(ChannelHandlerContext context) {
         boolean isIdle = Stream.concat(Stream.ofNullable(receivingExchange), completeExchanges.stream())
                 .noneMatch(exchange -> exchange.isAuthorized);
-        shared.connectionLimit().setIdle(context.channel(), isIdle);
+        TcpListener.setEvictable(context.channel(), isIdle);
     }
 
     private static HttpResponse runHandler(String target, Routes.Handler handler, HttpRequest request) {

@@ -5,6 +5,7 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.Role;
 import dev.carpool.core.config.TransportSettings;
+import dev.carpool.transport.ConnectionLimit;
 import dev.carpool.transport.EventLoops;
 import dev.carpool.transport.TcpListener;
 import dev.carpool.transport.security.LiveUsers;
@@ -32,7 +33,7 @@ public final class HttpServer implements AutoCloseable {
 
     /** Returns once the server listens. An httpPort of 0 selects a free port. */
     public static HttpServer start(NodeConfig config, LiveUsers users, Routes routes) {
-        return start(config, users, routes, new ConnectionLimit(ConnectionLimit.computeMaxConnectionCount()));
+        return start(config, users, routes, ConnectionLimit.PROCESS);
     }
 
     static HttpServer start(NodeConfig config, LiveUsers users, Routes routes, ConnectionLimit connectionLimit) {
@@ -42,19 +43,19 @@ public final class HttpServer implements AutoCloseable {
             routes.add("DELETE", "/v1/users/{name}", Access.OPERATOR, request -> removeUser(users, request));
         }
         int maxBodyBytes = config.settings().get(TransportSettings.HTTP_MAX_BODY_BYTES);
-        HttpConnection.Shared shared = new HttpConnection.Shared(
-                routes, users, config.siteId(), maxBodyBytes, new BodyBudget(maxBodyBytes), connectionLimit);
-        return new HttpServer(TcpListener.bind(config.role(), config.listenHost(), config.httpPort(), channel -> {
-            if (tls != null) {
-                channel.pipeline().addLast(tls.get().newHandler(channel.alloc(), EventLoops.VIRTUAL_THREADS));
-            }
-            channel.pipeline()
-                    .addLast(
-                            new IdleStateHandler(REQUEST_READ_TIMEOUT_SECONDS, 0, IDLE_TIMEOUT_SECONDS),
-                            new HttpServerCodec(),
-                            new HttpConnection(shared));
-            connectionLimit.addChannel(channel);
-        }));
+        HttpConnection.Shared shared =
+                new HttpConnection.Shared(routes, users, config.siteId(), maxBodyBytes, new BodyBudget(maxBodyBytes));
+        return new HttpServer(TcpListener.bind(
+                config.role(), config.listenHost(), config.httpPort(), connectionLimit, channel -> {
+                    if (tls != null) {
+                        channel.pipeline().addLast(tls.get().newHandler(channel.alloc(), EventLoops.VIRTUAL_THREADS));
+                    }
+                    channel.pipeline()
+                            .addLast(
+                                    new IdleStateHandler(REQUEST_READ_TIMEOUT_SECONDS, 0, IDLE_TIMEOUT_SECONDS),
+                                    new HttpServerCodec(),
+                                    new HttpConnection(shared));
+                }));
     }
 
     /** A site takes writes while it is offline, when the cluster's removal of a user cannot reach it. */

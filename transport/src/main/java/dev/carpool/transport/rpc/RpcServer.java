@@ -1,5 +1,6 @@
 package dev.carpool.transport.rpc;
 
+import dev.carpool.transport.ConnectionLimit;
 import dev.carpool.transport.EventLoops;
 import dev.carpool.transport.TcpListener;
 import dev.carpool.transport.security.TlsContexts;
@@ -17,11 +18,14 @@ public final class RpcServer implements AutoCloseable {
     /** Returns once the server listens. Port 0 selects a free port. */
     public static RpcServer start(String host, int port, RpcOptions options, RpcHandlers handlers) {
         Supplier<SslContext> tls = TlsContexts.createMutualServerContext(options.tls());
-        return new RpcServer(TcpListener.bind(options.getEventLoopRole(), host, port, channel -> {
-            // Handshake computation leaves the event loop, so a reconnection of all sites delays no ping.
-            new ConnectionInitializer(options, handlers, null)
-                    .initializeChannel(channel, tls.get().newHandler(channel.alloc(), EventLoops.VIRTUAL_THREADS));
-        }));
+        return new RpcServer(TcpListener.bind(
+                options.getEventLoopRole(), host, port, ConnectionLimit.PROCESS, channel -> {
+                    ConnectionInitializer initializer = new ConnectionInitializer(options, handlers, null);
+                    var _ = initializer.getEstablished().thenRun(() -> TcpListener.setEvictable(channel, false));
+                    // Handshake computation leaves the event loop, so a reconnection of all sites delays no ping.
+                    initializer.initializeChannel(
+                            channel, tls.get().newHandler(channel.alloc(), EventLoops.VIRTUAL_THREADS));
+                }));
     }
 
     public int getPort() {

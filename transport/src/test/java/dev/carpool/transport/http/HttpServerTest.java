@@ -10,6 +10,7 @@ import dev.carpool.core.config.Settings;
 import dev.carpool.core.config.TlsFiles;
 import dev.carpool.core.config.User;
 import dev.carpool.core.config.UserList;
+import dev.carpool.transport.ConnectionLimit;
 import dev.carpool.transport.security.CertificateAuthority;
 import dev.carpool.transport.security.Credentials;
 import dev.carpool.transport.security.LiveUsers;
@@ -49,7 +50,7 @@ final class HttpServerTest {
     Path directory;
 
     private LiveUsers users;
-    private long maxConnectionCount = ConnectionLimit.computeMaxConnectionCount();
+    private ConnectionLimit connectionLimit = ConnectionLimit.PROCESS;
 
     private final Routes routes = new Routes()
             .add("POST", "/echo", Access.QUERY, request -> HttpResponse.json(202, request.readJson(Submission.class)))
@@ -246,7 +247,7 @@ final class HttpServerTest {
 
     @Test
     void closesTheLongestIdleConnectionAtTheLimit() throws IOException {
-        maxConnectionCount = 3;
+        connectionLimit = new ConnectionLimit(3);
         try (HttpServer server = startServer("127.0.0.1");
                 Socket authorized = beginRequest(server, "POST /write", "source-7", 999);
                 Socket oldest = beginRequest(server, "GET /health", "", 0);
@@ -298,7 +299,7 @@ final class HttpServerTest {
                 null,
                 settings);
         users = new LiveUsers(config);
-        return HttpServer.start(config, users, routes, new ConnectionLimit(maxConnectionCount));
+        return HttpServer.start(config, users, routes, connectionLimit);
     }
 
     private static String exchange(HttpServer server, String target, String token, String body) throws IOException {

@@ -19,32 +19,29 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Runs an RPC server in a process with a low limit on open files. */
+/** Runs two RPC servers in a process with a low limit on open files. */
 @Timeout(120)
 final class DescriptorLimitTest {
     private static final int MAX_DESCRIPTOR_COUNT = 256;
+    private static final int PORT_COUNT = 2;
     private static final int POLL_INTERVAL_MS = 100;
     private static final int MAX_POLL_COUNT = 900;
     private static final String PORT_PREFIX = "port=";
 
     @Test
-    @ExpectedToFail(
-            value = "idle_connections_exhaust_descriptors",
-            withExceptions = {AssertionError.class, TimeoutException.class})
     void connectionsWithoutHandshakeLeaveDescriptorsForFiles(@TempDir Path directory) throws Exception {
         Process server = startServer(directory);
         List<Socket> sockets = new ArrayList<>();
         try {
-            int port = server.inputReader()
+            List<Integer> ports = server.inputReader()
                     .lines()
                     .filter(line -> line.startsWith(PORT_PREFIX))
-                    .mapToInt(line -> Integer.parseInt(line.substring(PORT_PREFIX.length())))
-                    .findFirst()
-                    .orElseThrow();
-            while (sockets.size() < MAX_DESCRIPTOR_COUNT) {
-                sockets.add(new Socket(InetAddress.getLoopbackAddress(), port));
+                    .map(line -> Integer.valueOf(line.substring(PORT_PREFIX.length())))
+                    .limit(PORT_COUNT)
+                    .toList();
+            while (sockets.size() < PORT_COUNT * MAX_DESCRIPTOR_COUNT) {
+                sockets.add(new Socket(InetAddress.getLoopbackAddress(), ports.get(sockets.size() % PORT_COUNT)));
             }
 
             // The server closes the last connection only after it has accepted all of them.
@@ -52,7 +49,6 @@ final class DescriptorLimitTest {
                 assertThat(countDescriptors(server))
                         .as("The server's descriptors with %d idle connections", sockets.size())
                         .isLessThan(MAX_DESCRIPTOR_COUNT);
-                // This is the bug's second symptom, which is rare.
                 if (pollCount == MAX_POLL_COUNT) {
                     throw new TimeoutException("The server has free descriptors, but keeps an idle connection open");
                 }
@@ -110,8 +106,10 @@ final class DescriptorLimitTest {
         public static void main(String[] arguments) throws IOException {
             Path directory = Path.of(arguments[0]);
             TlsFiles tls = CertificateAuthority.loadOrCreate(directory).issue("hub-1", List.of(), directory);
-            RpcServer server = RpcServer.start("127.0.0.1", 0, RpcOptions.of("hub-1", tls), new RpcHandlers());
-            System.out.println(PORT_PREFIX + server.getPort());
+            for (int index = 0; index < PORT_COUNT; index++) {
+                RpcServer server = RpcServer.start("127.0.0.1", 0, RpcOptions.of("hub-1", tls), new RpcHandlers());
+                System.out.println(PORT_PREFIX + server.getPort());
+            }
             // Nothing reads the standard output from here on, and a full pipe would block the logger.
             System.setOut(System.err);
             IO.readln();
