@@ -16,13 +16,21 @@ import dev.carpool.storage.segment.SegmentBlock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
+import com.github.benmanes.caffeine.cache.Policy;
 import org.jspecify.annotations.Nullable;
 
 /** A block whose columns are loaded one at a time, into a cache. Blocks with equal ids have the same rows in the same order. */
 public final class CachedBlock implements Block {
     /** Decoding and searching this share of a column costs as much as searching all of it in the cache. */
     private static final double MAX_INDEXED_SHARE = 0.15;
+
+    /** Opening a page costs as much as reading this many of its rows. */
+    private static final int PAGE_OPENING_ROWS = 100;
+
+    /** A fuller cache takes only the columns that a scan must decode anyway. */
+    private static final double MAX_SPECULATIVE_CACHE_SHARE = 0.9;
 
     final Object id;
 
@@ -124,12 +132,26 @@ public final class CachedBlock implements Block {
         return stored == null || stored.cache().asMap().containsKey(new ColumnKey(id, form));
     }
 
-    /** Many rows cost as much as the whole column, which is then worth caching. */
     @Override
     public long[] readRows(ColumnForm form, int[] rows) {
-        return (stored == null || isDecoded(form) || stored.block().decodesAllRows(rows.length))
+        return (stored == null || isDecoded(form) || shouldDecode(stored, rows.length))
                 ? Block.super.readRows(form, rows)
                 : stored.block().readRows(form, rows);
+    }
+
+    /**
+     * Returns whether to cache a whole column for a read of some rows. While the cache has room, the probability is the ratio of
+     * the two costs, so a column is decoded once its reads have cost as much on average, without a counter for each column.
+     */
+    private boolean shouldDecode(Stored source, int readRowCount) {
+        Policy.Eviction<?, ?> size = source.cache().policy().eviction().orElseThrow();
+        return source.block().decodesAllRows(readRowCount)
+                || (size.weightedSize().orElseThrow() < MAX_SPECULATIVE_CACHE_SHARE * size.getMaximum()
+                        && source.block()
+                                .decodesAllRows((int) Math.min(
+                                        getRowCount(),
+                                        (readRowCount + PAGE_OPENING_ROWS)
+                                                / ThreadLocalRandom.current().nextDouble())));
     }
 
     @Override

@@ -121,6 +121,11 @@ public final class ComputeCaches implements ColumnAggregator.CacheFactory {
     }
 
     @Override
+    public <K, V> Cache<K, V> createIndexCache(Caffeine<Object, Object> builder, ToLongBiFunction<K, V> weigher) {
+        return memory.createCache(3, builder, weigher);
+    }
+
+    @Override
     public void onDictionaryEvicted() {
         Thread.startVirtualThread(() -> List.of(columns, smallResults, chunks, keyRows, temporary)
                 .forEach(cache -> cache.asMap().values().removeIf(Sized::hasEvictedDictionary)));

@@ -24,6 +24,7 @@ public final class AggregationPlan {
     final BlockLayout layout;
     final @Nullable LookupTables tables;
     final Steps steps;
+    final CodeIndexCache indexes;
     final long maxBytes;
     final List<String> outputNames;
 
@@ -66,11 +67,12 @@ public final class AggregationPlan {
             List<RowFunction> arguments,
             @Nullable String countedName) {}
 
-    AggregationPlan(Rollup rollup, BlockLayout layout, @Nullable LookupTables tables, Steps steps, long maxBytes) {
+    AggregationPlan(Rollup rollup, BlockLayout layout, @Nullable LookupTables tables, Steps steps, CodeIndexCache indexes, long maxBytes) {
         this.rollup = rollup;
         this.layout = layout;
         this.tables = tables;
         this.steps = steps;
+ this.indexes = indexes;
         this.maxBytes = maxBytes;
         outputNames = AggregateRows.getColumns(rollup.target()).stream()
                 .map(Column::name)

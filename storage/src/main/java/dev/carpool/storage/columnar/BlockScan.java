@@ -32,6 +32,11 @@ abstract class BlockScan {
     /** A filter whose operand has long runs in the current block, and that is therefore not evaluated for each row. */
     private @Nullable PartScan skippingScan;
 
+    /** A filter whose accepted rows in the current block an index has found. */
+    private @Nullable PartScan indexedScan;
+
+    private long[] indexedRows = {};
+
     /** The state of a key part. */
     static final class PartScan {
         final int index;
@@ -116,6 +121,7 @@ abstract class BlockScan {
         }
         int dateInput = bindColumns(block);
         prepareParts();
+        findIndexedRows(rowCount);
         startBlock(rowCount, dateCount);
         for (int index = 0; index < bounds.length; index += 2) {
             if (dateInput < 0) {
@@ -184,6 +190,35 @@ abstract class BlockScan {
         }
     }
 
+    /** Looks up the most selective filter of a coded column in that column's index, unless a scan of rowCount rows is cheaper. */
+    private void findIndexedRows(int rowCount) {
+        indexedScan = null;
+        PartScan best = null;
+        for (PartScan scan : variableParts) {
+            if (scan.isFiltering
+                    && scan.part.codes() instanceof RowFunction.Input(int inputIndex)
+                    && cursor.columns[inputIndex].runs == null
+                    && (best == null
+                            || scan.part.map().getAcceptedShare() < best.part.map().getAcceptedShare())) {
+                best = scan;
+            }
+        }
+        if (best != null) {
+            double scannedShare = skippingScan == null ? 1 : skippingScan.part.map().getAcceptedShare();
+            long[] bitmap =
+                    plan.indexes.findAcceptedRows(getCodes(best), best.part.map(), (int) (scannedShare * rowCount));
+            if (bitmap != null) {
+                indexedScan = best;
+                indexedRows = bitmap;
+            }
+        }
+    }
+
+    /** Returns the column of a part whose operand is an input. */
+    private PackedColumn getCodes(PartScan scan) {
+        return cursor.columns[((RowFunction.Input) scan.part.codes()).inputIndex()];
+    }
+
     /** Resolves the site and the date once, and scans the rows in vectors. */
     private void scanRows(int start, int end) {
         long constantTuples = 0;
@@ -210,7 +245,7 @@ abstract class BlockScan {
 
     /** Leaves out the runs that one filter rejects, such as the other sites of a materialized aggregate. */
     private void scanAcceptedRuns(PartScan scan, int start, int end, long[] codes, long[] keys) {
-        PackedColumn column = cursor.columns[((RowFunction.Input) scan.part.codes()).inputIndex()];
+        PackedColumn column = getCodes(scan);
         int[] runEnds = column.getLongRunEnds();
         int found = Arrays.binarySearch(runEnds, start);
         int acceptedStart = start;
@@ -230,9 +265,8 @@ abstract class BlockScan {
     private void scanVectors(int start, int end, long[] codes, long[] keys) {
         RunSelection runs = runSelection;
         if (runs == null) {
-            for (int row = start; row < end; row += ScanCursor.VECTOR_SIZE) {
-                cursor.selectRange(row, Math.min(ScanCursor.VECTOR_SIZE, end - row));
-                narrowSelection(codes);
+            for (int row = start; row < end; ) {
+                row = selectNextRows(row, end, codes);
                 if (cursor.count > 0) {
                     addSelection(codes, keys);
                 }
@@ -240,7 +274,7 @@ abstract class BlockScan {
         } else {
             runs.startRange(start, end);
             while (runs.selectNextRuns()) {
-                narrowSelection(codes);
+                narrowSelection(null, codes);
                 if (cursor.count > 0) {
                     runs.findRunEnds();
                     addSelection(codes, keys);
@@ -249,11 +283,40 @@ abstract class BlockScan {
         }
     }
 
-    private void narrowSelection(long[] codes) {
+    /**
+     * Moves the cursor to the next accepted rows of a range, and returns the row after those that it has tested. The first
+     * filter fills a vector from many rows, so that the later steps have full vectors, whose cache misses overlap.
+     */
+    private int selectNextRows(int start, int end, long[] codes) {
+        PartScan first = indexedScan;
+        for (int index = 0; first == null && index < variableParts.size(); index++) {
+            first = shouldNarrow(variableParts.get(index)) ? variableParts.get(index) : null;
+        }
+        int nextRow;
+        if (first == null) {
+            nextRow = Math.min(end, start + ScanCursor.VECTOR_SIZE);
+            cursor.selectRange(start, nextRow - start);
+        } else {
+            nextRow = indexedScan != null
+                    ? cursor.selectMarkedRows(indexedRows, start, end)
+                    : cursor.selectFlaggedRows(first.part.codes(), first.part.map().getFlags(), codes, start, end);
+            first.recordPassRate(cursor.count, nextRow - start);
+        }
+        narrowSelection(first, codes);
+        return nextRow;
+    }
+
+    private boolean shouldNarrow(PartScan scan) {
+        return scan.isFiltering && scan.passRate <= maxNarrowingPassRate;
+    }
+
+    /** Applies the selective filters, other than one that has been applied. */
+    private void narrowSelection(@Nullable PartScan applied, long[] codes) {
         for (PartScan scan : variableParts) {
             int rowCount = cursor.count;
-            scan.isNarrowing = scan.isFiltering && scan.passRate <= maxNarrowingPassRate;
-            if (scan.isNarrowing && rowCount > 0) {
+            boolean isApplied = scan.equals(applied);
+            scan.isNarrowing = isApplied || shouldNarrow(scan);
+            if (scan.isNarrowing && !isApplied && rowCount > 0) {
                 cursor.retainRows(scan.part.codes(), scan.part.map().getFlags(), codes);
                 scan.recordPassRate(cursor.count, rowCount);
             }

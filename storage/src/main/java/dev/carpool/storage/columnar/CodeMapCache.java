@@ -32,6 +32,8 @@ final class CodeMapCache {
     /** The dictionary of {@link RowFunction.UnaryOperator#BOOLEAN_CODE}. */
     final ValueDictionary booleans = new ValueDictionary(SqlType.BOOLEAN);
 
+    final CodeIndexCache indexes;
+
     private final Database database;
     private final Catalog catalog;
     private final Cache<Key, Entry> expressionMaps;
@@ -69,6 +71,7 @@ final class CodeMapCache {
         tupleMaps = cacheFactory.createCache(
                 Caffeine.newBuilder().executor(Runnable::run).expireAfterAccess(TUPLE_MAP_IDLE_TIMEOUT),
                 (_, entry) -> entry.byteCount());
+        indexes = new CodeIndexCache(cacheFactory);
         booleans.encodeNumbers(new long[] {0, 1, PackedColumn.NULL});
     }
 

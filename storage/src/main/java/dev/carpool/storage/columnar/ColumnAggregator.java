@@ -35,6 +35,11 @@ public final class ColumnAggregator {
     public interface CacheFactory {
         <K, V> Cache<K, V> createCache(Caffeine<Object, Object> builder, ToLongBiFunction<K, V> weigher);
 
+        /** Creates the cache of the indexes of columns, whose useful size grows with the rows. */
+        default <K, V> Cache<K, V> createIndexCache(Caffeine<Object, Object> builder, ToLongBiFunction<K, V> weigher) {
+            return createCache(builder, weigher);
+        }
+
         /** Called after a large dictionary has left its cache. It must not block. */
         default void onDictionaryEvicted() {}
     }
@@ -58,7 +63,7 @@ public final class ColumnAggregator {
                     @Override
                     public <K, V> Cache<K, V> createCache(
                             Caffeine<Object, Object> builder, ToLongBiFunction<K, V> weigher) {
-                        return builder.maximumWeight(cacheBytes / 2)
+                        return builder.maximumWeight(cacheBytes / 3)
                                 .<K, V>weigher(
                                         (key, value) -> HeapSize.weighEntry(key, weigher.applyAsLong(key, value)))
                                 .build();
@@ -155,6 +160,7 @@ public final class ColumnAggregator {
                         steps.keys(),
                         List.of(steps.terms().getFirst(), term),
                         steps.restrictions()),
+                maps.indexes,
                 maxAggregationBytes);
     }
 }

@@ -38,6 +38,11 @@ public final class PackedColumn implements Sized {
     private final int width;
     private final long base;
 
+    /** The statistics of {@link CodeIndexCache}. A lost update only delays or repeats a build. */
+    float indexSavings;
+
+    int indexBuildCount;
+
     /** Null until {@link #getLongRunEnds} is called. */
     private volatile int @Nullable [] longRunEnds;
 
@@ -362,15 +367,15 @@ public final class PackedColumn implements Sized {
     }
 
     /**
-     * Lists the rows of a range whose code has the flag 1, without widening the codes first. Returns their count, or -1
-     * unless there is a code of 1 or 2 bytes for each row.
+     * Appends the rows of a range whose code has the flag 1 to the first listedCount of rows, without widening the codes
+     * first. Returns their new count, or -1 unless there is a code of 1 or 2 bytes for each row.
      */
-    int selectFlaggedRows(int start, int count, byte[] flags, int[] rows) {
+    int selectFlaggedRows(int start, int count, byte[] flags, int[] rows, int listedCount) {
         if (runs != null || hasNulls || (width != Byte.BYTES && width != Short.BYTES)) {
             return -1;
         }
         int codeBase = (int) base;
-        int keptCount = 0;
+        int keptCount = listedCount;
         if (offsets instanceof short[] codes) {
             for (int row = start; row < start + count; row++) {
                 rows[keptCount] = row;

@@ -89,6 +89,7 @@ final class PlanCompiler {
                 tables,
                 new AggregationPlan.Steps(
                         inputs, parts, numberKeys, keys, terms, Restriction.findAll(rollup.predicate(), layout)),
+                maps.indexes,
                 maxBytes);
     }
 

@@ -92,19 +92,24 @@ final class RowSelector {
         double maxCode = part.codes().getMagnitude(cursor);
         BlockScan.verifyNoOverflow(Double.isFinite(maxCode));
         var _ = part.map().getEntries((int) maxCode + 1, plan.tables);
-        int[] rows = new int[MAX_EXCESS_ROWS + runs.getRowCount() / ROWS_PER_SELECTED_ROW];
+        long[] bitmap = part.codes() instanceof RowFunction.Input(int inputIndex)
+                ? plan.indexes.findAcceptedRows(cursor.columns[inputIndex], part.map(), runs.countRows(dates))
+                : null;
+        int[] rows = {};
         int count = 0;
         long[] codes = ScanCursor.borrowVector();
         for (int run = 0; run < runs.getRunCount(); run++) {
             int end = runs.isSelected(run, dates) ? runs.getStart(run + 1) : 0;
-            for (int row = runs.getStart(run); row < end; row += ScanCursor.VECTOR_SIZE) {
-                cursor.selectRange(row, Math.min(ScanCursor.VECTOR_SIZE, end - row));
-                cursor.retainRows(part.codes(), part.map().getFlags(), codes);
+            for (int row = runs.getStart(run); row < end; ) {
+                row = bitmap != null
+                        ? cursor.selectMarkedRows(bitmap, row, end)
+                        : cursor.selectFlaggedRows(part.codes(), part.map().getFlags(), codes, row, end);
                 if (count + cursor.count > MAX_EXCESS_ROWS + row / ROWS_PER_SELECTED_ROW) {
                     ScanCursor.returnVector(codes);
                     return null;
                 }
-                System.arraycopy(cursor.getRowList(), 0, rows, count, cursor.count);
+                rows = count + cursor.count <= rows.length ? rows : Arrays.copyOf(rows, 2 * (count + cursor.count));
+                cursor.copyRows(rows, count);
                 count += cursor.count;
             }
         }

@@ -88,21 +88,59 @@ final class ScanCursor {
 
     /** Keeps the selected rows whose code has the flag 1. */
     void retainRows(RowFunction codeFunction, byte[] flags, long[] codes) {
-        rows = getRowList();
-        int keptCount = (isRange && codeFunction instanceof RowFunction.Input(int inputIndex))
-                ? columns[inputIndex].selectFlaggedRows(start, count, flags, rows)
-                : -1;
-        if (keptCount < 0) {
+        if (isRange) {
+            selectFlaggedRows(codeFunction, flags, codes, start, start + count);
+        } else {
             codeFunction.evaluate(this, codes);
-            keptCount =
-                    isRange ? selectInRange(codes, flags, start, count, rows) : selectInList(codes, flags, count, rows);
+            count = selectInList(codes, flags, count, rows);
         }
-        isRange = isRange && keptCount == count;
-        count = keptCount;
     }
 
-    private static int selectInRange(long[] codes, byte[] flags, int start, int count, int[] rows) {
+    /**
+     * Selects the rows from firstRow on whose code has the flag 1, until they fill half of a vector or reach endRow. Returns
+     * the first row that it has not tested.
+     */
+    int selectFlaggedRows(RowFunction codeFunction, byte[] flags, long[] codes, int firstRow, int endRow) {
+        rows = getRowList();
         int keptCount = 0;
+        int row = firstRow;
+        for (; row < endRow && keptCount < VECTOR_SIZE / 2; row += count) {
+            selectRange(row, Math.min(VECTOR_SIZE - keptCount, endRow - row));
+            int newCount = codeFunction instanceof RowFunction.Input(int inputIndex)
+                    ? columns[inputIndex].selectFlaggedRows(row, count, flags, rows, keptCount)
+                    : -1;
+            if (newCount < 0) {
+                codeFunction.evaluate(this, codes);
+                newCount = selectInRange(codes, flags, row, count, rows, keptCount);
+            }
+            keptCount = newCount;
+        }
+        start = firstRow;
+        count = keptCount;
+        isRange = keptCount == row - firstRow;
+        return row;
+    }
+
+    /** Like {@link #selectFlaggedRows}, for the rows whose bit is set in a bitmap. */
+    int selectMarkedRows(long[] bitmap, int firstRow, int endRow) {
+        int[] list = getRowList();
+        int keptCount = 0;
+        int word = firstRow >>> 6;
+        int endWord = Math.ceilDiv(endRow, Long.SIZE);
+        for (long mask = -1L << firstRow; word < endWord && keptCount <= VECTOR_SIZE - Long.SIZE; word++, mask = -1) {
+            for (long bits = bitmap[word] & mask; bits != 0; bits &= bits - 1) {
+                list[keptCount++] = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+            }
+        }
+        while (keptCount > 0 && list[keptCount - 1] >= endRow) {
+            keptCount--;
+        }
+        selectListedRows(keptCount);
+        return Math.min(endRow, word * Long.SIZE);
+    }
+
+    private static int selectInRange(long[] codes, byte[] flags, int start, int count, int[] rows, int listedCount) {
+        int keptCount = listedCount;
         for (int index = 0; index < count; index++) {
             rows[keptCount] = start + index;
             keptCount += flags[(int) codes[index]];

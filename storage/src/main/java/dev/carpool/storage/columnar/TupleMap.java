@@ -3,6 +3,7 @@ package dev.carpool.storage.columnar;
 import dev.carpool.transport.codec.multiset.LongIndex;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,7 @@ final class TupleMap extends CodeMap {
     private final int[][] keyCodes;
 
     private volatile byte[] acceptedFlags = {};
+    private volatile int[] acceptedCodes = {};
     private volatile int tupleCount;
     private volatile boolean isFiltering;
 
@@ -55,6 +57,16 @@ final class TupleMap extends CodeMap {
     /** Returns 1 for each accepted code that {@link #getEntries} has covered. Unlike the entries, it fits the first-level cache. */
     byte[] getFlags() {
         return acceptedFlags;
+    }
+
+    /** Returns the ascending codes that {@link #getFlags} accepts, if the map has conjuncts. */
+    int[] getAcceptedCodes() {
+        return acceptedCodes;
+    }
+
+    /** Returns the share of the covered codes that the conjuncts accept. */
+    double getAcceptedShare() {
+        return (double) acceptedCodes.length / Math.max(1, acceptedFlags.length);
     }
 
     ValueDictionary getKeyValues(int keyIndex) {
@@ -101,6 +113,12 @@ final class TupleMap extends CodeMap {
         }
         tupleCount = newTupleCount;
         acceptedFlags = newFlags;
+        if (hasConjuncts()) {
+            acceptedCodes = IntStream.concat(
+                            Arrays.stream(acceptedCodes),
+                            Arrays.stream(accepted, 0, count).mapToInt(code -> (int) code))
+                    .toArray();
+        }
         isFiltering = isFiltering || count < entries.length;
         return entries;
     }

@@ -200,6 +200,37 @@ class ColumnAggregatorTest {
         }
     }
 
+    /** The first scans test every row, and the later ones read the index that those have paid for. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void selectiveRollupsMatchSqlBeforeAndAfterIndexing(int seed) {
+        Random random = new Random(Long.getLong("carpool.seed", 1) + seed);
+        database.execute("""
+                INSERT INTO sales SELECT 1, DATE '1970-01-01' + (i // 7001)::INTEGER, nullif(h // 7 %% 320, 9),
+                    nullif('c' || i // %d %% 4, 'c0'), i // 5, %s, nullif(h // 19 %% 12 - 4, 7), 1.5, 1
+                FROM (SELECT i, (hash(i) %% 1000000007)::BIGINT AS h FROM range(70000) t(i))""".formatted(seed == 1 ? 130 : 1, SMALL_AMOUNT_SQL));
+        ColumnBlock block = readBlock(1);
+        for (int round = 0; round < 40; round++) {
+            AggregateDefinition drawn = createRollup(random).target();
+            List<Expression> predicate = new ArrayList<>(drawn.predicate());
+            predicate.add(
+                    random.nextBoolean()
+                            ? compare(NAME, "=", "n" + random.nextInt(10))
+                            : compare(PRODUCT, "<", Integer.toString(random.nextInt(12))));
+            IntRanges dates = random.nextBoolean() ? IntRanges.ALL : IntRanges.from(random.ints(12, 0, 10));
+            Rollup rollup = Rollup.fromRows(
+                    new AggregateDefinition(drawn.source(), predicate, drawn.keys(), drawn.measures()), null);
+            Products products = new Products(1 + round % 3);
+
+            Aggregation aggregation = aggregator.plan(rollup, layout, products).aggregateBlock(block, dates);
+
+            assertThat(readAggregateRows(rollup, aggregation.finish()))
+                    .as("%s on %s", rollup, dates)
+                    .isEqualTo(computeWithSql(rollup, dates, products));
+        }
+        assertThat(block.getColumn(layout.getForm("product")).indexBuildCount).isEqualTo(1);
+    }
+
     @ParameterizedTest
     @ValueSource(
             strings = {
