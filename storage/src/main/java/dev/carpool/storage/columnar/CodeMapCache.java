@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,9 @@ final class CodeMapCache {
 
     /** The dictionary of {@link RowFunction.UnaryOperator#BOOLEAN_CODE}. */
     final ValueDictionary booleans = new ValueDictionary(SqlType.BOOLEAN);
+
+    /** The dictionary of the indexes of the branches of a CASE, each of which is its own code. */
+    final ValueDictionary branches = new ValueDictionary(SqlType.INTEGER);
 
     final CodeIndexCache indexes;
 
@@ -72,6 +76,7 @@ final class CodeMapCache {
                 Caffeine.newBuilder().executor(Runnable::run).expireAfterAccess(TUPLE_MAP_IDLE_TIMEOUT),
                 (_, entry) -> entry.byteCount());
         indexes = new CodeIndexCache(cacheFactory);
+        branches.encodeNumbers(LongStream.range(0, FunctionCompiler.MAX_ARGUMENT_COUNT).toArray());
         booleans.encodeNumbers(new long[] {0, 1, PackedColumn.NULL});
     }
 

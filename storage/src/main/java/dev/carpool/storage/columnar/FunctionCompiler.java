@@ -24,8 +24,8 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compiles the expressions that Java evaluates: comparisons, logic, CASE, and arithmetic without rounding, on types that
- * are ordered like their integers. Each method returns null for anything else.
+ * Compiles the expressions that Java evaluates: comparisons, logic, CASE, exact arithmetic, and rounding or division by
+ * a constant, on types that are ordered like their integers. Each method returns null for anything else.
  *
  * @param operands returns the function of an expression that is to be read as a whole, such as a column
  * @param fallback returns the function of an expression that Java cannot evaluate
@@ -39,7 +39,7 @@ record FunctionCompiler(
     static final int MAX_LONG_DIGITS = 18;
 
     /** Each argument costs a pass over the rows, so a longer call is cheaper as a map. */
-    private static final int MAX_ARGUMENT_COUNT = 16;
+    static final int MAX_ARGUMENT_COUNT = 16;
 
     private static final Pattern DECIMAL = Pattern.compile("-?\\d{1,18}(\\.\\d{1,18})?");
     private static final Pattern DATE_TIME =
@@ -89,7 +89,7 @@ record FunctionCompiler(
         List<Expression> arguments = call.arguments();
         SqlType type = call.type();
         return switch (getOperatorName(call) + "/" + Math.min(arguments.size(), 3)) {
-            case "cast/1" -> type.isExactNumber() ? findAs(arguments.getFirst(), type) : null;
+            case "cast/1" -> type.isExactNumber() ? findNumberCast(call) : null;
             case "negate/1" ->
                 combineAs(type, arguments, values -> new Binary(Operator.SUBTRACT, ZERO, values.getFirst()));
             case "+/2" ->
@@ -134,17 +134,65 @@ record FunctionCompiler(
             case "not/1" -> combine(arguments, this::findNumber, values -> negate(values.getFirst()));
             case "is_null/1" -> combine(arguments, this::findNumber, values -> negate(isNotNull(values.getFirst())));
             case "is_not_null/1" -> combine(arguments, this::findNumber, values -> isNotNull(values.getFirst()));
-            case "coalesce/2" ->
-                arguments.getFirst() instanceof Call
-                        ? null
-                        : combineAs(
-                                type,
-                                arguments,
-                                values ->
-                                        new Choice(isNotNull(values.getFirst()), values.getFirst(), values.getLast()));
+            case "is_not_distinct_from/2" -> findComparison(Operator.NOT_DISTINCT, arguments);
+            case "coalesce/2", "coalesce/3" ->
+                combineAs(type, arguments, values -> Binary.reduce(Operator.COALESCE, values));
+            case "greatest/2", "greatest/3" ->
+                combineAs(type, arguments, values -> Binary.reduce(Operator.GREATEST, values));
+            case "least/2", "least/3" -> combineAs(type, arguments, values -> Binary.reduce(Operator.LEAST, values));
+            case "abs/1" -> findScalar(ScalarOperator.ABSOLUTE_VALUE, arguments.getFirst(), type, 1);
+            case "sign/1" ->
+                findScalar(ScalarOperator.SIGN, arguments.getFirst(), arguments.getFirst().type(), 1);
+            case "trunc/1" -> findRounding(ScalarOperator.TRUNCATED_QUOTIENT, arguments.getFirst(), type);
+            case "floor/1" -> findRounding(ScalarOperator.FLOOR_QUOTIENT, arguments.getFirst(), type);
+            case "ceil/1" -> findRounding(ScalarOperator.CEILING_QUOTIENT, arguments.getFirst(), type);
+            case "//2" ->
+                type.isInteger()
+                        ? findScalar(ScalarOperator.TRUNCATED_QUOTIENT, arguments.getFirst(), type, findDivisor(call, type))
+                        : null;
+            case "%/2" -> findScalar(ScalarOperator.REMAINDER, arguments.getFirst(), type, findDivisor(call, type));
+            case "floor_divide/2" -> {
+                SqlType source = arguments.getFirst().type();
+                yield findScalar(ScalarOperator.FLOOR_QUOTIENT, arguments.getFirst(), source, findDivisor(call, source));
+            }
             case "case/3" -> arguments.size() % 2 == 1 ? findCase(arguments, type) : null;
             default -> null;
         };
+    }
+
+    private @Nullable RowFunction findNumberCast(Call cast) {
+        Expression value = cast.arguments().getFirst();
+        boolean isNative = cast.name().equals("cast") && isNativeCast(cast);
+        if (isNative && value.type().equals(SqlType.BOOLEAN) && cast.type().isInteger()) {
+            return findNumber(value);
+        }
+        return (isNative && value.type().scale() > cast.type().scale())
+                ? findRounding(ScalarOperator.ROUNDED_QUOTIENT, value, cast.type())
+                : findAs(value, cast.type());
+    }
+
+    private static boolean isNativeCast(Call call) {
+        return call.template().equals("CAST({0} AS " + call.type().getDuckDbType() + ")");
+    }
+
+    /** Removes the fractional digits of an exact number that a type lacks. */
+    private @Nullable RowFunction findRounding(ScalarOperator operator, Expression value, SqlType type) {
+        int digitCount = value.type().scale() - type.scale();
+        return (type.isExactNumber() && digitCount >= 0 && digitCount <= MAX_LONG_DIGITS)
+                ? findScalar(operator, value, value.type(), Math.powExact(10L, digitCount))
+                : null;
+    }
+
+    /** Applies an operator to a value's integer in an exact type, if the constant is positive. */
+    private @Nullable RowFunction findScalar(ScalarOperator operator, Expression value, SqlType type, long constant) {
+        RowFunction operand = (constant > 0 && type.isExactNumber()) ? findAs(value, type) : null;
+        return operand == null ? null : new RowFunction.Scalar(operator, operand, constant);
+    }
+
+    /** Returns the integer that represents a call's last argument in a type, or 0 unless that is a literal. */
+    private static long findDivisor(Call call, SqlType type) {
+        long[] numbers = findNumbers(List.of(call.arguments().getLast()), type);
+        return numbers == null ? 0 : numbers[0];
     }
 
     /** The arithmetic on a residual's partial aggregates has one name, which no rewrite interprets. */
@@ -155,7 +203,7 @@ record FunctionCompiler(
         return switch (call.template()) {
             case "({0} * {1})" -> "*";
             case "(coalesce({0}, 0) + coalesce({1}, 0))" -> "add_partials";
-            default -> call.template().equals("CAST({0} AS " + call.type().getDuckDbType() + ")") ? "cast" : "";
+            default -> isNativeCast(call) ? "cast" : "";
         };
     }
 

@@ -41,7 +41,7 @@ final class PlanCompiler {
     private final FunctionCompiler functions =
             new FunctionCompiler(this::findOperand, expression -> findMapped(expression, false));
 
-    /** The conjuncts and keys over one operand, which is a coded column or a condition that Java evaluates. */
+    /** The conjuncts and keys over one operand, which is a coded column, or a condition or branch index that Java evaluates. */
     private record OperandUses(List<Expression> conjuncts, List<Expression> keys) {}
 
     PlanCompiler(CodeMapCache maps, BlockLayout layout, @Nullable LookupTables tables) {
@@ -62,11 +62,12 @@ final class PlanCompiler {
         List<KeySource> keys = new ArrayList<>();
         List<RowFunction> numberKeys = new ArrayList<>();
         for (Expression key : insertBuckets(rollup.keys())) {
-            if (key.type().equals(SqlType.BOOLEAN) || needsMap(key)) {
-                Expression operand = chooseOperand(key);
+            LabelCase labels = needsMap(key) ? null : LabelCase.find(key);
+            if (labels != null || key.type().equals(SqlType.BOOLEAN) || needsMap(key)) {
+                Expression operand = labels != null ? labels.branchIndex() : chooseOperand(key);
                 List<Expression> operandKeys = getUses(usesByOperand, operand).keys();
                 keys.add(new KeySource(List.copyOf(usesByOperand.keySet()).indexOf(operand), operandKeys.size()));
-                operandKeys.add(operand instanceof Column ? key : CONDITION);
+                operandKeys.add(labels != null ? labels.label() : operand instanceof Column ? key : CONDITION);
             } else {
                 keys.add(new KeySource(-1, numberKeys.size()));
                 numberKeys.add(compileNumber(key));
@@ -100,6 +101,12 @@ final class PlanCompiler {
                     new RowFunction.Input(inputIndex),
                     layout.isConstant(column.name()) ? inputIndex : -1,
                     maps.getTupleMap(column, getDictionary(column), uses.conjuncts(), uses.keys(), tables));
+        }
+        if (!operand.type().equals(SqlType.BOOLEAN)) {
+            return new KeyPart(
+                    compileNumber(operand),
+                    -1,
+                    maps.getTupleMap(LabelCase.BRANCH, maps.branches, uses.conjuncts(), uses.keys(), tables));
         }
         RowFunction codes = uses.keys().isEmpty()
                 ? require(functions.findFlag(Operator.AND, List.of(operand)), List.of(operand))

@@ -25,6 +25,7 @@ sealed interface RowFunction {
             case Input input -> inputs.set(input.inputIndex());
             case Mapped mapped -> inputs.set(mapped.inputIndex());
             case Unary unary -> unary.operand().collectInputs(inputs);
+            case Scalar scalar -> scalar.operand().collectInputs(inputs);
             case Membership membership -> membership.operand().collectInputs(inputs);
             case Binary binary ->
                 List.of(binary.left(), binary.right()).forEach(operand -> operand.collectInputs(inputs));
@@ -128,6 +129,21 @@ sealed interface RowFunction {
         }
     }
 
+    /** An operator on an integer and a positive constant. */
+    record Scalar(ScalarOperator operator, RowFunction operand, long constant) implements RowFunction {
+        @Override
+        public boolean evaluate(ScanCursor cursor, long[] output) {
+            boolean hasNulls = operand.evaluate(cursor, output);
+            operator.apply(output, cursor.count, constant);
+            return hasNulls;
+        }
+
+        @Override
+        public double getMagnitude(ScanCursor cursor) {
+            return operator.getMagnitude(operand.getMagnitude(cursor), constant);
+        }
+    }
+
     /** Tests whether an integer is in a set without NULL. The result is NULL if the operand is. */
     record Membership(RowFunction operand, ValueSet values) implements RowFunction {
         @Override
@@ -158,10 +174,19 @@ sealed interface RowFunction {
         EQUAL,
         NOT_EQUAL,
         LESS,
-        LESS_OR_EQUAL
+        LESS_OR_EQUAL,
+        NOT_DISTINCT,
+        COALESCE,
+        GREATEST,
+        LEAST;
+
+        /** Returns whether the operator's own loop has the right result for a NULL operand. */
+        boolean handlesNulls() {
+            return this == NOT_DISTINCT || this == COALESCE || this == GREATEST || this == LEAST;
+        }
     }
 
-    /** An operator whose result is NULL if an operand is, except that true OR NULL is true. */
+    /** An operator on two integers, which treats NULL as SQL does. */
     record Binary(Operator operator, RowFunction left, RowFunction right) implements RowFunction {
         /** Combines at least one function with an associative operator, in a balanced tree. */
         static RowFunction reduce(Operator operator, List<RowFunction> operands) {
@@ -179,7 +204,7 @@ sealed interface RowFunction {
             long[] operands = ScanCursor.borrowVector();
             boolean hasLeftNulls = left.evaluate(cursor, output);
             boolean hasNulls = right.evaluate(cursor, operands) || hasLeftNulls;
-            if (hasNulls) {
+            if (hasNulls && !operator.handlesNulls()) {
                 VectorOperations.applyToNullable(operator, output, operands, cursor.count);
             } else {
                 VectorOperations.apply(operator, output, operands, cursor.count);
@@ -195,6 +220,7 @@ sealed interface RowFunction {
             double magnitude = switch (operator) {
                 case ADD, SUBTRACT -> first + second;
                 case MULTIPLY -> first * second;
+                case COALESCE, GREATEST, LEAST -> Math.max(first, second);
                 default -> Double.isFinite(first + second) ? 1 : Double.POSITIVE_INFINITY;
             };
             return magnitude < MAX_MAGNITUDE ? magnitude : Double.POSITIVE_INFINITY;

@@ -178,6 +178,7 @@ final class RunSelection {
             case RowFunction.Mapped mapped ->
                 mapped.isConstant() || collectBitmaps(new RowFunction.Input(mapped.inputIndex()), cursor, bitmaps);
             case RowFunction.Unary unary -> collectBitmaps(unary.operand(), cursor, bitmaps);
+            case RowFunction.Scalar scalar -> collectBitmaps(scalar.operand(), cursor, bitmaps);
             case RowFunction.Membership membership -> collectBitmaps(membership.operand(), cursor, bitmaps);
             case RowFunction.Binary binary ->
                 collectBitmaps(binary.left(), cursor, bitmaps) && collectBitmaps(binary.right(), cursor, bitmaps);

@@ -20,10 +20,13 @@ final class VectorOperations {
             case ADD -> add(values, operands, count);
             case SUBTRACT -> subtract(values, operands, count);
             case MULTIPLY -> multiply(values, operands, count);
-            case EQUAL -> testEqual(values, operands, count);
+            case EQUAL, NOT_DISTINCT -> testEqual(values, operands, count);
             case NOT_EQUAL -> testNotEqual(values, operands, count);
             case LESS -> testLess(values, operands, count);
             case LESS_OR_EQUAL -> testLessOrEqual(values, operands, count);
+            case COALESCE -> coalesce(values, operands, count);
+            case GREATEST -> selectExtremes(values, operands, count, 1);
+            case LEAST -> selectExtremes(values, operands, count, -1);
         }
     }
 
@@ -92,6 +95,19 @@ final class VectorOperations {
     private static void multiply(long[] values, long[] operands, int count) {
         for (int index = 0; index < count; index++) {
             values[index] = values[index] * operands[index];
+        }
+    }
+
+    private static void coalesce(long[] values, long[] operands, int count) {
+        for (int index = 0; index < count; index++) {
+            values[index] = Flags.select(Flags.isNotNull(values[index]), values[index], operands[index]);
+        }
+    }
+
+    /** NULL is its own negation, and less than every number, so it loses with either sign. */
+    private static void selectExtremes(long[] values, long[] operands, int count, long sign) {
+        for (int index = 0; index < count; index++) {
+            values[index] = Math.max(values[index] * sign, operands[index] * sign) * sign;
         }
     }
 
