@@ -19,8 +19,11 @@ public final class HubComputeSettings {
             ofMebibytes(16),
             "a third of the heap, at least 768",
             _ -> Math.max(768, getHeapMib() / 3));
-    public static final Setting<Long> HUB_POOL_MIB =
-            GROUP.define("hub.pool_mib", ofMebibytes(1), "half the heap", _ -> getHeapMib() / 2);
+    public static final Setting<Long> HUB_POOL_MIB = GROUP.define(
+            "hub.pool_mib",
+            ofMebibytes(1),
+            "the heap less 6 GiB, from half to two thirds of it",
+            _ -> Math.clamp(getHeapMib() - 6144, getHeapMib() / 2, getHeapMib() * 2 / 3));
     public static final Setting<Long> HUB_MAX_FRAGMENT_MIB =
             GROUP.define("hub.max_fragment_mib", ofMebibytes(0), "512");
 

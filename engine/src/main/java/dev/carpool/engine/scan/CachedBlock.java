@@ -1,6 +1,7 @@
 package dev.carpool.engine.scan;
 
 import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Policy;
 import dev.carpool.core.IntRanges;
 import dev.carpool.storage.columnar.Block;
 import dev.carpool.storage.columnar.ColumnForm;
@@ -18,7 +19,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
-import com.github.benmanes.caffeine.cache.Policy;
 import org.jspecify.annotations.Nullable;
 
 /** A block whose columns are loaded one at a time, into a cache. Blocks with equal ids have the same rows in the same order. */
@@ -147,11 +147,10 @@ public final class CachedBlock implements Block {
         Policy.Eviction<?, ?> size = source.cache().policy().eviction().orElseThrow();
         return source.block().decodesAllRows(readRowCount)
                 || (size.weightedSize().orElseThrow() < MAX_SPECULATIVE_CACHE_SHARE * size.getMaximum()
-                        && source.block()
-                                .decodesAllRows((int) Math.min(
-                                        getRowCount(),
-                                        (readRowCount + PAGE_OPENING_ROWS)
-                                                / ThreadLocalRandom.current().nextDouble())));
+                        && source.block().decodesAllRows((int) Math.min(
+                                getRowCount(),
+                                (readRowCount + PAGE_OPENING_ROWS)
+                                        / ThreadLocalRandom.current().nextDouble())));
     }
 
     @Override

@@ -78,7 +78,7 @@ public final class ComputeCaches implements ColumnAggregator.CacheFactory {
                         Caffeine.newBuilder().expireAfterWrite(KEY_ROWS_TIMEOUT).executor(Runnable::run),
                         (_, value) -> ENTRY_BYTES + value.getByteCount())
                 : temporary;
-        columns = isRetaining ? createExpiringCache(memory, 10, IDLE_TIMEOUT) : temporary;
+        columns = isRetaining ? createColumnCache(memory) : temporary;
         smallResults = isRetaining ? createExpiringCache(memory, 1, IDLE_TIMEOUT) : temporary;
         chunks = isRetaining ? createExpiringCache(memory, 2, IDLE_TIMEOUT) : temporary;
     }
@@ -164,6 +164,16 @@ public final class ComputeCaches implements ColumnAggregator.CacheFactory {
     public void clear() {
         shardRows.invalidateAll();
         List.of(columns, smallResults, chunks, keyRows, temporary).forEach(Cache::invalidateAll);
+    }
+
+    /** A pool beyond half of the heap leaves little for what it does not count, so the collector may then drop columns. */
+    private static Cache<Object, Sized> createColumnCache(MemoryPool memory) {
+        Caffeine<Object, Object> builder =
+                Caffeine.newBuilder().expireAfterAccess(IDLE_TIMEOUT).executor(Runnable::run);
+        return memory.createCache(
+                10,
+                memory.getCapacityBytes() > Runtime.getRuntime().maxMemory() / 2 ? builder.softValues() : builder,
+                (_, value) -> ENTRY_BYTES + value.getByteCount());
     }
 
     private static Cache<Object, Sized> createExpiringCache(MemoryPool memory, double share, Duration idleTimeout) {

@@ -57,8 +57,8 @@ class ScalarFunctionScanTest {
 
     private void assertMatchesSql(String sql, Snapshot snapshot) {
         reads.compileFragments(sql)
-                .forEach(fragment ->
-                        reads.assertMatchesSql(new Read(sql, fragment, IntRanges.range(1, 3), IntRanges.ALL), snapshot));
+                .forEach(fragment -> reads.assertMatchesSql(
+                        new Read(sql, fragment, IntRanges.range(1, 3), IntRanges.ALL), snapshot));
         assertThat(reads.countSqlScans()).as(sql).isZero();
     }
 }

@@ -67,12 +67,18 @@ public final class AggregationPlan {
             List<RowFunction> arguments,
             @Nullable String countedName) {}
 
-    AggregationPlan(Rollup rollup, BlockLayout layout, @Nullable LookupTables tables, Steps steps, CodeIndexCache indexes, long maxBytes) {
+    AggregationPlan(
+            Rollup rollup,
+            BlockLayout layout,
+            @Nullable LookupTables tables,
+            Steps steps,
+            CodeIndexCache indexes,
+            long maxBytes) {
         this.rollup = rollup;
         this.layout = layout;
         this.tables = tables;
         this.steps = steps;
- this.indexes = indexes;
+        this.indexes = indexes;
         this.maxBytes = maxBytes;
         outputNames = AggregateRows.getColumns(rollup.target()).stream()
                 .map(Column::name)

@@ -199,12 +199,14 @@ abstract class BlockScan {
                     && scan.part.codes() instanceof RowFunction.Input(int inputIndex)
                     && cursor.columns[inputIndex].runs == null
                     && (best == null
-                            || scan.part.map().getAcceptedShare() < best.part.map().getAcceptedShare())) {
+                            || scan.part.map().getAcceptedShare()
+                                    < best.part.map().getAcceptedShare())) {
                 best = scan;
             }
         }
         if (best != null) {
-            double scannedShare = skippingScan == null ? 1 : skippingScan.part.map().getAcceptedShare();
+            double scannedShare =
+                    skippingScan == null ? 1 : skippingScan.part.map().getAcceptedShare();
             long[] bitmap =
                     plan.indexes.findAcceptedRows(getCodes(best), best.part.map(), (int) (scannedShare * rowCount));
             if (bitmap != null) {
@@ -299,7 +301,8 @@ abstract class BlockScan {
         } else {
             nextRow = indexedScan != null
                     ? cursor.selectMarkedRows(indexedRows, start, end)
-                    : cursor.selectFlaggedRows(first.part.codes(), first.part.map().getFlags(), codes, start, end);
+                    : cursor.selectFlaggedRows(
+                            first.part.codes(), first.part.map().getFlags(), codes, start, end);
             first.recordPassRate(cursor.count, nextRow - start);
         }
         narrowSelection(first, codes);

@@ -9,9 +9,9 @@ import org.jspecify.annotations.Nullable;
  * saved as much as it costs, and drops it with the column. Costs are in scanned rows. It is thread-safe.
  */
 final class CodeIndexCache {
-    private static final int COST_PER_ACCEPTED_CODE = 16;
-    private static final int COST_PER_ACCEPTED_ROW = 5;
-    private static final int BUILD_COST_PER_ROW = 8;
+    private static final int COST_PER_ACCEPTED_CODE = 40;
+    private static final int COST_PER_ACCEPTED_ROW = 6;
+    private static final int BUILD_COST_PER_ROW = 10;
 
     /** Clearing and listing the bits of this many rows costs as much as scanning one. */
     private static final int BITMAP_ROWS_PER_COST = 32;

@@ -76,7 +76,8 @@ final class CodeMapCache {
                 Caffeine.newBuilder().executor(Runnable::run).expireAfterAccess(TUPLE_MAP_IDLE_TIMEOUT),
                 (_, entry) -> entry.byteCount());
         indexes = new CodeIndexCache(cacheFactory);
-        branches.encodeNumbers(LongStream.range(0, FunctionCompiler.MAX_ARGUMENT_COUNT).toArray());
+        branches.encodeNumbers(
+                LongStream.range(0, FunctionCompiler.MAX_ARGUMENT_COUNT).toArray());
         booleans.encodeNumbers(new long[] {0, 1, PackedColumn.NULL});
     }
 

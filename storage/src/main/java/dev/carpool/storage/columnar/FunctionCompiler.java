@@ -142,18 +142,24 @@ record FunctionCompiler(
             case "least/2", "least/3" -> combineAs(type, arguments, values -> Binary.reduce(Operator.LEAST, values));
             case "abs/1" -> findScalar(ScalarOperator.ABSOLUTE_VALUE, arguments.getFirst(), type, 1);
             case "sign/1" ->
-                findScalar(ScalarOperator.SIGN, arguments.getFirst(), arguments.getFirst().type(), 1);
+                findScalar(
+                        ScalarOperator.SIGN,
+                        arguments.getFirst(),
+                        arguments.getFirst().type(),
+                        1);
             case "trunc/1" -> findRounding(ScalarOperator.TRUNCATED_QUOTIENT, arguments.getFirst(), type);
             case "floor/1" -> findRounding(ScalarOperator.FLOOR_QUOTIENT, arguments.getFirst(), type);
             case "ceil/1" -> findRounding(ScalarOperator.CEILING_QUOTIENT, arguments.getFirst(), type);
             case "//2" ->
                 type.isInteger()
-                        ? findScalar(ScalarOperator.TRUNCATED_QUOTIENT, arguments.getFirst(), type, findDivisor(call, type))
+                        ? findScalar(
+                                ScalarOperator.TRUNCATED_QUOTIENT, arguments.getFirst(), type, findDivisor(call, type))
                         : null;
             case "%/2" -> findScalar(ScalarOperator.REMAINDER, arguments.getFirst(), type, findDivisor(call, type));
             case "floor_divide/2" -> {
                 SqlType source = arguments.getFirst().type();
-                yield findScalar(ScalarOperator.FLOOR_QUOTIENT, arguments.getFirst(), source, findDivisor(call, source));
+                yield findScalar(
+                        ScalarOperator.FLOOR_QUOTIENT, arguments.getFirst(), source, findDivisor(call, source));
             }
             case "case/3" -> arguments.size() % 2 == 1 ? findCase(arguments, type) : null;
             default -> null;

@@ -24,7 +24,9 @@ record LabelCase(Expression branchIndex, Expression label) {
             return null;
         }
         int count = call.arguments().size();
-        if (count % 2 == 0 || count > FunctionCompiler.MAX_ARGUMENT_COUNT || call.type().equals(SqlType.BOOLEAN)) {
+        if (count % 2 == 0
+                || count > FunctionCompiler.MAX_ARGUMENT_COUNT
+                || call.type().equals(SqlType.BOOLEAN)) {
             return null;
         }
         List<Expression> indexArguments = new ArrayList<>(call.arguments());
@@ -32,7 +34,8 @@ record LabelCase(Expression branchIndex, Expression label) {
         for (int index = 0; index < count; index++) {
             Literal branch = new Literal(Integer.toString(index / 2), SqlType.INTEGER);
             if (index % 2 == 0 && index < count - 1) {
-                labelArguments.set(index, new Call("=", "({0} = {1})", List.of(BRANCH, branch), SqlType.BOOLEAN, false));
+                labelArguments.set(
+                        index, new Call("=", "({0} = {1})", List.of(BRANCH, branch), SqlType.BOOLEAN, false));
             } else if (call.arguments().get(index) instanceof Literal) {
                 indexArguments.set(index, branch);
             } else {

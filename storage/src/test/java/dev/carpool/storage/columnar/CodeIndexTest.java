@@ -21,7 +21,7 @@ class CodeIndexTest {
         int[][] rareRows = {{65_535}, {0, 65_534, 131_070}, {1, 131_071}, {131_069}, {196_606, 199_999}};
         for (int index = 0; index < rareRows.length; index++) {
             for (int row : rareRows[index]) {
-                codes[Math.min(row, rowCount - 1)] = codeCount + index;
+                codes[Math.min(row, rowCount - 1)] = (long) codeCount + index;
             }
         }
         CodeIndex index = new CodeIndex(PackedColumn.pack(codes.clone(), null, null));
