@@ -128,8 +128,10 @@ public final class CoordinatorNode implements Node {
         CoordinatorPeers peers = components.push(new CoordinatorPeers(config, topology, NodeAddress::rpcPort));
         QueryHistory history = components.push(new QueryHistory(config, peers));
         AuditLog audit = components.push(new AuditLog(config, peers));
+        ComponentStack closedAfterLog = components.push(new ComponentStack());
         QueryLog log = components.push(QueryLog.start(config, topology, history));
         TableFileService tableFiles = components.push(new TableFileService(config, log, peers, hubs.getHandlers()));
+        closedAfterLog.push(tableFiles::fetchLoggedFiles);
         MembershipService membership = components.push(new MembershipService(
                 config, topology, log, peers, hubs, tableFiles::hasMajorityOfCopies, InstantSource.system()));
         components.push(new HubReachabilityCheck(log, membership, peers, hubProbe));

@@ -302,6 +302,34 @@ class SavedTableTest {
         }
     }
 
+    /** A rolling backup copies this node last, so the other copies may predate the commit. */
+    @Test
+    void stoppedCoordinatorHasEveryFileThatItsLogNames() throws SQLException, IOException {
+        int leader = cluster.getLeaderIndex(0);
+        int lagging = (leader + 1) % 3;
+        Path movedDirectory = getFileDirectory(lagging).resolveSibling("moved");
+        Set<String> earlierNames = listFileNames(leader);
+        Files.move(getFileDirectory(lagging), movedDirectory);
+        try (Connection ann = cluster.connect(leader, "")) {
+            execute(ann, "CREATE TABLE loaded AS SELECT id FROM items");
+        }
+        String name = listFileNames(leader).stream()
+                .filter(next -> !earlierNames.contains(next) && !next.endsWith(".new"))
+                .findFirst()
+                .orElseThrow();
+        try (Connection ann = cluster.connect(lagging, "")) {
+            assertThat(queryRows(ann, "SELECT count(*) FROM loaded")).containsExactly("250");
+        }
+        Files.move(movedDirectory, getFileDirectory(lagging));
+
+        cluster.stopNode(lagging);
+        Set<String> storedNames = listFileNames(lagging);
+        cluster.startNode(lagging);
+        cluster.awaitHealthy(lagging);
+
+        assertThat(storedNames).contains(name);
+    }
+
     @Test
     void writeFailsUnlessAMajorityStoresItsFile() throws SQLException, IOException {
         try (Connection ann = cluster.connect(0, "")) {

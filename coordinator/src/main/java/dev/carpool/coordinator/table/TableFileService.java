@@ -1,5 +1,6 @@
 package dev.carpool.coordinator.table;
 
+import java.util.ArrayList;
 import dev.carpool.coordinator.CoordinatorPeers;
 import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.coordinator.log.ViewState;
@@ -50,6 +51,9 @@ public final class TableFileService implements AutoCloseable {
             new RpcMethod<>(MethodId.HOLD_TABLE_FILES, HoldFiles.class, MissingFiles.class, Priority.CONTROL);
     private static final RpcMethod<StoreFile, Empty> STORE_FILE =
             new RpcMethod<>(MethodId.STORE_TABLE_FILE, StoreFile.class, Empty.class, Priority.BULK);
+    private static final RpcMethod<ListFiles, HeldFiles> LIST_FILES =
+            new RpcMethod<>(MethodId.LIST_TABLE_FILES, ListFiles.class, HeldFiles.class, Priority.CONTROL);
+    private static final Duration LIST_TIMEOUT = Duration.ofSeconds(2);
     private static final int DISK_BLOCK_BYTES = 4096;
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration STEP_INTERVAL = Duration.ofSeconds(1);
@@ -73,6 +77,11 @@ public final class TableFileService implements AutoCloseable {
 
     record MissingFiles(List<UUID> fileIds) {}
 
+    /** See {@link TableFileStore#listHeldFiles}. */
+    record ListFiles(long minViewVersion) {}
+
+    record HeldFiles(List<UUID> fileIds) {}
+
     /** Stores a file and holds it. */
     record StoreFile(UUID fileId, List<byte[]> chunks, long viewVersion) {}
 
@@ -87,6 +96,7 @@ public final class TableFileService implements AutoCloseable {
         peers.getHandlers()
                 .register(ReadTableFile.METHOD, (request, _) -> readLocalFile(request))
                 .register(HOLD_FILES, (request, _) -> holdLocalFiles(request))
+                .register(LIST_FILES, (request, _) -> new HeldFiles(store.listHeldFiles(request.minViewVersion())))
                 .register(STORE_FILE, (request, _) -> storeLocalFile(request));
         Metrics.gauge("carpool.tables.files", store, TableFileStore::getFileCount);
         Metrics.gauge("carpool.tables.missing_files", this, service -> service.missingCount);
@@ -209,6 +219,37 @@ public final class TableFileService implements AutoCloseable {
         thread.join(CALL_TIMEOUT);
     }
 
+    /**
+     * Fetches each missing file that the closed query log may name, so that a copy of this node is a complete backup. The
+     * log can have commits that this node has not applied. Their files are among those that the other nodes hold.
+     */
+    public void fetchLoggedFiles() {
+        ViewState state = log.getTable().getViews();
+        Set<UUID> ids = getFileIds(state.viewsByName().values().stream());
+        Map<String, CompletableFuture<HeldFiles>> repliesByName = peers.getPeerNames().stream()
+                .collect(Collectors.toMap(
+                        name -> name, name -> peers.call(name, LIST_FILES, new ListFiles(state.version()), LIST_TIMEOUT)));
+        List<String> reachableNames = new ArrayList<>();
+        repliesByName.forEach((name, reply) -> {
+            try {
+                ids.addAll(CarpoolException.joinOrThrow(reply).fileIds());
+                reachableNames.add(name);
+            } catch (CarpoolException e) {
+                LOG.debug("Cannot list the table files of {}: {}", name, e.getMessage());
+            }
+        });
+        for (UUID id : ids) {
+            try {
+                if (!store.hasFile(id)) {
+                    List<byte[]> chunks = readRemoteFile(new ReadTableFile(id, List.of()), reachableNames);
+                    storeLocalFile(new StoreFile(id, chunks, state.version()));
+                }
+            } catch (CarpoolException e) {
+                LOG.warn("This node stops without a table file, which its backup will lack: {}", e.getMessage());
+            }
+        }
+    }
+
     private void copyFiles(String name, HoldFiles request) {
         for (UUID id : holdFiles(name, request).fileIds()) {
             StoreFile file = new StoreFile(id, readChunks(id, List.of()), request.viewVersion());
@@ -247,8 +288,12 @@ public final class TableFileService implements AutoCloseable {
     }
 
     private List<byte[]> readRemoteFile(ReadTableFile request) {
+        return readRemoteFile(request, List.copyOf(peers.getPeerNames()));
+    }
+
+    private List<byte[]> readRemoteFile(ReadTableFile request, List<String> peerNames) {
         return request.readFromAny(
-                        List.copyOf(peers.getPeerNames()),
+                        peerNames,
                         (name, _, timeout) -> peers.call(name, ReadTableFile.METHOD, request, timeout))
                 .chunks();
     }

@@ -78,6 +78,14 @@ final class TableFileStore {
         return entries.size();
     }
 
+    /** Returns the files that a commit at minViewVersion or later may add, and possibly others. */
+    List<UUID> listHeldFiles(long minViewVersion) {
+        return entries.entrySet().stream()
+                .filter(entry -> entry.getValue().heldVersion >= Math.max(1, minViewVersion))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
     /** Writes a session's file, which stays until {@link #releaseFile}. It is not durable before {@link #holdFile}. */
     void stageFile(UUID id, List<byte[]> chunks) {
         writeFile(id, chunks, new Entry(true, 0, nanoClock.getAsLong()));
