@@ -114,6 +114,49 @@ operator: SET ROLE ana
 operator: CREATE ROLE x
 operator: RESET ROLE
 
+-- Temporary relations belong to the role that has created them.
+bi: SET ROLE ana
+bi: CREATE TEMP TABLE scratch AS SELECT id FROM items WHERE id < 4
+bi: CREATE TEMP VIEW scratch_ids AS SELECT id FROM scratch
+bi: DELETE FROM scratch WHERE id = 1
+bi: PREPARE scratch_count AS SELECT count(*) FROM scratch
+bi: EXECUTE scratch_count
+bi: SET ROLE staff
+bi: SELECT count(*) FROM scratch -- hidden
+bi: SELECT count(*) FROM pg_temp.scratch -- hidden
+bi: SELECT count(*) FROM scratch_ids -- hidden
+bi: EXECUTE scratch_count -- hidden
+bi: INSERT INTO scratch VALUES (9) -- hidden
+bi: DELETE FROM scratch -- hidden
+bi: TRUNCATE scratch -- hidden
+bi: DROP TABLE scratch CASCADE -- hidden
+bi: CREATE TEMP TABLE scratch (id int)
+bi: CREATE OR REPLACE TEMP VIEW scratch_ids AS SELECT 1 AS id
+bi: RESET ROLE
+bi: SELECT count(*) FROM scratch -- hidden
+bi: SET ROLE ana
+bi: SELECT count(*) FROM scratch_ids
+bi: BEGIN
+bi: CREATE TEMP TABLE dropped_at_commit (id int) ON COMMIT DROP
+bi: CREATE TEMP TABLE emptied_at_commit (id int) ON COMMIT DELETE ROWS
+bi: INSERT INTO emptied_at_commit VALUES (1)
+bi: SET ROLE staff
+bi: COMMIT
+bi: SET ROLE ana
+bi: SELECT count(*) FROM dropped_at_commit
+bi: SELECT count(*) FROM emptied_at_commit
+bi: SET ROLE staff
+bi: DISCARD TEMP
+bi: SET ROLE ana
+bi: SELECT count(*) FROM scratch
+bi: RESET ROLE
+operator: CREATE TEMP TABLE handed_over AS SELECT 1 AS id
+operator: ALTER TABLE handed_over OWNER TO ana
+operator: SET ROLE ana
+operator: SELECT id FROM handed_over
+operator: DROP TABLE handed_over
+operator: RESET ROLE
+
 -- Transactions
 operator: BEGIN
 operator: CREATE ROLE x

@@ -26,7 +26,9 @@ public sealed interface AccessChange {
             View current = relations.getCurrent(view);
             relations.checkOwner(current);
             relations.getRoles().checkMember(ownerName);
-            if (!current.ownerName().equals(ownerName) && !current.isTemporary()) {
+            if (current.isTemporary()) {
+                relations.getViews().put(current.name(), current.withOwnerName(ownerName));
+            } else if (!current.ownerName().equals(ownerName)) {
                 View reassigned = current.withOwnerName(ownerName);
                 relations.getViews().put(current.name(), reassigned);
                 relations

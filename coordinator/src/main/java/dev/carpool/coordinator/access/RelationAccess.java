@@ -54,8 +54,7 @@ final class RelationAccess {
     }
 
     boolean hasTablePrivilege(Rights rights, View table, Privilege privilege) {
-        return table.isTemporary()
-                || rights.isOwner(table.ownerName())
+        return rights.isOwner(table.ownerName())
                 || (rights.hasGrant(ObjectKind.SAVED_TABLE, table.id(), privilege) && canUseSchema(rights, table));
     }
 

@@ -125,8 +125,8 @@ public final class RelationSet {
     }
 
     public void checkOwner(View view) {
-        if (!view.isTemporary()
-                && !(view.isTable() ? isOwner(view.ownerName()) : getRights().isViewOwner(view.ownerName()))) {
+        // A temporary view cannot be granted, so it never runs with its owner's rights.
+        if (!(view.isTable() || view.isTemporary() ? isOwner(view.ownerName()) : getRights().isViewOwner(view.ownerName()))) {
             throw fail(ErrorCode.INSUFFICIENT_PRIVILEGE, "must be owner of %s %s", view.getKindName(), view.name());
         }
     }
@@ -294,8 +294,7 @@ public final class RelationSet {
 
     /** Returns whether a statement can name the relation. An owner can still drop a view that its privileges no longer cover. */
     private boolean isKnown(View view) {
-        return view.isTemporary()
-                || isOwner(view.ownerName())
+        return isOwner(view.ownerName())
                 || createAccess().isReadable(view)
                 || (view.isTable()
                         && Stream.of(Privilege.INSERT, Privilege.UPDATE, Privilege.DELETE, Privilege.TRUNCATE)

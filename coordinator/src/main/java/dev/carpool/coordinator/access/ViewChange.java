@@ -141,6 +141,23 @@ public sealed interface ViewChange {
         }
     }
 
+    /** DISCARD TEMP or ON COMMIT DROP, which drop temporary relations whichever role owns them. */
+    record Discard(List<View> views) implements ViewChange {
+        @Override
+        public void applyTo(RelationSet relations) {
+            List<String> names = views.stream()
+                    .flatMap(view -> relations.findCurrent(view).stream())
+                    .map(View::name)
+                    .toList();
+            var _ = dropRelations(relations, names, names);
+        }
+
+        @Override
+        public boolean isTemporary() {
+            return true;
+        }
+    }
+
     /** DROP VIEW or DROP TABLE. Another transaction may already have dropped a relation if allowsMissing. */
     record Drop(List<View> views, boolean allowsMissing, boolean isCascade) implements ViewChange {
         @Override

@@ -166,7 +166,7 @@ final class SessionRelations implements AutoCloseable {
     void dropTemporaryRelations() {
         List<View> relations = getRelations().getTemporaryRelations();
         if (!relations.isEmpty()) {
-            addChange(new ViewChange.Drop(relations, true, true), "DISCARD");
+            addChange(new ViewChange.Discard(relations), "DISCARD");
         }
     }
 
@@ -177,7 +177,7 @@ final class SessionRelations implements AutoCloseable {
                     commitActions.isEmpty() ? List.<View>of() : getRelations().getTemporaryRelations()) {
                 CommitAction action = commitActions.getOrDefault(table.id(), CommitAction.PRESERVE_ROWS);
                 if (action == CommitAction.DROP) {
-                    addChange(new ViewChange.Drop(List.of(table), true, true), "COMMIT");
+                    addChange(new ViewChange.Discard(List.of(table)), "COMMIT");
                 } else if (action == CommitAction.DELETE_ROWS) {
                     addRowChange(new ViewChange.ChangeRows(table, true, Set.of(), List.of()));
                 }

@@ -59,7 +59,7 @@ public record StatementAudit(AuditLog log, AuditLog.Actor actor) {
                                         TableFile.countRows(rows.addedFiles())
                                                 - TableFile.countRows(rows.removedFiles())));
             case ViewChange.ChangeAccess access -> recordEvent("access_changed", access.description());
-            case ViewChange.SetRole _ -> {}
+            case ViewChange.SetRole _, ViewChange.Discard _ -> {}
             case ViewChange.CreateSchema create ->
                 recordEvent(
                         "schema_created",

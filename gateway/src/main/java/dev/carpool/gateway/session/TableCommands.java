@@ -252,8 +252,9 @@ final class TableCommands {
         return new Result(null, Collections.emptyIterator(), _ -> "DELETE " + positions.cardinality(), notices);
     }
 
-    private static View numberRows(View table) {
+    private View numberRows(View table) {
         return table.withName(RelationName.TEMPORARY_SCHEMA, NUMBERED_TABLE_NAME)
+                .withOwnerName(relations.getRequester().roleName())
                 .withColumns(Stream.concat(
                                 table.columns().stream(),
                                 Stream.of(new ResultColumn(TableScan.POSITION_NAME, SqlType.BIGINT)))
