@@ -38,6 +38,7 @@ public final class SqlCompiler {
     private final Catalog catalog;
     private final Binder binder;
     private final boolean isSystemCatalog;
+    private final boolean usesPeriods;
     private final StatementCache statements = new StatementCache(MAX_CACHED_CHARACTERS);
 
     private final ShapeCache boundShapes = new ShapeCache(MAX_CACHED_CHARACTERS / 16);
@@ -57,9 +58,19 @@ public final class SqlCompiler {
 
     /** With systemObjects, catalog holds the tables of pg_catalog by their names, and those of other schemas by their qualified names. */
     public SqlCompiler(Catalog catalog, @Nullable SystemObjects systemObjects) {
+        this(catalog, systemObjects, true);
+    }
+
+    private SqlCompiler(Catalog catalog, @Nullable SystemObjects systemObjects, boolean usesPeriods) {
+        this.usesPeriods = usesPeriods;
         this.catalog = catalog;
         this.binder = new Binder(catalog, systemObjects);
         this.isSystemCatalog = systemObjects != null;
+    }
+
+    /** Returns a compiler that leaves date conditions in the measures, as they are in the aggregates that commit 77df4f52 has retained. */
+    public static SqlCompiler createWithoutPeriods(Catalog catalog) {
+        return new SqlCompiler(catalog, null, false);
     }
 
     /** Throws a {@link CarpoolException} with an SQLSTATE if {@code sql} is invalid or unsupported. */
@@ -70,7 +81,7 @@ public final class SqlCompiler {
         }
         try {
             BoundQuery bound = binder.bind(sql, context);
-            BindingSession session = new BindingSession(context);
+            BindingSession session = new BindingSession(context, usesPeriods);
             CompiledQuery compiled = session.run(() -> addTimestampBounds(
                     SiteRestriction.restrictQuery(
                             compileBound(bound, context, session),

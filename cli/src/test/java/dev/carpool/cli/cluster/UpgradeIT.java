@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Opens the directories of killed clusters of earlier releases, which create-upgrade-fixture.sh has written. */
 class UpgradeIT {
@@ -162,7 +161,6 @@ class UpgradeIT {
     }
 
     @Test
-    @ExpectedToFail(value = "upgrade_stops_serving_date_measures", withExceptions = AssertionError.class)
     void servesAnOfflineSiteAMeasureUnderADateCondition() throws Exception {
         String sql = "SELECT max(amount) FILTER (WHERE day < '2024-12-02'), count(*) FROM sales";
 

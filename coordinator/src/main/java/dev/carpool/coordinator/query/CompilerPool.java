@@ -41,12 +41,14 @@ final class CompilerPool implements AutoCloseable {
             CatalogSnapshot catalog,
             SqlCompiler compiler,
             SqlCompiler compilerWithoutDateKeys,
+            SqlCompiler compilerWithoutPeriods,
             Cache<Submission, CompiledQuery> admitted) {
         Current(CatalogSnapshot catalog) {
             this(
                     catalog,
                     new SqlCompiler(catalog),
                     new SqlCompiler(catalog.withoutDateKeys()),
+SqlCompiler.createWithoutPeriods(catalog),
                     Caffeine.newBuilder()
                             .executor(Runnable::run)
                             .expireAfterWrite(ADMITTED_EXPIRY)
@@ -85,9 +87,11 @@ final class CompilerPool implements AutoCloseable {
     }
 
     CompletableFuture<CompiledQuery> compileWithoutDateKeys(Submission submission) {
-        return CompletableFuture.supplyAsync(
-                () -> current.compilerWithoutDateKeys.compile(submission.sql(), submission.context()),
-                getExecutor(submission.getShare()));
+        return compileWith(current.compilerWithoutDateKeys, submission);
+    }
+
+    CompletableFuture<CompiledQuery> compileWithoutPeriods(Submission submission) {
+        return compileWith(current.compilerWithoutPeriods, submission);
     }
 
     CompletableFuture<QueryDescription> describe(String sql, QueryContext context) {
@@ -101,6 +105,11 @@ final class CompilerPool implements AutoCloseable {
     @Override
     public void close() {
         executor.close();
+    }
+
+    private CompletableFuture<CompiledQuery> compileWith(SqlCompiler compiler, Submission submission) {
+        return CompletableFuture.supplyAsync(
+                () -> compiler.compile(submission.sql(), submission.context()), getExecutor(submission.getShare()));
     }
 
     private static int countCharacters(Submission submission, CompiledQuery compiled) {

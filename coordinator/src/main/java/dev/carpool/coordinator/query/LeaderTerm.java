@@ -107,10 +107,10 @@ final class LeaderTerm implements AutoCloseable {
     private void startQuery(QueryRecord.Active query, QueryLog.Watch watch) {
         QueryScheduler.UsageMeter meter = new QueryScheduler.UsageMeter();
         var _ = compiler.compile(query.submission())
-                .thenCompose(compiled -> executeQuery(query, compiled, watch, meter))
+                .thenCompose(compiled -> executeQuery(query, compiled, true, watch, meter))
                 .exceptionallyCompose(error -> CarpoolException.from(error).getCode() == ErrorCode.DATE_KEY_OUT_OF_RANGE
                         ? compiler.compileWithoutDateKeys(query.submission())
-                                .thenCompose(compiled -> executeQuery(query, compiled, watch, meter))
+                                .thenCompose(compiled -> executeQuery(query, compiled, false, watch, meter))
                         : CompletableFuture.failedFuture(error))
                 .orTimeout(
                         getRemainingTime(query, watch)
@@ -171,7 +171,7 @@ final class LeaderTerm implements AutoCloseable {
     }
 
     private CompletableFuture<Command.Finish> executeQuery(
-            QueryRecord.Active query, CompiledQuery compiled, QueryLog.Watch watch, QueryScheduler.UsageMeter meter) {
+            QueryRecord.Active query, CompiledQuery compiled, boolean usesDateKeys, QueryLog.Watch watch, QueryScheduler.UsageMeter meter) {
         if (!isRunning(watch)) {
             return CompletableFuture.completedFuture(
                     createFinish(query, membershipVersion, new Outcome.Cancelled(clock.millis(), null, null)));
@@ -196,6 +196,9 @@ final class LeaderTerm implements AutoCloseable {
                 query.queryId(),
                 submission.userName(),
                 hidesPlan ? GrantedViews.HIDDEN_PLAN : compiled,
+                usesDateKeys && !submission.isPast() && submission.explainMode() == QueryScheduler.ExplainMode.NONE
+                        ? () -> compiler.compileWithoutPeriods(submission)
+                        : null,
                 hidesPlan ? QueryScheduler.ExplainMode.NONE : submission.explainMode(),
                 Math.max(submission.minVersion(), needsSnapshot ? tableVersion : 0),
                 submission.pinnedVersion(),

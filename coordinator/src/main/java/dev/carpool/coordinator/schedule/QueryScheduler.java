@@ -1,5 +1,6 @@
 package dev.carpool.coordinator.schedule;
 
+import java.util.function.Supplier;
 import dev.carpool.coordinator.cluster.ZoneStatus;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.config.Membership;
@@ -111,6 +112,8 @@ public interface QueryScheduler extends AutoCloseable {
     /**
      * A query to run.
      *
+     * @param alternative compiles another form of the query, whose aggregates the hubs may hold for an offline site; null
+     *     if there is none
      * @param pinnedVersion the exact snapshot version to read, or 0 for the newest
      * @param isPast whether the user has named pinnedVersion, which may then be of any age
      * @param timeout the time left until the query fails
@@ -120,6 +123,7 @@ public interface QueryScheduler extends AutoCloseable {
             long queryId,
             String userName,
             CompiledQuery compiled,
+            @Nullable Supplier<CompletableFuture<CompiledQuery>> alternative,
             ExplainMode explainMode,
             long minVersion,
             long pinnedVersion,
@@ -144,6 +148,7 @@ public interface QueryScheduler extends AutoCloseable {
                     queryId,
                     userName,
                     compiled,
+                    null,
                     explainMode,
                     minVersion,
                     pinnedVersion,

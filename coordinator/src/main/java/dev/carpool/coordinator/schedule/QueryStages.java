@@ -26,6 +26,7 @@ final class QueryStages {
     private final List<Attempt> keyAttempts = new ArrayList<>();
     private final List<String> notes = new ArrayList<>();
     private Stage initial;
+    private @Nullable Stage original;
     private long keyVersion;
     private boolean hasKeys;
     private boolean usesDays = true;
@@ -154,6 +155,30 @@ final class QueryStages {
     void discardKeys() {
         if (keyVersion != 0) {
             restartFrom(initial);
+        }
+    }
+
+    /** Returns whether the stages are those of {@link #tryStartAlternative}. */
+    boolean isAlternative() {
+        return original != null;
+    }
+
+    /** Starts again with another form of the query. Returns false if that has the same fragments, or other columns. */
+    boolean tryStartAlternative(CompiledQuery query) {
+        if (query.fragments().equals(initial.query().fragments())
+                || !query.columns().equals(initial.query().columns())) {
+            return false;
+        }
+        original = initial;
+        restartFrom(new Stage(initial.purpose(), query, false));
+        return true;
+    }
+
+    /** Starts again with the query from before {@link #tryStartAlternative}, if that has replaced it. */
+    void discardAlternative() {
+        if (original != null) {
+            restartFrom(original);
+            original = null;
         }
     }
 

@@ -1,5 +1,7 @@
 package dev.carpool.coordinator.schedule;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import dev.carpool.coordinator.cluster.ClusterState;
 import dev.carpool.coordinator.loop.EventLoop;
 import dev.carpool.coordinator.schedule.QueryScheduler.ExplainMode;
@@ -323,26 +325,49 @@ final class QueryTracker {
                 query.transitionTo(new QueryState.BackingOff());
                 loop.schedule(delay, () -> startStage(query));
             }
-            case RetryPolicy.WaitForSites wait -> {
-                dayQueries.enableFor(query);
-                query.stages.discardKeys();
-                query.transitionTo(new QueryState.WaitingForSites(wait.sites()));
-                if (largeResultSlots.contains(query)) {
-                    query.stages.addSlotWait();
-                    largeResultSlots.release(query).ifPresent(this::startStage);
-                }
-                pollSites(query, wait, loop.getNanos());
-            }
+            case RetryPolicy.WaitForSites wait -> waitForSites(query, wait, failure.readableVersion() > 0);
             case RetryPolicy.Fail _
             when query.stages.canKeysCause(failure) -> {
                 query.stages.disableReductions();
                 startStage(query);
             }
+            case RetryPolicy.Fail _
+            when query.stages.isAlternative() -> waitForSites(query, query.retries.createLongWait(retryContext), false);
             case RetryPolicy.Fail _ -> {
                 finishQuery(query);
                 query.outcome.completeExceptionally(failure.toException());
             }
         }
+    }
+
+    /** Unless the hubs hold an older version of the query's aggregates, it first tries its alternative, once for each wait. */
+    private void waitForSites(PendingQuery query, RetryPolicy.WaitForSites wait, boolean isRetained) {
+        boolean wasAlternative = query.stages.isAlternative();
+        if (!isRetained) {
+            query.stages.discardAlternative();
+        }
+        dayQueries.enableFor(query);
+        query.stages.discardKeys();
+        query.transitionTo(new QueryState.WaitingForSites(wait.sites()));
+        if (largeResultSlots.contains(query)) {
+            query.stages.addSlotWait();
+            largeResultSlots.release(query).ifPresent(this::startStage);
+        }
+        long startNanos = loop.getNanos();
+        Supplier<CompletableFuture<CompiledQuery>> alternative = query.request.alternative();
+        if (isRetained || wasAlternative || alternative == null || retryContext.sharing() != SharingMode.FULL) {
+            pollSites(query, wait, startNanos);
+            return;
+        }
+        var _ = alternative
+                .get()
+                .whenComplete((compiled, error) -> loop.execute(() -> {
+                    if (error == null && query.stages.tryStartAlternative(compiled)) {
+                        startStage(query);
+                    } else {
+                        pollSites(query, wait, startNanos);
+                    }
+                }));
     }
 
     private void pollSites(PendingQuery query, RetryPolicy.WaitForSites wait, long startNanos) {

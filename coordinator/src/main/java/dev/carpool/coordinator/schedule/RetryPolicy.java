@@ -227,7 +227,7 @@ final class RetryPolicy {
                 || context.outages().hasHubReturnedAfter(chosenAtNanos);
     }
 
-    private Decision createLongWait(Context context) {
+    WaitForSites createLongWait(Context context) {
         return new WaitForSites(
                 laggingSites, context.sharing() == SharingMode.FULL ? SITE_RETRY_INTERVAL : request.timeout());
     }

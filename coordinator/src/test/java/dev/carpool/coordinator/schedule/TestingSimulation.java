@@ -83,6 +83,9 @@ final class TestingSimulation {
 
     UserLimits limits = UserLimits.DEFAULT;
 
+    /** The alternative of the next submissions, or null. */
+    CompiledQuery alternative;
+
     /** The exclusion of the next submissions. */
     SiteExclusion exclusion = SiteExclusion.NONE;
 
@@ -176,6 +179,7 @@ final class TestingSimulation {
                 submissions.size() + 1,
                 userName,
                 compiled,
+                alternative == null ? null : () -> CompletableFuture.completedFuture(alternative),
                 mode,
                 minVersion,
                 pinnedVersion,

@@ -482,6 +482,21 @@ class WindowSchedulerTest {
     }
 
     @Test
+    
+void waitsForAnOfflineSiteIfTheAlternativeFailsOrAlsoNeedsIt() {
+        simulation.hubs.setSiteOffline(4, true);
+        simulation.alternative = TestingSimulation.createQuery(TestingHubs.FAILING_SQL, Sites.NONE, "b");
+        Submission first = simulation.submit("SELECT 1", Sites.ALL);
+        simulation.alternative = TestingSimulation.createQuery("SELECT 2", Sites.ALL, "b");
+        Submission second = simulation.submit("SELECT 1", Sites.ALL);
+        simulation.runFor(Duration.ofSeconds(33));
+        simulation.hubs.setSiteOffline(4, false);
+        simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(List.of(simulation.getAnswer(first).residualSql(), simulation.getAnswer(second).residualSql())).containsOnly("SELECT 1");
+    }
+
+    @Test
     void namesTheCauseOfAStalledSourceInTheErrorAndTheStatus() {
         simulation.hubs.setSiteOffline(4, true);
         simulation.hubs.setSourceHealth(

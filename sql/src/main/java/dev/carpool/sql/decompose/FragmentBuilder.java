@@ -1,5 +1,6 @@
 package dev.carpool.sql.decompose;
 
+import dev.carpool.sql.function.BindingSession;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.AggregateRows;
@@ -100,7 +101,7 @@ final class FragmentBuilder {
                         .toList()));
         MeasureNormalizer normalizer = new MeasureNormalizer(new Nullability(catalog, nonNullColumns, conjuncts));
         PartialRequest sourceRequest = request.map(toSource);
-        List<Period> periods = binding.source() instanceof Source.Table(String table)
+        List<Period> periods = binding.source() instanceof Source.Table(String table) && BindingSession.usesPeriods()
                 ? catalog.getTable(table)
                         .findDateColumn()
                         .map(date -> new DatePeriods(date, normalizer).findPeriods(sourceRequest))

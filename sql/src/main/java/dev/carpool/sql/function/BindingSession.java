@@ -45,6 +45,7 @@ public final class BindingSession {
     private final ZoneId zone;
     private final long nowMicros;
     private final boolean escapesBytea;
+    private final boolean usesPeriods;
     private final @Nullable RoleContext roles;
     private final Map<Integer, SqlType> inferredParameterTypes = new HashMap<>();
     private final Set<Expression> namedValues = Collections.newSetFromMap(new IdentityHashMap<>());
@@ -58,6 +59,11 @@ public final class BindingSession {
     private long foldingNanos;
 
     public BindingSession(QueryContext context) {
+        this(context, true);
+    }
+
+    public BindingSession(QueryContext context, boolean usesPeriods) {
+        this.usesPeriods = usesPeriods;
         zone = TimeZones.parseSessionZone(context.timeZone());
         literalZone = context.literalTimeZone() == null ? zone : TimeZones.parseSessionZone(context.literalTimeZone());
         nowMicros = context.nowMicros();
@@ -148,6 +154,11 @@ public final class BindingSession {
 
     static boolean escapesBytea() {
         return CURRENT.isBound() && CURRENT.get().escapesBytea;
+    }
+
+    /** Returns whether measures under date conditions become one fragment for each period. */
+    public static boolean usesPeriods() {
+        return !CURRENT.isBound() || CURRENT.get().usesPeriods;
     }
 
     public static boolean isUtc() {
