@@ -55,10 +55,15 @@ public record ResultPage(Key key, int checksum, byte[] payload) {
             return encoded.payload;
         }
         try {
-            return ZstdFrames.compress(Json.MAPPER.writeValueAsBytes(rows), COMPRESSION_LEVEL);
+            return compressJson(Json.MAPPER.writeValueAsBytes(rows));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** Returns the payload for the JSON of a {@link PageWriter}. */
+    public static byte[] compressJson(byte[] json) {
+        return ZstdFrames.compress(json, COMPRESSION_LEVEL);
     }
 
     /** Returns a page of the result with the given digest. */
@@ -117,12 +122,11 @@ public record ResultPage(Key key, int checksum, byte[] payload) {
             serialize(generator, provider);
         }
 
-        private byte[] decompressPayload() {
+        byte[] decompressPayload() {
             return ZstdFrames.decompress(payload);
         }
 
-        /** Returns the rows without keeping them. A pending timer can refer to this object for seconds after its use. */
-        public List<List<@Nullable String>> decodeCopy() {
+        private List<List<@Nullable String>> decodeJson() {
             try {
                 return Json.MAPPER.readValue(decompressPayload(), ROWS_TYPE);
             } catch (IOException e) {
@@ -133,7 +137,7 @@ public record ResultPage(Key key, int checksum, byte[] payload) {
         private List<List<@Nullable String>> getDecoded() {
             List<List<@Nullable String>> rows = decoded;
             if (rows == null) {
-                rows = decodeCopy();
+                rows = decodeJson();
                 decoded = rows;
             }
             return rows;

@@ -33,6 +33,15 @@ final class BatchCollector {
         builders = layouts.stream().map(VectorBuilder::new).toList();
     }
 
+    static void checkRowBytes(long byteCount) {
+        if (byteCount > MAX_ROW_BYTES) {
+            throw new CarpoolException(
+                    ErrorCode.PROGRAM_LIMIT_EXCEEDED,
+                    "A row has byte_count=%d, above the limit of %d, which is a sixteenth of the node's heap"
+                            .formatted(byteCount, MAX_ROW_BYTES));
+        }
+    }
+
     void addVectors(DuckDBDataChunkReader vectors) {
         long[] rowBytes = new long[(int) vectors.rowCount()];
         for (int index = 0; index < layouts.size(); index++) {
@@ -70,12 +79,7 @@ final class BatchCollector {
         int start = 0;
         long byteCount = 0;
         for (int row = 0; row < rowBytes.length; row++) {
-            if (rowBytes[row] > MAX_ROW_BYTES) {
-                throw new CarpoolException(
-                        ErrorCode.PROGRAM_LIMIT_EXCEEDED,
-                        "A row has byte_count=%d, above the limit of %d, which is a sixteenth of the node's heap"
-                                .formatted(rowBytes[row], MAX_ROW_BYTES));
-            }
+            checkRowBytes(rowBytes[row]);
             byteCount += rowBytes[row];
             if (row + 1 == rowBytes.length || byteCount + rowBytes[row + 1] > BATCH_TEXT_LENGTH) {
                 consumer.accept(readRange(vectors, start, row + 1));

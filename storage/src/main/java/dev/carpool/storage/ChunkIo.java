@@ -1,5 +1,6 @@
 package dev.carpool.storage;
 
+import java.util.Collections;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.AggregateRows;
@@ -146,11 +147,31 @@ public final class ChunkIo {
             int batchRowCount,
             Consumer<ColumnBatch> consumer)
             throws SQLException {
+        List<VectorLayout> layouts = types.stream().map(VectorLayout::of).toList();
+        BatchCollector collector = new BatchCollector(layouts, batchRowCount, consumer);
+        long rowCount = exportVectors(connection, selectSql, layouts, collector::addVectors);
+        collector.flushBatch();
+        return rowCount;
+    }
+
+    /** Passes the rows of a query, in their order and cast to text, to consumer. Returns the row count. */
+    public static long exportTexts(Connection connection, String selectSql, int columnCount, Consumer<TextVectors> consumer)
+            throws SQLException {
+        return exportVectors(
+                connection,
+                selectSql,
+                Collections.nCopies(columnCount, VectorLayout.of(SqlType.TEXT)),
+                vectors -> consumer.accept(new TextVectors(vectors, columnCount)));
+    }
+
+    private static long exportVectors(
+            Connection connection, String selectSql, List<VectorLayout> layouts, Consumer<DuckDBDataChunkReader> consumer)
+            throws SQLException {
         boolean hasOwnTransaction = connection.getAutoCommit();
         try {
             return Database.callInTransaction(
                     connection.unwrap(DuckDBConnection.class),
-                    _ -> readBatches(connection, selectSql, types, batchRowCount, consumer));
+                    _ -> readVectors(connection, selectSql, layouts, consumer));
         } catch (SQLException e) {
             if (hasOwnTransaction
                     && DuckDbErrors.translate(e).getCode() == ErrorCode.QUERY_CANCELED
@@ -169,14 +190,9 @@ public final class ChunkIo {
         Database.query(connection, "SELECT max(hash(COLUMNS(*))) FROM (" + selectSql + ")", _ -> true);
     }
 
-    private static long readBatches(
-            Connection connection,
-            String selectSql,
-            List<SqlType> types,
-            int batchRowCount,
-            Consumer<ColumnBatch> consumer)
+    private static long readVectors(
+            Connection connection, String selectSql, List<VectorLayout> layouts, Consumer<DuckDBDataChunkReader> consumer)
             throws SQLException {
-        List<VectorLayout> layouts = types.stream().map(VectorLayout::of).toList();
         String sql = IntStream.range(0, layouts.size())
                 .mapToObj(index -> layouts.get(index).toVectorSql("#" + (index + 1)))
                 .collect(Collectors.joining(", ", "SELECT ", " FROM (" + selectSql + ")"));
@@ -184,13 +200,11 @@ public final class ChunkIo {
                         connection.prepareStatement(sql).unwrap(DuckDBPreparedStatement.class);
                 DuckDBChunkedResult result = statement.query()) {
             long totalRowCount = 0;
-            BatchCollector collector = new BatchCollector(layouts, batchRowCount, consumer);
             while (result.nextChunk()) {
                 DuckDBDataChunkReader vectors = result.chunk();
                 totalRowCount += vectors.rowCount();
-                collector.addVectors(vectors);
+                consumer.accept(vectors);
             }
-            collector.flushBatch();
             throwIfFailed(result);
             return totalRowCount;
         }

@@ -1,5 +1,8 @@
 package dev.carpool.storage;
 
+import java.nio.ByteOrder;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
@@ -15,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 final class TextReader {
     private static final int MAX_INLINE_LENGTH = 12;
     private static final int SLOT_BITS = 6;
+    private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
     @SuppressWarnings("restricted") // Reads stay within the lengths that the vector's entries state.
     private static final MemorySegment MEMORY = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
@@ -41,6 +46,19 @@ final class TextReader {
                         ? Integer.toUnsignedLong(entries.getInt(row * VectorLayout.WIDE))
                         : 0;
             }
+        }
+    }
+
+    /** See {@link TextVectors#copyBytes}. */
+    static void copyBytes(ByteBuffer entries, int row, byte[] target) {
+        int offset = row * VectorLayout.WIDE;
+        int length = entries.getInt(offset);
+        long tail = entries.getLong(offset + Long.BYTES);
+        if (length <= MAX_INLINE_LENGTH) {
+            INTS.set(target, 0, entries.getInt(offset + Integer.BYTES));
+            LONGS.set(target, Integer.BYTES, tail);
+        } else {
+            MemorySegment.copy(MEMORY, ValueLayout.JAVA_BYTE, tail, target, 0, length);
         }
     }
 

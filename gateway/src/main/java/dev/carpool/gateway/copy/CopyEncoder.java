@@ -1,5 +1,10 @@
 package dev.carpool.gateway.copy;
 
+import java.util.BitSet;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import dev.carpool.protocol.PageValues;
+import io.netty.buffer.Unpooled;
 import static dev.carpool.sql.value.SqlErrors.fail;
 
 import dev.carpool.core.ErrorCode;
@@ -20,8 +25,17 @@ public final class CopyEncoder {
 
     static final String ESCAPE_LETTERS = "bfnrtv\\";
 
+    private static final byte[] END_MARKER = "\\.".getBytes(StandardCharsets.US_ASCII);
+    private static final BitSet NO_COLUMNS = new BitSet();
+
     private final CopyFormat format;
     private final List<Field> fields;
+    private final byte[] nullBytes;
+    private final BitSet quotedColumns = new BitSet();
+
+    /** By unsigned byte, whether it needs an escape in the text format, or quotes in CSV. All of these are ASCII. */
+    private final boolean[] isSpecial = new boolean[1 << Byte.SIZE];
+
     private boolean hasWrittenBinaryHeader;
 
     public CopyEncoder(CopyFormat format, List<Field> fields) {
@@ -33,25 +47,33 @@ public final class CopyEncoder {
                 throw fail(ErrorCode.UNDEFINED_COLUMN, "FORCE_QUOTE column \"%s\" does not exist", name);
             }
         }
+        for (int index = 0; index < fields.size(); index++) {
+            quotedColumns.set(index, format.forcedQuoteColumns().contains("*") || format.forcedQuoteColumns().contains(fields.get(index).name()));
+        }
+        nullBytes = format.nullText().getBytes(StandardCharsets.UTF_8);
+        isSpecial[format.delimiter()] = true;
+        (format.kind() == CopyFormat.Kind.TEXT ? ESCAPED_CHARACTERS : "\n\r" + format.quote())
+                .chars()
+                .forEach(character -> isSpecial[character] = true);
     }
 
     public Optional<byte[]> encodeHeader() {
         return format.hasHeader()
                 ? Optional.of(encodeLine(
-                        fields.stream().<@Nullable String>map(Field::name).toList(), List.of()))
+                        fields.stream().<@Nullable String>map(Field::name).toList(), NO_COLUMNS))
                 : Optional.empty();
     }
 
     public byte[] encodeRow(List<@Nullable String> row) throws IOException {
         if (format.kind() != CopyFormat.Kind.BINARY) {
-            return encodeLine(row);
+            return encodeLine(row, quotedColumns);
         }
         return encodeTuple(row.size(), row);
     }
 
-    /** Encodes a row of the text or CSV format. Any thread may call it. */
-    public byte[] encodeLine(List<@Nullable String> row) {
-        return encodeLine(row, format.forcedQuoteColumns());
+    /** Writes a row in the text or CSV format. Any thread may call it. */
+    public void writeLine(ByteBuf output, PageValues values, int row) {
+        writeLine(output, values, row, quotedColumns);
     }
 
     public Optional<byte[]> encodeTrailer() throws IOException {
@@ -76,56 +98,70 @@ public final class CopyEncoder {
         return bytes.toByteArray();
     }
 
-    private byte[] encodeLine(List<@Nullable String> row, List<String> quotedColumns) {
-        StringBuilder line = new StringBuilder(16 * row.size());
-        for (int index = 0; index < row.size(); index++) {
-            if (index > 0) {
-                line.append(format.delimiter());
+    private byte[] encodeLine(List<@Nullable String> row, BitSet forcedColumns) {
+        PageValues values = PageValues.fromRows(List.of(row));
+        ByteBuf line = Unpooled.buffer(values.getBytes().length);
+        writeLine(line, values, 0, forcedColumns);
+        return ByteBufUtil.getBytes(line);
+    }
+
+    private void writeLine(ByteBuf output, PageValues values, int row, BitSet forcedColumns) {
+        byte[] bytes = values.getBytes();
+        for (int column = 0; column < fields.size(); column++) {
+            int index = row * fields.size() + column;
+            int start = values.getStart(index);
+            int end = values.getEnd(index);
+            if (column > 0) {
+                output.writeByte(format.delimiter());
             }
-            String value = row.get(index);
-            if (value == null) {
-                line.append(format.nullText());
-            } else if (format.kind() == CopyFormat.Kind.TEXT) {
-                appendEscaped(line, value);
+            if (values.isNull(index)) {
+                output.writeBytes(nullBytes);
+            } else if (format.kind() == CopyFormat.Kind.TEXT && hasSpecialByte(bytes, start, end)) {
+                writeEscaped(output, bytes, start, end);
+            } else if (format.kind() == CopyFormat.Kind.CSV && (forcedColumns.get(column) || needsQuotes(values, index))) {
+                writeQuoted(output, bytes, start, end);
             } else {
-                boolean isForced = quotedColumns.contains("*")
-                        || quotedColumns.contains(fields.get(index).name());
-                line.append(isForced || needsQuotes(value) ? quoteValue(value) : value);
+                output.writeBytes(bytes, start, end - start);
             }
         }
-        return line.append('\n').toString().getBytes(StandardCharsets.UTF_8);
+        output.writeByte('\n');
     }
 
-    private void appendEscaped(StringBuilder text, String value) {
-        for (int index = 0; index < value.length(); index++) {
-            char character = value.charAt(index);
-            int escapeIndex = ESCAPED_CHARACTERS.indexOf(character);
-            text.append(escapeIndex >= 0 || character == format.delimiter() ? "\\" : "")
-                    .append(escapeIndex >= 0 ? ESCAPE_LETTERS.charAt(escapeIndex) : character);
-        }
-    }
-
-    private boolean needsQuotes(String value) {
-        char delimiter = format.delimiter();
-        char quote = format.quote();
-        for (int index = 0; index < value.length(); index++) {
-            char character = value.charAt(index);
-            if (character == delimiter || character == quote || character == '\n' || character == '\r') {
+    private boolean hasSpecialByte(byte[] bytes, int start, int end) {
+        for (int offset = start; offset < end; offset++) {
+            if (isSpecial[Byte.toUnsignedInt(bytes[offset])]) {
                 return true;
             }
         }
-        return value.equals(format.nullText()) || (fields.size() == 1 && value.equals("\\."));
+        return false;
     }
 
-    private String quoteValue(String value) {
-        StringBuilder text = new StringBuilder().append(format.quote());
-        for (int index = 0; index < value.length(); index++) {
-            char character = value.charAt(index);
-            if (character == format.quote() || character == format.escape()) {
-                text.append(format.escape());
+    private boolean needsQuotes(PageValues values, int index) {
+        return hasSpecialByte(values.getBytes(), values.getStart(index), values.getEnd(index))
+                || values.hasBytes(index, nullBytes, 0, nullBytes.length)
+                || (fields.size() == 1 && values.hasBytes(index, END_MARKER, 0, END_MARKER.length));
+    }
+
+    private void writeEscaped(ByteBuf output, byte[] bytes, int start, int end) {
+        for (int offset = start; offset < end; offset++) {
+            byte next = bytes[offset];
+            if (isSpecial[Byte.toUnsignedInt(next)]) {
+                int escapeIndex = ESCAPED_CHARACTERS.indexOf(next);
+                output.writeByte('\\').writeByte(escapeIndex < 0 ? next : ESCAPE_LETTERS.charAt(escapeIndex));
+            } else {
+                output.writeByte(next);
             }
-            text.append(character);
         }
-        return text.append(format.quote()).toString();
+    }
+
+    private void writeQuoted(ByteBuf output, byte[] bytes, int start, int end) {
+        output.writeByte(format.quote());
+        for (int offset = start; offset < end; offset++) {
+            if (bytes[offset] == format.quote() || bytes[offset] == format.escape()) {
+                output.writeByte(format.escape());
+            }
+            output.writeByte(bytes[offset]);
+        }
+        output.writeByte(format.quote());
     }
 }

@@ -1,5 +1,6 @@
 package dev.carpool.gateway.copy;
 
+import dev.carpool.protocol.PageValues;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.sql.value.DateTimes;
 import dev.carpool.sql.value.Values;
@@ -9,13 +10,11 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.nio.charset.StandardCharsets;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
-import java.util.List;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.DateType;
 import org.apache.parquet.format.DecimalType;
@@ -29,7 +28,6 @@ import org.apache.parquet.format.TimeType;
 import org.apache.parquet.format.TimeUnit;
 import org.apache.parquet.format.TimestampType;
 import org.apache.parquet.format.Type;
-import org.jspecify.annotations.Nullable;
 
 /** The Parquet type of a result's column, and the encoding of its values. A type without an exact counterpart is written as its text. */
 final class ParquetColumn {
@@ -77,15 +75,26 @@ final class ParquetColumn {
     }
 
     /** Returns the uncompressed body of a data page: the definition levels as one bit-packed run, then the PLAIN values. */
-    byte[] encodeValues(List<List<@Nullable String>> rows, int columnIndex) {
-        byte[] levels = new byte[Math.ceilDiv(rows.size(), Byte.SIZE)];
-        ByteBuf values = Unpooled.buffer(Long.BYTES * rows.size());
+    byte[] encodeValues(PageValues page, int columnIndex, int columnCount) {
+        byte[] levels = new byte[Math.ceilDiv(page.getRowCount(), Byte.SIZE)];
+        ByteBuf values = Unpooled.buffer(Long.BYTES * page.getRowCount());
         int valueCount = 0;
-        for (int row = 0; row < rows.size(); row++) {
-            String text = rows.get(row).get(columnIndex);
-            if (text != null) {
-                levels[row / Byte.SIZE] |= (byte) (1 << row % Byte.SIZE);
-                writeValue(values, valueCount++, text);
+        int previousIndex = -1;
+        long previousValue = 0;
+        for (int row = 0, index = columnIndex; row < page.getRowCount(); row++, index += columnCount) {
+            if (page.isNull(index)) {
+                continue;
+            }
+            levels[row / Byte.SIZE] |= (byte) (1 << row % Byte.SIZE);
+            if (element.getType() == Type.INT32 || element.getType() == Type.INT64) {
+                // Dates are slow to parse, and often repeat.
+                boolean isRepeated = !type.isExactNumber() && previousIndex >= 0
+                        && page.hasBytes(index, page.getBytes(), page.getStart(previousIndex), page.getEnd(previousIndex));
+                previousValue = isRepeated ? previousValue : parseInteger(page, index);
+                previousIndex = index;
+                var _ = element.getType() == Type.INT32 ? values.writeIntLE(Math.toIntExact(previousValue)) : values.writeLongLE(previousValue);
+            } else {
+                writeValue(values, valueCount++, page, index);
             }
         }
         ByteBuf runHeader = Unpooled.buffer();
@@ -101,11 +110,17 @@ final class ParquetColumn {
                 values));
     }
 
-    private void writeValue(ByteBuf output, int valueIndex, String text) {
+    private void writeValue(ByteBuf output, int valueIndex, PageValues page, int index) {
+        if (element.getType() == Type.BYTE_ARRAY && element.isSetLogicalType()) {
+            int length = page.getEnd(index) - page.getStart(index);
+            output.writeIntLE(length).writeBytes(page.getBytes(), page.getStart(index), length);
+            return;
+        }
+        String text = page.getText(index);
         switch (element.getType()) {
             case BYTE_ARRAY -> {
                 byte[] bytes =
-                        element.isSetLogicalType() ? text.getBytes(StandardCharsets.UTF_8) : ByteaText.parseBytes(text);
+                        ByteaText.parseBytes(text);
                 output.writeIntLE(bytes.length).writeBytes(bytes);
             }
             case BOOLEAN -> {
@@ -122,10 +137,25 @@ final class ParquetColumn {
                         .writeLong(unscaled.longValue());
             }
             case FLOAT -> output.writeFloatLE(Float.parseFloat(text));
-            case DOUBLE -> output.writeDoubleLE(Double.parseDouble(text));
-            case INT32 -> output.writeIntLE(Math.toIntExact(parseInteger(text)));
-            default -> output.writeLongLE(parseInteger(text));
+            default -> output.writeDoubleLE(Double.parseDouble(text));
         }
+    }
+
+    /** Reads a number from its bytes if it has at most 18 digits, and exactly the type's scale. */
+    private long parseInteger(PageValues page, int index) {
+        byte[] bytes = page.getBytes();
+        int start = page.getStart(index);
+        int end = page.getEnd(index);
+        int pointOffset = type.scale() > 0 ? end - type.scale() - 1 : end;
+        boolean isPlain = type.isExactNumber() && type.scale() >= 0 && pointOffset > start && end - start <= MAX_INT64_PRECISION;
+        boolean isNegative = isPlain && bytes[start] == '-';
+        long value = 0;
+        for (int offset = isNegative ? start + 1 : start; isPlain && offset < end; offset++) {
+            int digit = bytes[offset] - '0';
+            isPlain = offset == pointOffset ? bytes[offset] == '.' : digit >= 0 && digit <= 9;
+            value = offset == pointOffset ? value : 10 * value + digit;
+        }
+        return isPlain ? (isNegative ? -value : value) : parseInteger(page.getText(index));
     }
 
     private long parseInteger(String text) {

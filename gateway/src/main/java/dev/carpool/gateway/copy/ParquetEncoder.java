@@ -1,5 +1,6 @@
 package dev.carpool.gateway.copy;
 
+import dev.carpool.protocol.PageValues;
 import static dev.carpool.sql.value.SqlErrors.fail;
 import static dev.carpool.sql.value.SqlErrors.unsupported;
 
@@ -30,7 +31,6 @@ import org.apache.parquet.format.PageType;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Util;
-import org.jspecify.annotations.Nullable;
 
 /** Writes one Parquet file as a stream. Each page of a result becomes a data page of each column, and several form a row group. */
 public final class ParquetEncoder {
@@ -79,12 +79,11 @@ public final class ParquetEncoder {
     }
 
     /** Any thread may call it. */
-    public Page encodePage(List<List<@Nullable String>> rows) {
+    public Page encodePage(PageValues values) {
         return new Page(
-                rows.size(),
+                values.getRowCount(),
                 IntStream.range(0, columns.size())
-                        .mapToObj(index ->
-                                compressPage(rows.size(), columns.get(index).encodeValues(rows, index)))
+                        .mapToObj(index -> compressPage(values.getRowCount(), columns.get(index).encodeValues(values, index, columns.size())))
                         .toList());
     }
 

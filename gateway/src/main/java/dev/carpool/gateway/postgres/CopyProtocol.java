@@ -1,5 +1,9 @@
 package dev.carpool.gateway.postgres;
 
+import io.netty.buffer.ByteBuf;
+import dev.carpool.protocol.PageValues;
+import io.netty.buffer.Unpooled;
+import java.time.Duration;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Lists;
@@ -16,23 +20,23 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The messages of COPY TO STDOUT and COPY FROM STDIN. */
 record CopyProtocol(MessageStream stream) implements Session.CopyInput {
-    /** An export by pages holds about 10 MiB while its client does not read, so only this many run at a time. */
+    /** A text or CSV export by pages holds about 5 MiB while its client does not read. Further ones go row by row. */
     private static final Semaphore PAGE_EXPORTS =
-            new Semaphore(Math.clamp(Runtime.getRuntime().maxMemory() >> 26, 2, 1024), true);
+            new Semaphore(Math.clamp(Runtime.getRuntime().maxMemory() >> 27, 1, 512));
 
-    private static final int PARQUET_WAIT_SECONDS = 20;
+    private static final ParquetSlots PARQUET_SLOTS = new ParquetSlots(
+            Math.clamp(Runtime.getRuntime().maxMemory() >> 26, 2, 1024), Duration.ofSeconds(20), System::nanoTime);
+
     private static final int HEADER_LENGTH = 1 + Integer.BYTES;
 
     /** The CopyData messages of a page. */
-    @SuppressWarnings("ArrayRecordComponent") // Pages are never compared.
-    private record LinePage(int rowCount, byte[] frames) {}
+    private record LinePage(int rowCount, ByteBuf frames) {}
 
     /** Returns the number of rows. */
     long sendRows(CopyFormat format, List<Field> fields, Iterator<List<@Nullable String>> rows) throws IOException {
@@ -73,13 +77,14 @@ record CopyProtocol(MessageStream stream) implements Session.CopyInput {
     }
 
     /** Drivers expect one row in each message. */
-    private static LinePage frameLines(CopyEncoder encoder, List<List<@Nullable String>> rows) {
-        List<byte[]> lines = Lists.map(rows, encoder::encodeLine);
-        ByteBuffer frames = ByteBuffer.allocate(
-                lines.stream().mapToInt(line -> HEADER_LENGTH + line.length).sum());
-        lines.forEach(line ->
-                frames.put((byte) 'd').putInt(Integer.BYTES + line.length).put(line));
-        return new LinePage(lines.size(), frames.array());
+    private static LinePage frameLines(CopyEncoder encoder, PageValues values) {
+        ByteBuf frames = Unpooled.buffer(values.getBytes().length + HEADER_LENGTH * values.getRowCount());
+        for (int row = 0; row < values.getRowCount(); row++) {
+            int lengthIndex = frames.writeByte('d').writerIndex();
+            encoder.writeLine(frames.writeInt(0), values, row);
+            frames.setInt(lengthIndex, frames.writerIndex() - lengthIndex);
+        }
+        return new LinePage(values.getRowCount(), frames);
     }
 
     private long sendParquet(CopyFormat format, List<Field> fields, Iterator<List<@Nullable String>> rows)
@@ -89,16 +94,13 @@ record CopyProtocol(MessageStream stream) implements Session.CopyInput {
                 rows instanceof PagedRows paged
                         ? paged.getTypes()
                         : Lists.map(fields, field -> field.type().toSqlType()));
-        awaitPageExport();
-        try {
+        try (ParquetSlots.Slot slot = PARQUET_SLOTS.acquireSlot(bytes -> sendData(Optional.of(bytes)), stream::disconnect)) {
             stream.write(createResponse('H', format, fields.size()));
             return encoder.writeFile(
                     rows instanceof PagedRows paged
                             ? paged.encodePages(encoder::encodePage)
-                            : List.of(encoder.encodePage(collectRows(rows))).iterator(),
-                    bytes -> sendData(Optional.of(bytes)));
-        } finally {
-            PAGE_EXPORTS.release();
+                            : List.of(encoder.encodePage(PageValues.fromRows(collectRows(rows)))).iterator(),
+                    slot);
         }
     }
 
@@ -106,19 +108,6 @@ record CopyProtocol(MessageStream stream) implements Session.CopyInput {
         List<List<@Nullable String>> collected = new ArrayList<>();
         rows.forEachRemaining(collected::add);
         return collected;
-    }
-
-    private static void awaitPageExport() {
-        try {
-            if (!PAGE_EXPORTS.tryAcquire(PARQUET_WAIT_SECONDS, TimeUnit.SECONDS)) {
-                throw new CarpoolException(
-                        ErrorCode.INSUFFICIENT_RESOURCES,
-                        "Too many exports are running at this coordinator; repeat the COPY later");
-            }
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new CarpoolException(ErrorCode.CANNOT_CONNECT_NOW, "The coordinator is stopping", e);
-        }
     }
 
     @Override

@@ -1,5 +1,7 @@
 package dev.carpool.gateway.postgres;
 
+import io.netty.buffer.ByteBuf;
+import java.io.UncheckedIOException;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import java.io.BufferedInputStream;
@@ -20,6 +22,7 @@ final class MessageStream {
     private static final int MAX_MESSAGE_LENGTH = 8 << 20;
     private static final int LOOKAHEAD_LENGTH = 4096;
 
+    private final Socket plainSocket;
     private Socket socket;
     private DataInputStream input;
     private OutputStream output;
@@ -28,6 +31,7 @@ final class MessageStream {
 
     MessageStream(Socket socket) throws IOException {
         this.socket = socket;
+        plainSocket = socket;
         input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
         output = new BufferedOutputStream(socket.getOutputStream());
     }
@@ -92,14 +96,23 @@ final class MessageStream {
     }
 
     /** Writes messages that are already framed. */
-    void writeFrames(byte[] frames) throws IOException {
-        output.write(frames);
+    void writeFrames(ByteBuf frames) throws IOException {
+        frames.readBytes(output, frames.readableBytes());
     }
 
     /** Sends the one-byte reply to a request for encryption. */
     void sendByte(char reply) throws IOException {
         output.write(reply);
         flush();
+    }
+
+    /** Makes a blocked write fail. Any thread may call it. Closing the TLS socket would wait for that write. */
+    void disconnect() {
+        try {
+            plainSocket.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     void flush() throws IOException {

@@ -1,5 +1,6 @@
 package dev.carpool.gateway.session;
 
+import dev.carpool.protocol.PageValues;
 import dev.carpool.coordinator.access.Requester;
 import dev.carpool.coordinator.log.Outcome;
 import dev.carpool.coordinator.log.QueryLabel;
@@ -380,7 +381,7 @@ final class ClusterQueries {
         }
 
         @Override
-        public <T> Iterator<T> encodePages(Function<List<List<@Nullable String>>, T> encoder) {
+        public <T> Iterator<T> encodePages(Function<PageValues, T> encoder) {
             int startIndex = pageIndex;
             pageIndex = getPageCount();
             return new PagePrefetcher<>(this, startIndex, encoder);

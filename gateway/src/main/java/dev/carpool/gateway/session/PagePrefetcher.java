@@ -1,7 +1,7 @@
 package dev.carpool.gateway.session;
 
+import dev.carpool.protocol.PageValues;
 import dev.carpool.coordinator.query.PageReservation;
-import dev.carpool.protocol.ResultPage;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
@@ -16,7 +16,7 @@ final class PagePrefetcher<T> implements Iterator<T> {
     private static final int MAX_PENDING_COUNT = 4;
 
     private final Source source;
-    private final Function<List<List<@Nullable String>>, T> encoder;
+    private final Function<PageValues, T> encoder;
     private final Queue<CompletableFuture<Optional<T>>> pendingPages = new ArrayDeque<>();
     private int nextIndex;
 
@@ -34,7 +34,7 @@ final class PagePrefetcher<T> implements Iterator<T> {
         List<List<@Nullable String>> readPage(int pageIndex);
     }
 
-    PagePrefetcher(Source source, int startIndex, Function<List<List<@Nullable String>>, T> encoder) {
+    PagePrefetcher(Source source, int startIndex, Function<PageValues, T> encoder) {
         this.source = source;
         nextIndex = startIndex;
         this.encoder = encoder;
@@ -63,6 +63,6 @@ final class PagePrefetcher<T> implements Iterator<T> {
     }
 
     private T encodePage(List<List<@Nullable String>> rows) {
-        return encoder.apply(rows instanceof ResultPage.Rows page ? page.decodeCopy() : rows);
+        return encoder.apply(PageValues.fromRows(rows));
     }
 }

@@ -1,5 +1,6 @@
 package dev.carpool.gateway.session;
 
+import dev.carpool.protocol.PageValues;
 import dev.carpool.core.catalog.SqlType;
 import java.util.Iterator;
 import java.util.List;
@@ -13,5 +14,5 @@ public interface PagedRows extends Iterator<List<@Nullable String>> {
     int getPageCount();
 
     /** Consumes the rows, and returns each page's encoding, in order. Other threads read and encode a few pages ahead. */
-    <T> Iterator<T> encodePages(Function<List<List<@Nullable String>>, T> encoder);
+    <T> Iterator<T> encodePages(Function<PageValues, T> encoder);
 }

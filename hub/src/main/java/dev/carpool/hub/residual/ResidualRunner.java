@@ -1,5 +1,7 @@
 package dev.carpool.hub.residual;
 
+import java.sql.Connection;
+import java.sql.SQLException;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.carpool.core.CarpoolException;
@@ -33,12 +35,10 @@ import dev.carpool.storage.columnar.UnsupportedAggregationException;
 import dev.carpool.storage.segment.ColumnBatches;
 import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.ColumnBatch;
-import dev.carpool.transport.codec.ColumnVector;
 import dev.carpool.transport.codec.Compression;
 import io.micrometer.core.instrument.Metrics;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -126,26 +126,13 @@ public final class ResidualRunner {
             return EncodedResult.encodeRows(limit, spillDirectory, rows.get()::forEach);
         }
         Metrics.counter("carpool.hub.duckdb_residuals").increment();
-        List<SqlType> types = Collections.nCopies(request.columnCount(), SqlType.TEXT);
-        Statement statement = new Statement(
-                request.inputs(),
-                request.getReferenceTables(),
-                request.residualSql(),
-                types,
-                EncodedResult.MAX_PAGE_ROWS);
+        Statement statement = new Statement(request.inputs(), request.getReferenceTables(), request.residualSql());
         // The rows stream, so that a result past the size limit is never materialized.
-        return memoryGuard.call(() -> EncodedResult.encodeRows(
+        return memoryGuard.call(() -> EncodedResult.encodeVectors(
                 limit,
                 spillDirectory,
-                consumer -> executeStatement(statement, version, chunks, references, query, batch -> {
-                    for (int row = 0; row < batch.rowCount(); row++) {
-                        List<@Nullable String> values = new ArrayList<>(types.size());
-                        for (ColumnVector column : batch.columns()) {
-                            values.add(((ColumnVector.Texts) column).get(row));
-                        }
-                        consumer.accept(values);
-                    }
-                })));
+                consumer -> executeStatement(statement, version, chunks, references, query,
+                        (connection, sql) -> ChunkIo.exportTexts(connection, sql, request.columnCount(), consumer))));
     }
 
     /** Runs one partition of a step, like {@link #runResidual}. Its encoded rows have the size limit of a result. */
@@ -158,7 +145,7 @@ public final class ResidualRunner {
         List<SqlType> types =
                 request.step().columns().stream().map(Column::type).toList();
         Statement statement = new Statement(
-                request.inputs(), request.referenceTables(), request.step().sql(), types, ChunkIo.CHUNK_ROWS);
+                request.inputs(), request.referenceTables(), request.step().sql());
         List<byte[]> result = new ArrayList<>();
         Consumer<ColumnBatch> consumer = batch -> {
             result.add(ChunkCodec.encode(batch, Compression.FAST));
@@ -174,7 +161,7 @@ public final class ResidualRunner {
                 request.inputs().getFirst().columns().stream().map(Column::type).toList();
         Runnable runSql = () -> memoryGuard.call(() -> {
             result.clear();
-            executeStatement(statement, version, chunks, references, query, consumer);
+            executeStatement(statement, version, chunks, references, query, (connection, sql) -> ChunkIo.exportBatches(connection, sql, types, consumer));
             return result;
         });
         switch (request.step().operator()) {
@@ -234,9 +221,13 @@ public final class ResidualRunner {
     private record Statement(
             List<RunQuery.Input> inputs,
             List<String> referenceTables,
-            String sql,
-            List<SqlType> types,
-            int batchRowCount) {}
+            String sql) {}
+
+    /** Runs a query, consumes its rows, and returns their number. */
+    @FunctionalInterface
+    private interface Export {
+        long exportRows(Connection connection, String sql) throws SQLException;
+    }
 
     private void executeStatement(
             Statement request,
@@ -244,7 +235,7 @@ public final class ResidualRunner {
             List<List<byte[]>> chunks,
             @Nullable ReferenceSnapshot references,
             CompletableFuture<?> query,
-            Consumer<ColumnBatch> consumer) {
+            Export export) {
         List<ChunkScan> scans = new ArrayList<>();
         try (TableScans tableScans = new TableScans(tableFiles)) {
             String bodySql = tableScans.openScans(
@@ -273,7 +264,7 @@ public final class ResidualRunner {
             CancellationScope.callDatabase(database, connection -> {
                 try (ConnectionInterrupter interrupter = new ConnectionInterrupter(connection)) {
                     var _ = query.whenComplete((_, _) -> interrupter.interruptUntilClosed());
-                    return ChunkIo.exportBatches(connection, sql, request.types(), request.batchRowCount(), consumer);
+                    return export.exportRows(connection, sql);
                 }
             });
         } finally {

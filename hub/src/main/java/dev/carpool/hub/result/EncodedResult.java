@@ -1,5 +1,7 @@
 package dev.carpool.hub.result;
 
+import dev.carpool.protocol.PageWriter;
+import dev.carpool.storage.TextVectors;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.Checksums;
 import dev.carpool.core.ErrorCode;
@@ -9,7 +11,6 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The pages of a result; there is at least one. Closing it has no effect if it {@linkplain #isOnHeap is on the heap}. */
 public final class EncodedResult implements AutoCloseable {
-    public static final int MAX_PAGE_ROWS = 10_000;
+    static final int MAX_PAGE_ROWS = 10_000;
 
     private static final int MAX_PAGE_SIZE = 1 << 20;
 
@@ -39,6 +40,11 @@ public final class EncodedResult implements AutoCloseable {
         this.digest = digest;
     }
 
+    /** Like {@link #encodeRows}, for rows in DuckDB's memory. */
+    public static EncodedResult encodeVectors(ResultLimit limit, Path spillDirectory, Consumer<Consumer<TextVectors>> source) {
+        return encodePages(limit, spillDirectory, builder -> source.accept(builder::addVectors));
+    }
+
     /**
      * Splits the rows that {@code source} produces into pages. Its consumer throws PROGRAM_LIMIT_EXCEEDED past the limit.
      *
@@ -46,9 +52,13 @@ public final class EncodedResult implements AutoCloseable {
      */
     public static EncodedResult encodeRows(
             ResultLimit limit, Path spillDirectory, Consumer<Consumer<List<@Nullable String>>> source) {
+        return encodePages(limit, spillDirectory, builder -> source.accept(builder::addRow));
+    }
+
+    private static EncodedResult encodePages(ResultLimit limit, Path spillDirectory, Consumer<Builder> source) {
         Builder builder = new Builder(limit, new PagePayloads(spillDirectory));
         try {
-            source.accept(builder::addRow);
+            source.accept(builder);
             return builder.build();
         } catch (RuntimeException e) {
             builder.payloads.close();
@@ -87,7 +97,9 @@ public final class EncodedResult implements AutoCloseable {
         private final PagePayloads payloads;
         private final MessageDigest digest = Checksums.createSha256();
         private final Queue<CompletableFuture<byte[]>> pendingPayloads = new ArrayDeque<>();
-        private List<List<@Nullable String>> pageRows = new ArrayList<>();
+        private final PageWriter writer = new PageWriter();
+        private byte[] valueBytes = new byte[64];
+        private int pageRowCount;
         private long pageSize;
         private long totalSize;
         private long rowCount;
@@ -102,11 +114,59 @@ public final class EncodedResult implements AutoCloseable {
             for (String value : row) {
                 size += ResultPage.VALUE_OVERHEAD_BYTES + (value == null ? 0 : value.length());
             }
+            checkRowSize(size);
+            startRow();
+            row.forEach(writer::addValue);
+            finishRow(size);
+        }
+
+        void addVectors(TextVectors vectors) {
+            for (int row = 0; row < vectors.getRowCount(); row++) {
+                startRow();
+                long size = (long) ResultPage.VALUE_OVERHEAD_BYTES * vectors.getColumnCount();
+                for (int column = 0; column < vectors.getColumnCount(); column++) {
+                    int byteCount = vectors.getByteCount(row, column);
+                    if (byteCount < 0) {
+                        writer.addNull();
+                    } else {
+                        valueBytes = byteCount > valueBytes.length ? new byte[byteCount] : valueBytes;
+                        vectors.copyBytes(row, column, valueBytes);
+                        size += writer.addText(valueBytes, byteCount);
+                    }
+                }
+                checkRowSize(size);
+                finishRow(size);
+            }
+        }
+
+        EncodedResult build() {
+            pendingPayloads.add(CompletableFuture.completedFuture(ResultPage.compressJson(writer.finishPage())));
+            awaitPayloads(0);
+            return new EncodedResult(
+                    payloads, rowCount, ByteBuffer.wrap(digest.digest()).getLong());
+        }
+
+        private static void checkRowSize(long size) {
             if (size > MAX_ROW_SIZE) {
                 throw new CarpoolException(
                         ErrorCode.PROGRAM_LIMIT_EXCEEDED,
                         "A row of the result has %d characters; the limit is %d".formatted(size, MAX_ROW_SIZE));
             }
+        }
+
+        private void startRow() {
+            if (pageRowCount == MAX_PAGE_ROWS || pageSize >= MAX_PAGE_SIZE) {
+                byte[] json = writer.finishPage();
+                pendingPayloads.add(CompletableFuture.supplyAsync(() -> ResultPage.compressJson(json)));
+                // A page with a large row takes too much memory to overlap with others.
+                awaitPayloads(pageSize > 2 * MAX_PAGE_SIZE ? 0 : MAX_PENDING_PAGE_COUNT);
+                pageRowCount = 0;
+                pageSize = 0;
+            }
+            writer.startRow();
+        }
+
+        private void finishRow(long size) {
             totalSize += Math.max(ResultPage.VALUE_OVERHEAD_BYTES, size);
             if (totalSize > limit.getBytes()) {
                 throw new CarpoolException(
@@ -114,24 +174,10 @@ public final class EncodedResult implements AutoCloseable {
                         "Result exceeds %s after row_count=%d; %s"
                                 .formatted(limit.formatSetting(), rowCount, ResultLimit.ADVICE));
             }
-            if (pageRows.size() == MAX_PAGE_ROWS || pageSize >= MAX_PAGE_SIZE) {
-                List<List<@Nullable String>> rows = pageRows;
-                pendingPayloads.add(CompletableFuture.supplyAsync(() -> ResultPage.encodeRows(rows)));
-                // A page with a large row takes too much memory to overlap with others.
-                awaitPayloads(pageSize > 2 * MAX_PAGE_SIZE ? 0 : MAX_PENDING_PAGE_COUNT);
-                pageRows = new ArrayList<>();
-                pageSize = 0;
-            }
-            pageRows.add(row);
+            writer.finishRow();
+            pageRowCount++;
             pageSize += size;
             rowCount++;
-        }
-
-        EncodedResult build() {
-            pendingPayloads.add(CompletableFuture.completedFuture(ResultPage.encodeRows(pageRows)));
-            awaitPayloads(0);
-            return new EncodedResult(
-                    payloads, rowCount, ByteBuffer.wrap(digest.digest()).getLong());
         }
 
         private void awaitPayloads(int maxPendingCount) {
