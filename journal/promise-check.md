@@ -27,7 +27,7 @@ A run then reads 0.5 to 5 million rows of aggregates, and 400 to 1,400 kept resu
 No run had a wrong answer, a lost query, transaction or saved row, or a read without the right.
 
 - [The upgrade discarded the hubs' reference tables](bugs/upgrade_discards_reference_copy.md). No rule saw that, since site 0 was up; a warning in the log did. Fixed.
-- [Measures under date conditions](bugs/upgrade_stops_serving_date_measures.md) are not served for a site that is offline during the upgrade. Open.
+- [Measures under date conditions](bugs/upgrade_stops_serving_date_measures.md) were not served for a site that is offline during the upgrade. Fixed since.
 - After two outages of all hubs, about 45 queries took a stored version and named four healthy sites as lagging. Fixed, and seed 69 then passed.
 - Six delayed answers in three runs were stale despite `exclude`, without a lagging site. A hub that is short of CPU time does not run
   them again. That is now a stated limit, and **the rule was weakened** to forbid only a lagging store.

@@ -1,10 +1,10 @@
 package dev.carpool.protocol;
 
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import java.nio.charset.StandardCharsets;
 
 /** The values of a result's rows, as ranges of one UTF-8 array. They are numbered row by row. An export reads them without a String for each. */
 public final class PageValues {
@@ -62,7 +62,8 @@ public final class PageValues {
 
     /** The value must not be NULL. */
     public String getText(int valueIndex) {
-        return new String(bytes, getStart(valueIndex), getEnd(valueIndex) - getStart(valueIndex), StandardCharsets.UTF_8);
+        return new String(
+                bytes, getStart(valueIndex), getEnd(valueIndex) - getStart(valueIndex), StandardCharsets.UTF_8);
     }
 
     /** Returns whether a value that is not NULL has the bytes of {@code other} from start to end. */
@@ -106,7 +107,8 @@ public final class PageValues {
                 // Two escapes in a row may be a surrogate pair.
                 StringBuilder text = new StringBuilder();
                 for (; json[offset] == '\\' && json[offset + 1] == 'u'; offset += 6) {
-                    text.append((char) HexFormat.fromHexDigits(new String(json, offset + 2, 4, StandardCharsets.US_ASCII)));
+                    text.append(
+                            (char) HexFormat.fromHexDigits(new String(json, offset + 2, 4, StandardCharsets.US_ASCII)));
                 }
                 for (byte next : text.toString().getBytes(StandardCharsets.UTF_8)) {
                     json[output++] = next;

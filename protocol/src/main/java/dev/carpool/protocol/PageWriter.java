@@ -1,9 +1,9 @@
 package dev.carpool.protocol;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import java.nio.charset.StandardCharsets;
 
 /** Writes the JSON of a {@link ResultPage} from UTF-8 values, without a String for each. It is not thread-safe. */
 public final class PageWriter {
@@ -102,7 +102,8 @@ public final class PageWriter {
 
     private void reserveBytes(int byteCount) {
         if (byteCount > json.length - length) {
-            json = Arrays.copyOf(json, Math.addExact(length + byteCount, Math.min(length + INITIAL_CAPACITY, MAX_KEPT_CAPACITY)));
+            json = Arrays.copyOf(
+                    json, Math.addExact(length + byteCount, Math.min(length + INITIAL_CAPACITY, MAX_KEPT_CAPACITY)));
         }
     }
 }

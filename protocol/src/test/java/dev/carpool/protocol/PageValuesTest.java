@@ -1,19 +1,21 @@
 package dev.carpool.protocol;
 
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Random;
-import java.nio.charset.StandardCharsets;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Jackson is the reference for both directions. */
 class PageValuesTest {
     private static final ResultPage.Key KEY = new ResultPage.Key("result", 0);
-    private static final List<String> PIECES =
-            List.of("a", "n", "u", "null", "[", "]", ",", "\"", "\\", "/", "\n", "\t", "\b", "\0", "\037", "\177", "é", "€", "😀");
+    private static final List<String> PIECES = List.of(
+            "a", "n", "u", "null", "[", "]", ",", "\"", "\\", "/", "\n", "\t", "\b", "\0", "\037", "\177", "é", "€",
+            "😀");
 
     @Test
     void readsAndWritesTheSameRowsAsJackson() {
@@ -21,8 +23,9 @@ class PageValuesTest {
         PageWriter writer = new PageWriter();
         for (int pageIndex = 0; pageIndex < 500; pageIndex++) {
             int columnCount = random.nextInt(4);
-            List<List<String>> rows = Stream.generate(() ->
-                            Stream.generate(() -> createValue(random)).limit(columnCount).toList())
+            List<List<String>> rows = Stream.generate(() -> Stream.generate(() -> createValue(random))
+                            .limit(columnCount)
+                            .toList())
                     .limit(random.nextInt(30))
                     .toList();
             rows.forEach(row -> writeRow(writer, row));
@@ -38,7 +41,9 @@ class PageValuesTest {
     private static String createValue(Random random) {
         return random.nextInt(5) == 0
                 ? null
-                : random.ints(random.nextInt(5), 0, PIECES.size()).mapToObj(PIECES::get).collect(Collectors.joining());
+                : random.ints(random.nextInt(5), 0, PIECES.size())
+                        .mapToObj(PIECES::get)
+                        .collect(Collectors.joining());
     }
 
     private static void writeRow(PageWriter writer, List<String> row) {

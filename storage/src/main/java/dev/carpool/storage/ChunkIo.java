@@ -1,6 +1,5 @@
 package dev.carpool.storage;
 
-import java.util.Collections;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.AggregateRows;
@@ -18,6 +17,7 @@ import java.sql.Statement;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -155,7 +155,8 @@ public final class ChunkIo {
     }
 
     /** Passes the rows of a query, in their order and cast to text, to consumer. Returns the row count. */
-    public static long exportTexts(Connection connection, String selectSql, int columnCount, Consumer<TextVectors> consumer)
+    public static long exportTexts(
+            Connection connection, String selectSql, int columnCount, Consumer<TextVectors> consumer)
             throws SQLException {
         return exportVectors(
                 connection,
@@ -165,7 +166,10 @@ public final class ChunkIo {
     }
 
     private static long exportVectors(
-            Connection connection, String selectSql, List<VectorLayout> layouts, Consumer<DuckDBDataChunkReader> consumer)
+            Connection connection,
+            String selectSql,
+            List<VectorLayout> layouts,
+            Consumer<DuckDBDataChunkReader> consumer)
             throws SQLException {
         boolean hasOwnTransaction = connection.getAutoCommit();
         try {
@@ -191,7 +195,10 @@ public final class ChunkIo {
     }
 
     private static long readVectors(
-            Connection connection, String selectSql, List<VectorLayout> layouts, Consumer<DuckDBDataChunkReader> consumer)
+            Connection connection,
+            String selectSql,
+            List<VectorLayout> layouts,
+            Consumer<DuckDBDataChunkReader> consumer)
             throws SQLException {
         String sql = IntStream.range(0, layouts.size())
                 .mapToObj(index -> layouts.get(index).toVectorSql("#" + (index + 1)))

@@ -1,7 +1,7 @@
 package dev.carpool.storage;
 
-import java.util.Arrays;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import org.duckdb.DuckDBDataChunkReader;
 import org.duckdb.DuckDBReadableVector;
 
@@ -38,7 +38,9 @@ public final class TextVectors {
 
     /** Returns the number of a value's UTF-8 bytes, or -1 for NULL. */
     public int getByteCount(int row, int column) {
-        return (nullBits[column][row / Long.SIZE] >>> row & 1) == 0 ? entries[column].getInt(row * VectorLayout.WIDE) : -1;
+        return (nullBits[column][row / Long.SIZE] >>> row & 1) == 0
+                ? entries[column].getInt(row * VectorLayout.WIDE)
+                : -1;
     }
 
     /** Copies a value that is not NULL to the start of target, which must have at least 12 bytes, and those of the value. */

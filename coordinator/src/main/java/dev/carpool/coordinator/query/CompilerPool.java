@@ -48,7 +48,7 @@ final class CompilerPool implements AutoCloseable {
                     catalog,
                     new SqlCompiler(catalog),
                     new SqlCompiler(catalog.withoutDateKeys()),
-SqlCompiler.createWithoutPeriods(catalog),
+                    SqlCompiler.createWithoutPeriods(catalog),
                     Caffeine.newBuilder()
                             .executor(Runnable::run)
                             .expireAfterWrite(ADMITTED_EXPIRY)

@@ -171,7 +171,11 @@ final class LeaderTerm implements AutoCloseable {
     }
 
     private CompletableFuture<Command.Finish> executeQuery(
-            QueryRecord.Active query, CompiledQuery compiled, boolean usesDateKeys, QueryLog.Watch watch, QueryScheduler.UsageMeter meter) {
+            QueryRecord.Active query,
+            CompiledQuery compiled,
+            boolean usesDateKeys,
+            QueryLog.Watch watch,
+            QueryScheduler.UsageMeter meter) {
         if (!isRunning(watch)) {
             return CompletableFuture.completedFuture(
                     createFinish(query, membershipVersion, new Outcome.Cancelled(clock.millis(), null, null)));

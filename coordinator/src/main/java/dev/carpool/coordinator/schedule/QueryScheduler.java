@@ -1,6 +1,5 @@
 package dev.carpool.coordinator.schedule;
 
-import java.util.function.Supplier;
 import dev.carpool.coordinator.cluster.ZoneStatus;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.config.Membership;
@@ -17,6 +16,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs acknowledged queries for one leader term. Closing it abandons them; the next leader takes them over. */

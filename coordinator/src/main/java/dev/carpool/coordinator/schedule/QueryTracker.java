@@ -1,7 +1,5 @@
 package dev.carpool.coordinator.schedule;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import dev.carpool.coordinator.cluster.ClusterState;
 import dev.carpool.coordinator.loop.EventLoop;
 import dev.carpool.coordinator.schedule.QueryScheduler.ExplainMode;
@@ -17,7 +15,9 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -1,6 +1,5 @@
 package dev.carpool.coordinator.table;
 
-import java.util.ArrayList;
 import dev.carpool.coordinator.CoordinatorPeers;
 import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.coordinator.log.ViewState;
@@ -22,6 +21,7 @@ import dev.carpool.transport.rpc.RpcHandlers;
 import dev.carpool.transport.rpc.RpcMethod;
 import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -228,7 +228,8 @@ public final class TableFileService implements AutoCloseable {
         Set<UUID> ids = getFileIds(state.viewsByName().values().stream());
         Map<String, CompletableFuture<HeldFiles>> repliesByName = peers.getPeerNames().stream()
                 .collect(Collectors.toMap(
-                        name -> name, name -> peers.call(name, LIST_FILES, new ListFiles(state.version()), LIST_TIMEOUT)));
+                        name -> name,
+                        name -> peers.call(name, LIST_FILES, new ListFiles(state.version()), LIST_TIMEOUT)));
         List<String> reachableNames = new ArrayList<>();
         repliesByName.forEach((name, reply) -> {
             try {
@@ -293,8 +294,7 @@ public final class TableFileService implements AutoCloseable {
 
     private List<byte[]> readRemoteFile(ReadTableFile request, List<String> peerNames) {
         return request.readFromAny(
-                        peerNames,
-                        (name, _, timeout) -> peers.call(name, ReadTableFile.METHOD, request, timeout))
+                        peerNames, (name, _, timeout) -> peers.call(name, ReadTableFile.METHOD, request, timeout))
                 .chunks();
     }
 

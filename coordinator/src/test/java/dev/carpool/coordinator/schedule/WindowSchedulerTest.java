@@ -482,8 +482,7 @@ class WindowSchedulerTest {
     }
 
     @Test
-    
-void waitsForAnOfflineSiteIfTheAlternativeFailsOrAlsoNeedsIt() {
+    void waitsForAnOfflineSiteIfTheAlternativeFailsOrAlsoNeedsIt() {
         simulation.hubs.setSiteOffline(4, true);
         simulation.alternative = TestingSimulation.createQuery(TestingHubs.FAILING_SQL, Sites.NONE, "b");
         Submission first = simulation.submit("SELECT 1", Sites.ALL);
@@ -493,7 +492,10 @@ void waitsForAnOfflineSiteIfTheAlternativeFailsOrAlsoNeedsIt() {
         simulation.hubs.setSiteOffline(4, false);
         simulation.runFor(Duration.ofSeconds(2));
 
-        assertThat(List.of(simulation.getAnswer(first).residualSql(), simulation.getAnswer(second).residualSql())).containsOnly("SELECT 1");
+        assertThat(List.of(
+                        simulation.getAnswer(first).residualSql(),
+                        simulation.getAnswer(second).residualSql()))
+                .containsOnly("SELECT 1");
     }
 
     @Test

@@ -1,19 +1,19 @@
 package dev.carpool.gateway.copy;
 
-import java.util.BitSet;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import dev.carpool.protocol.PageValues;
-import io.netty.buffer.Unpooled;
 import static dev.carpool.sql.value.SqlErrors.fail;
 
 import dev.carpool.core.ErrorCode;
 import dev.carpool.gateway.types.BinaryFormat;
 import dev.carpool.gateway.types.Field;
+import dev.carpool.protocol.PageValues;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +48,11 @@ public final class CopyEncoder {
             }
         }
         for (int index = 0; index < fields.size(); index++) {
-            quotedColumns.set(index, format.forcedQuoteColumns().contains("*") || format.forcedQuoteColumns().contains(fields.get(index).name()));
+            quotedColumns.set(
+                    index,
+                    format.forcedQuoteColumns().contains("*")
+                            || format.forcedQuoteColumns()
+                                    .contains(fields.get(index).name()));
         }
         nullBytes = format.nullText().getBytes(StandardCharsets.UTF_8);
         isSpecial[format.delimiter()] = true;
@@ -118,7 +122,8 @@ public final class CopyEncoder {
                 output.writeBytes(nullBytes);
             } else if (format.kind() == CopyFormat.Kind.TEXT && hasSpecialByte(bytes, start, end)) {
                 writeEscaped(output, bytes, start, end);
-            } else if (format.kind() == CopyFormat.Kind.CSV && (forcedColumns.get(column) || needsQuotes(values, index))) {
+            } else if (format.kind() == CopyFormat.Kind.CSV
+                    && (forcedColumns.get(column) || needsQuotes(values, index))) {
                 writeQuoted(output, bytes, start, end);
             } else {
                 output.writeBytes(bytes, start, end - start);

@@ -1,7 +1,7 @@
 package dev.carpool.gateway.copy;
 
-import dev.carpool.protocol.PageValues;
 import dev.carpool.core.catalog.SqlType;
+import dev.carpool.protocol.PageValues;
 import dev.carpool.sql.value.DateTimes;
 import dev.carpool.sql.value.Values;
 import dev.carpool.storage.value.ByteaText;
@@ -88,11 +88,15 @@ final class ParquetColumn {
             levels[row / Byte.SIZE] |= (byte) (1 << row % Byte.SIZE);
             if (element.getType() == Type.INT32 || element.getType() == Type.INT64) {
                 // Dates are slow to parse, and often repeat.
-                boolean isRepeated = !type.isExactNumber() && previousIndex >= 0
-                        && page.hasBytes(index, page.getBytes(), page.getStart(previousIndex), page.getEnd(previousIndex));
+                boolean isRepeated = !type.isExactNumber()
+                        && previousIndex >= 0
+                        && page.hasBytes(
+                                index, page.getBytes(), page.getStart(previousIndex), page.getEnd(previousIndex));
                 previousValue = isRepeated ? previousValue : parseInteger(page, index);
                 previousIndex = index;
-                var _ = element.getType() == Type.INT32 ? values.writeIntLE(Math.toIntExact(previousValue)) : values.writeLongLE(previousValue);
+                var _ = element.getType() == Type.INT32
+                        ? values.writeIntLE(Math.toIntExact(previousValue))
+                        : values.writeLongLE(previousValue);
             } else {
                 writeValue(values, valueCount++, page, index);
             }
@@ -119,8 +123,7 @@ final class ParquetColumn {
         String text = page.getText(index);
         switch (element.getType()) {
             case BYTE_ARRAY -> {
-                byte[] bytes =
-                        ByteaText.parseBytes(text);
+                byte[] bytes = ByteaText.parseBytes(text);
                 output.writeIntLE(bytes.length).writeBytes(bytes);
             }
             case BOOLEAN -> {
@@ -147,7 +150,8 @@ final class ParquetColumn {
         int start = page.getStart(index);
         int end = page.getEnd(index);
         int pointOffset = type.scale() > 0 ? end - type.scale() - 1 : end;
-        boolean isPlain = type.isExactNumber() && type.scale() >= 0 && pointOffset > start && end - start <= MAX_INT64_PRECISION;
+        boolean isPlain =
+                type.isExactNumber() && type.scale() >= 0 && pointOffset > start && end - start <= MAX_INT64_PRECISION;
         boolean isNegative = isPlain && bytes[start] == '-';
         long value = 0;
         for (int offset = isNegative ? start + 1 : start; isPlain && offset < end; offset++) {

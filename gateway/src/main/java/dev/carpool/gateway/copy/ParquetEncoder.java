@@ -1,11 +1,11 @@
 package dev.carpool.gateway.copy;
 
-import dev.carpool.protocol.PageValues;
 import static dev.carpool.sql.value.SqlErrors.fail;
 import static dev.carpool.sql.value.SqlErrors.unsupported;
 
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.SqlType;
+import dev.carpool.protocol.PageValues;
 import dev.carpool.transport.codec.ZstdFrames;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -83,7 +83,8 @@ public final class ParquetEncoder {
         return new Page(
                 values.getRowCount(),
                 IntStream.range(0, columns.size())
-                        .mapToObj(index -> compressPage(values.getRowCount(), columns.get(index).encodeValues(values, index, columns.size())))
+                        .mapToObj(index -> compressPage(
+                                values.getRowCount(), columns.get(index).encodeValues(values, index, columns.size())))
                         .toList());
     }
 

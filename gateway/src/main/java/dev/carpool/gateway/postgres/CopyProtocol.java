@@ -1,9 +1,5 @@
 package dev.carpool.gateway.postgres;
 
-import io.netty.buffer.ByteBuf;
-import dev.carpool.protocol.PageValues;
-import io.netty.buffer.Unpooled;
-import java.time.Duration;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Lists;
@@ -13,8 +9,12 @@ import dev.carpool.gateway.copy.ParquetEncoder;
 import dev.carpool.gateway.session.PagedRows;
 import dev.carpool.gateway.session.Session;
 import dev.carpool.gateway.types.Field;
+import dev.carpool.protocol.PageValues;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -94,12 +94,14 @@ record CopyProtocol(MessageStream stream) implements Session.CopyInput {
                 rows instanceof PagedRows paged
                         ? paged.getTypes()
                         : Lists.map(fields, field -> field.type().toSqlType()));
-        try (ParquetSlots.Slot slot = PARQUET_SLOTS.acquireSlot(bytes -> sendData(Optional.of(bytes)), stream::disconnect)) {
+        try (ParquetSlots.Slot slot =
+                PARQUET_SLOTS.acquireSlot(bytes -> sendData(Optional.of(bytes)), stream::disconnect)) {
             stream.write(createResponse('H', format, fields.size()));
             return encoder.writeFile(
                     rows instanceof PagedRows paged
                             ? paged.encodePages(encoder::encodePage)
-                            : List.of(encoder.encodePage(PageValues.fromRows(collectRows(rows)))).iterator(),
+                            : List.of(encoder.encodePage(PageValues.fromRows(collectRows(rows))))
+                                    .iterator(),
                     slot);
         }
     }

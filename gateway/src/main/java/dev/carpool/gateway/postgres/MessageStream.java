@@ -1,15 +1,15 @@
 package dev.carpool.gateway.postgres;
 
-import io.netty.buffer.ByteBuf;
-import java.io.UncheckedIOException;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import io.netty.buffer.ByteBuf;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import javax.net.ssl.SSLSocket;

@@ -1,17 +1,17 @@
 package dev.carpool.gateway.postgres;
 
 import dev.carpool.core.CarpoolException;
-import java.util.concurrent.ConcurrentHashMap;
-import java.time.Duration;
 import dev.carpool.core.ErrorCode;
-import java.io.IOException;
-import java.util.function.LongSupplier;
-import io.micrometer.core.instrument.Metrics;
-import org.jspecify.annotations.Nullable;
 import dev.carpool.gateway.copy.ParquetEncoder;
-import java.util.concurrent.Semaphore;
+import io.micrometer.core.instrument.Metrics;
+import java.io.IOException;
+import java.time.Duration;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Limits the Parquet exports that run at a time, since each holds about 10 MiB. While no slot is free, a new export takes

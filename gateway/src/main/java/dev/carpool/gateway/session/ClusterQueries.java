@@ -1,6 +1,5 @@
 package dev.carpool.gateway.session;
 
-import dev.carpool.protocol.PageValues;
 import dev.carpool.coordinator.access.Requester;
 import dev.carpool.coordinator.log.Outcome;
 import dev.carpool.coordinator.log.QueryLabel;
@@ -26,6 +25,7 @@ import dev.carpool.core.syntax.Lexer;
 import dev.carpool.gateway.types.Argument;
 import dev.carpool.gateway.types.Field;
 import dev.carpool.gateway.types.WireType;
+import dev.carpool.protocol.PageValues;
 import dev.carpool.protocol.ResultPage;
 import dev.carpool.sql.QueryDescription;
 import dev.carpool.sql.value.Types;

@@ -1,7 +1,7 @@
 package dev.carpool.gateway.session;
 
-import dev.carpool.protocol.PageValues;
 import dev.carpool.coordinator.query.PageReservation;
+import dev.carpool.protocol.PageValues;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;

@@ -1,7 +1,7 @@
 package dev.carpool.gateway.session;
 
-import dev.carpool.protocol.PageValues;
 import dev.carpool.core.catalog.SqlType;
+import dev.carpool.protocol.PageValues;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;

@@ -1,7 +1,5 @@
 package dev.carpool.hub.residual;
 
-import java.sql.Connection;
-import java.sql.SQLException;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.carpool.core.CarpoolException;
@@ -38,6 +36,8 @@ import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.Compression;
 import io.micrometer.core.instrument.Metrics;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -131,7 +131,12 @@ public final class ResidualRunner {
         return memoryGuard.call(() -> EncodedResult.encodeVectors(
                 limit,
                 spillDirectory,
-                consumer -> executeStatement(statement, version, chunks, references, query,
+                consumer -> executeStatement(
+                        statement,
+                        version,
+                        chunks,
+                        references,
+                        query,
                         (connection, sql) -> ChunkIo.exportTexts(connection, sql, request.columnCount(), consumer))));
     }
 
@@ -161,7 +166,13 @@ public final class ResidualRunner {
                 request.inputs().getFirst().columns().stream().map(Column::type).toList();
         Runnable runSql = () -> memoryGuard.call(() -> {
             result.clear();
-            executeStatement(statement, version, chunks, references, query, (connection, sql) -> ChunkIo.exportBatches(connection, sql, types, consumer));
+            executeStatement(
+                    statement,
+                    version,
+                    chunks,
+                    references,
+                    query,
+                    (connection, sql) -> ChunkIo.exportBatches(connection, sql, types, consumer));
             return result;
         });
         switch (request.step().operator()) {
@@ -218,10 +229,7 @@ public final class ResidualRunner {
         }
     }
 
-    private record Statement(
-            List<RunQuery.Input> inputs,
-            List<String> referenceTables,
-            String sql) {}
+    private record Statement(List<RunQuery.Input> inputs, List<String> referenceTables, String sql) {}
 
     /** Runs a query, consumes its rows, and returns their number. */
     @FunctionalInterface

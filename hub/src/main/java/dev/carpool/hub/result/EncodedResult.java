@@ -1,12 +1,12 @@
 package dev.carpool.hub.result;
 
-import dev.carpool.protocol.PageWriter;
-import dev.carpool.storage.TextVectors;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.Checksums;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.fairness.ResultLimit;
+import dev.carpool.protocol.PageWriter;
 import dev.carpool.protocol.ResultPage;
+import dev.carpool.storage.TextVectors;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.security.MessageDigest;
@@ -41,7 +41,8 @@ public final class EncodedResult implements AutoCloseable {
     }
 
     /** Like {@link #encodeRows}, for rows in DuckDB's memory. */
-    public static EncodedResult encodeVectors(ResultLimit limit, Path spillDirectory, Consumer<Consumer<TextVectors>> source) {
+    public static EncodedResult encodeVectors(
+            ResultLimit limit, Path spillDirectory, Consumer<Consumer<TextVectors>> source) {
         return encodePages(limit, spillDirectory, builder -> source.accept(builder::addVectors));
     }
 

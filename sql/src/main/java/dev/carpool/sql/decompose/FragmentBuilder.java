@@ -1,6 +1,5 @@
 package dev.carpool.sql.decompose;
 
-import dev.carpool.sql.function.BindingSession;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.AggregateRows;
@@ -17,6 +16,7 @@ import dev.carpool.core.expression.Expression.Lookup;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.sql.decompose.DatePeriods.Period;
 import dev.carpool.sql.decompose.MeasureNormalizer.Term;
+import dev.carpool.sql.function.BindingSession;
 import dev.carpool.sql.function.Casts;
 import dev.carpool.sql.function.ExpressionFactory;
 import dev.carpool.sql.function.Literals;
