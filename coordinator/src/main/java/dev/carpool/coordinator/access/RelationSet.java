@@ -126,7 +126,7 @@ public final class RelationSet {
 
     public void checkOwner(View view) {
         // A temporary view cannot be granted, so it never runs with its owner's rights.
-        if (!(view.isTable() || view.isTemporary()
+        if (!((view.isTable() || view.isTemporary())
                 ? isOwner(view.ownerName())
                 : getRights().isViewOwner(view.ownerName()))) {
             throw fail(ErrorCode.INSUFFICIENT_PRIVILEGE, "must be owner of %s %s", view.getKindName(), view.name());

@@ -6,6 +6,7 @@ import dev.carpool.gateway.copy.ParquetEncoder;
 import io.micrometer.core.instrument.Metrics;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -62,7 +63,7 @@ final class ParquetSlots {
 
     /** Returns false if no export is stalled. */
     private boolean disconnectStalledExport() {
-        for (Slot slot : usedSlots) {
+        for (Slot slot : List.copyOf(usedSlots)) {
             if (slot.isStalled() && usedSlots.remove(slot)) {
                 Metrics.counter("carpool.postgres.stalled_exports").increment();
                 slot.disconnect.run();
