@@ -1,5 +1,18 @@
 package dev.carpool.engine.compute;
 
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import dev.carpool.core.expression.Expressions;
+import dev.carpool.core.aggregate.Source;
+import dev.carpool.core.Json;
+import java.util.stream.Stream;
+import io.micrometer.core.instrument.cumulative.CumulativeCounter;
+import io.micrometer.core.instrument.Meter;
+import io.micrometer.core.instrument.Counter;
+import java.util.concurrent.ConcurrentHashMap;
+import dev.carpool.core.fairness.WorkOwner;
+import dev.carpool.core.fairness.CostMeter;
+import dev.carpool.core.fairness.Share;
 import com.sun.management.OperatingSystemMXBean;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
@@ -60,7 +73,24 @@ public final class TestingEvaluatorBenchmark {
     private static final OperatingSystemMXBean SYSTEM =
             (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
 
-    private final SimpleMeterRegistry meters = new SimpleMeterRegistry();
+    private static final Share USER = Share.forUser("benchmark", Share.DEFAULT_WEIGHT);
+
+    /** The counts of each running read, by label. */
+    private final Map<CostMeter, Map<String, Double>> countsByRead = new ConcurrentHashMap<>();
+
+    private final SimpleMeterRegistry meters = new SimpleMeterRegistry() {
+        @Override
+        protected Counter newCounter(Meter.Id id) {
+            return new CumulativeCounter(id) {
+                @Override
+                public void increment(double amount) {
+                    super.increment(amount);
+                    Optional.ofNullable(countsByRead.get(WorkOwner.getCurrent().meter()))
+                            .ifPresent(counts -> counts.merge(getLabel(id), amount, Double::sum));
+                }
+            };
+        }
+    };
     private final Settings settings;
     private final TestingHubData data;
     private final WorkerPool workers = new WorkerPool(Runtime.getRuntime().availableProcessors());
@@ -74,14 +104,14 @@ public final class TestingEvaluatorBenchmark {
     private long maintenanceNanos;
     private long commitNanos;
 
-    /** The scanned rows are its own only if no other read runs at the same time. */
+    /** {@code counts} has the read's own share of each counter. */
     private record Answer(
             Read read,
+            Request request,
             double waitSeconds,
             double workerSeconds,
             long aggregateRowCount,
-            double segmentRowCount,
-            double summaryRowCount) {}
+            Map<String, Double> counts) {}
 
     private TestingEvaluatorBenchmark(Path dataDirectory, Path workDirectory, Settings settings) throws IOException {
         Metrics.addRegistry(meters);
@@ -214,9 +244,7 @@ public final class TestingEvaluatorBenchmark {
         Search.in(meters).counters().stream()
                 .sorted(Comparator.comparing(counter -> counter.getId().toString()))
                 .forEach(counter -> {
-                    String label = Objects.requireNonNullElse(
-                            counter.getId().getTag("source"),
-                            counter.getId().getName().split("\\.", 3)[2]);
+                    String label = getLabel(counter.getId());
                     System.out.printf(
                             " %s=%.3g",
                             label,
@@ -225,7 +253,8 @@ public final class TestingEvaluatorBenchmark {
                 });
         System.out.println();
 
-        printSlowest(answers, getOption("slowest_count", 0));
+        Optional.ofNullable(settings.values().get("output_directory"))
+                .ifPresent(directory -> writeAnswers(answers, Path.of(directory, name + ".jsonl")));
     }
 
     private void advance(long second, boolean awaitsSelection) {
@@ -258,7 +287,7 @@ public final class TestingEvaluatorBenchmark {
             pending.add(CompletableFuture.supplyAsync(
                             () -> WorkerPool.callWithPriority(
                                     new WorkerPool.Priority(false, submitNanos, 0),
-                                    () -> runRead(read, request, submitNanos)),
+                                    () -> new WorkOwner(USER).call(() -> runRead(read, request, submitNanos))),
                             Thread::startVirtualThread)
                     .whenComplete((_, _) -> clients.release()));
         }
@@ -267,8 +296,8 @@ public final class TestingEvaluatorBenchmark {
 
     /** It also unites distinct values, as the step of their query does. */
     private Answer runRead(Read read, Request request, long submitNanos) {
-        double segmentRowCount = countScannedRows("segment");
-        double summaryRowCount = countScannedRows("summary");
+        CostMeter meter = WorkOwner.getCurrent().meter();
+        countsByRead.put(meter, new ConcurrentHashMap<>());
         RequestTasks tasks = new RequestTasks(workers, () -> false, Integer.MAX_VALUE);
         List<byte[]> chunks = evaluator.evaluate(
                 request,
@@ -291,30 +320,45 @@ public final class TestingEvaluatorBenchmark {
         }
         return new Answer(
                 read,
+                request,
                 (System.nanoTime() - submitNanos) / 1e9,
-                tasks.getWorkerNanos() / 1e9,
+                meter.getCpuNanos() / 1e9,
                 ChunkCodec.getRowCount(chunks),
-                countScannedRows("segment") - segmentRowCount,
-                countScannedRows("summary") - summaryRowCount);
+                Objects.requireNonNull(countsByRead.remove(meter)));
     }
 
-    private double countScannedRows(String source) {
-        return meters.counter("carpool.compute.scanned.rows", "source", source).count();
+    private static String getLabel(Meter.Id id) {
+        return Objects.requireNonNullElse(id.getTag("source"), id.getName().split("\\.", 3)[2]);
     }
 
-    private static void printSlowest(List<Answer> answers, long count) {
-        answers.stream()
-                .sorted(Comparator.comparingDouble(answer -> -answer.workerSeconds()))
-                .limit(count)
-                .forEach(answer -> System.out.printf(
-                        "  %.4fs cells=%d segment=%.0f summary=%.0f template=%s counted_key=%d %s%n",
-                        answer.workerSeconds(),
-                        answer.aggregateRowCount(),
-                        answer.segmentRowCount(),
-                        answer.summaryRowCount(),
-                        answer.read().template(),
-                        answer.read().use().countedKey(),
-                        answer.read().sql()));
+    /** Writes a line of JSON for each answer, with its CPU time and the rows that it has read. */
+    private static void writeAnswers(List<Answer> answers, Path file) {
+        Stream<String> lines = answers.stream().map(answer -> {
+            AggregateDefinition fragment = answer.request().fragment();
+            return Json.toText(Map.ofEntries(
+                    Map.entry("template", answer.read().template()),
+                    Map.entry("sql", answer.read().sql()),
+                    Map.entry("cpu_s", answer.workerSeconds()),
+                    Map.entry("counts", answer.counts()),
+                    Map.entry("output_row_count", answer.aggregateRowCount()),
+                    Map.entry("counted_key", answer.read().use().countedKey()),
+                    Map.entry("is_derived", fragment.source() instanceof Source.Derived),
+                    Map.entry("keys", fragment.keys().stream().map(Expressions::toSql).toList()),
+                    Map.entry("predicate", fragment.predicate().stream().map(Expressions::toSql).toList()),
+                    Map.entry("measures", fragment.measures().stream()
+                            .map(measure -> measure.kind() + " " + measure.streamExpressions().map(Expressions::toSql).toList())
+                            .toList()),
+                    Map.entry("site_count", answer.request().rows().size()),
+                    Map.entry("input_row_count", answer.request().rows().stream()
+                            .flatMap(input -> input.tables().values().stream())
+                            .mapToLong(SiteRows::countRows)
+                            .sum())));
+        });
+        try {
+            Files.write(file, lines.toList());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private Request createRequest(Read read) {
