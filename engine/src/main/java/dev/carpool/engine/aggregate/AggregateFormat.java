@@ -1,5 +1,11 @@
 package dev.carpool.engine.aggregate;
 
+import dev.carpool.storage.columnar.ValueSet;
+import dev.carpool.core.catalog.SqlType;
+import java.util.stream.IntStream;
+import java.util.Comparator;
+import dev.carpool.transport.codec.ColumnVector;
+import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.ColumnDemand;
@@ -159,12 +165,47 @@ public final class AggregateFormat {
 
     /** Returns the sum of some pieces, with one row for each key. A site's rows of a date are adjacent, so reads can skip them. */
     public ColumnBlock mergePieces(List<Revision.Piece> pieces) {
-        Aggregation merge = aggregator
-                .plan(Rollup.fromOwnAggregateRows(definition), layout, null)
-                .start();
+        Aggregation merge = startMerge();
         pieces.forEach(piece -> merge.add(piece.rows(), piece.dates()));
         ColumnBlock merged = layout.convertBlock(merge.finishBlock(1), layout.getNames());
         int siteIndex = definition.keys().indexOf(AggregateRows.SITE);
         return (siteIndex < 0 || periodLength == WHOLE) ? merged : merged.clusterRows(siteIndex);
     }
+
+    /** Returns the sum of some pieces for the keys of probe, and for few other keys. */
+    ColumnBatch mergeMatchingRows(List<Revision.Piece> pieces, ColumnBlock probe) {
+        List<ColumnVector> probeKeys = probe.toBatch().columns();
+        ColumnBlock largest = pieces.stream()
+                .map(Revision.Piece::rows)
+                .max(Comparator.comparingInt(ColumnBlock::getRowCount))
+                .orElse(probe);
+        // A set of values matches neither NULL nor the other representations of an equal value.
+        int keyIndex = IntStream.range(0, definition.keys().size())
+                .filter(index -> {
+                    SqlType type = definition.keys().get(index).type();
+                    return (type.isInteger() || type.equals(SqlType.TEXT))
+                            && IntStream.range(0, probe.getRowCount()).noneMatch(probeKeys.get(index)::isNull);
+                })
+                .boxed()
+                .max(Comparator.comparingDouble(
+                        index -> (double) largest.countSampledValues(index) / probe.countSampledValues(index)))
+                .orElse(-1);
+        ValueSet values = keyIndex < 0 ? null : ValueSet.of(probeKeys.get(keyIndex));
+        Aggregation merge = startMerge();
+        for (Revision.Piece piece : pieces) {
+            merge.add(
+                    values == null
+                            ? piece.rows()
+                            : piece.rows().selectKeys(layout.getNames().get(keyIndex), values, null),
+                    piece.dates());
+        }
+        return merge.finishBlock(1).toBatch();
+    }
+
+    private Aggregation startMerge() {
+        return aggregator
+                .plan(Rollup.fromOwnAggregateRows(definition), layout, null)
+                .start();
+    }
+
 }

@@ -153,7 +153,9 @@ final class Maintenance {
             }
             replaceRows(removed, plan, added, plan);
         } else if (format.hasExtremes) {
-            replaceRows(List.of(changes.selectBySign(-1)), plan, List.of(changes.selectBySign(1)), plan);
+            // An update of other columns removes no extreme.
+            GatheredBlock netChanges = cancelRows(changes, plan);
+            replaceRows(List.of(netChanges.selectBySign(-1)), plan, List.of(netChanges.selectBySign(1)), plan);
         } else {
             replaceRows(List.of(), plan, List.of(changes), plan);
         }
@@ -251,9 +253,8 @@ final class Maintenance {
         DateRuns runs = removed.getDateRuns();
         ColumnBatch removedRows = removed.toBatch();
         ColumnBatch addedRows = added.toBatch();
-        ColumnBatch storedRows = format.mergePieces(
-                        Revision.selectDates(pieces, runs.isDated() ? Periods.getDates(runs) : IntRanges.ALL))
-                .toBatch();
+        ColumnBatch storedRows = format.mergeMatchingRows(
+                Revision.selectDates(pieces, runs.isDated() ? Periods.getDates(runs) : IntRanges.ALL), removed);
         int keyCount = format.definition.keys().size();
         List<SqlType> keyTypes = AggregateRows.getTypes(format.definition).subList(0, keyCount);
         int[] storedMatches = new RowIndex(keyTypes, storedRows).findRows(removedRows);
