@@ -1,17 +1,12 @@
 package dev.carpool.engine.aggregate;
 
-import dev.carpool.storage.columnar.ValueSet;
-import dev.carpool.core.catalog.SqlType;
-import java.util.stream.IntStream;
-import java.util.Comparator;
-import dev.carpool.transport.codec.ColumnVector;
-import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.ColumnDemand;
 import dev.carpool.core.aggregate.HeapSize;
 import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.aggregate.Rollup;
+import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expression.Lookup;
@@ -26,11 +21,16 @@ import dev.carpool.storage.columnar.ColumnAggregator;
 import dev.carpool.storage.columnar.ColumnBlock;
 import dev.carpool.storage.columnar.LookupTables;
 import dev.carpool.storage.columnar.UnsupportedAggregationException;
+import dev.carpool.storage.columnar.ValueSet;
+import dev.carpool.transport.codec.ColumnBatch;
+import dev.carpool.transport.codec.ColumnVector;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -207,5 +207,4 @@ public final class AggregateFormat {
                 .plan(Rollup.fromOwnAggregateRows(definition), layout, null)
                 .start();
     }
-
 }

@@ -20,6 +20,7 @@ import dev.carpool.engine.table.SiteSnapshot;
 import dev.carpool.engine.table.TableReplica;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.segment.Segment;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -32,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Connects the evaluator to the materialized aggregates. docs/internals/materialized-aggregates.md describes them. It is thread-safe. */
 final class Materialization {
+    /** A version's maintenance waits this long for a burst, whose queries read the previous version. */
+    private static final Duration MAX_MAINTENANCE_DELAY = Duration.ofSeconds(2);
+
     final MaterializedAggregates aggregates;
     final AggregateSelector selector;
 
@@ -107,10 +111,12 @@ final class Materialization {
     }
 
     void advance(ComputeContext context, ReplicaSource replicas, long version) {
+        long deadlineNanos = System.nanoTime() + MAX_MAINTENANCE_DELAY.toNanos();
         aggregates.advance(
                 version,
                 table -> createInputs(new ScanSource.StoredRows(context, new Source.Table(table)), replicas, version),
-                builder.workers());
+                builder.workers(),
+                () -> selector.awaitIdleWorkers(deadlineNanos));
         deferredReads.takeReadable(version).forEach(selector::addPastRead);
         context.caches()
                 .setHeldSegments(IntRanges.unionAll(replicas.getShards()).stream()

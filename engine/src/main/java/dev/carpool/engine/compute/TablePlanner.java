@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Plans one request's read of a table from its kept result, from materialized aggregates, and from rows. */
 final class TablePlanner implements ScanPlan.Planner, AutoCloseable {
+    /** Plans are created ahead of all queued reads, so a dearer catch-up of a kept result waits for its read's turn. */
+    private static final long MAX_IMMEDIATE_CATCH_UP_ROWS = 2_000_000;
+
     private final MaterializedAggregates aggregates;
     private final AggregateSelector selector;
     private final SelectionLimits limits;
@@ -40,6 +43,7 @@ final class TablePlanner implements ScanPlan.Planner, AutoCloseable {
     private final Map<Integer, SiteRows> rowsBySite;
 
     private volatile long generation;
+    private volatile boolean hasDeferredCatchUp;
     private volatile @Nullable ObservedRead observed;
 
     /** The inputs have a snapshot of each site that has rows. */
@@ -63,6 +67,11 @@ final class TablePlanner implements ScanPlan.Planner, AutoCloseable {
 
     @Override
     public ScanPlan createPlan() {
+        return createPlan(MAX_IMMEDIATE_CATCH_UP_ROWS);
+    }
+
+    /** A kept result whose catch-up would cost more than maxCatchUpCost is tried again by {@link #revisePlan}. */
+    private ScanPlan createPlan(long maxCatchUpCost) {
         table.verifyLookups(fragment);
         generation = aggregates.getGeneration();
         List<SiteBlocks> sites = new ArrayList<>();
@@ -81,7 +90,9 @@ final class TablePlanner implements ScanPlan.Planner, AutoCloseable {
         if (hasOneRegion && cost > limits.minResultRows()) {
             MaterializedAggregates.ResultKey key = new MaterializedAggregates.ResultKey(fragment, regions.getFirst());
             MaterializedAggregate result = aggregates.findResult(key);
-            Revision revision = result == null ? null : result.findRevision(inputs, () -> cost);
+            Revision revision =
+                    result == null ? null : result.findRevision(inputs, () -> Math.min(cost, maxCatchUpCost));
+            hasDeferredCatchUp = result != null && revision == null && cost > maxCatchUpCost;
             if (result != null && revision != null && !revision.dates().isEmpty()) {
                 ComputeMetrics.RESULT_READS.increment();
                 ReadPlan.AggregateRead read = new ReadPlan.AggregateRead(
@@ -111,7 +122,7 @@ final class TablePlanner implements ScanPlan.Planner, AutoCloseable {
     @Override
     public ScanPlan revisePlan(ScanPlan plan) {
         close();
-        return generation == aggregates.getGeneration() ? plan : createPlan();
+        return (generation == aggregates.getGeneration() && !hasDeferredCatchUp) ? plan : createPlan(Long.MAX_VALUE);
     }
 
     @Override

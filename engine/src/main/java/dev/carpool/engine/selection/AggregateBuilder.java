@@ -54,7 +54,7 @@ public record AggregateBuilder(WorkerPool workers, TaskSizes sizes, SelectionLim
                         .mapToLong(shard::countRows)
                         .max()
                         .orElse(0);
-        int partitionLength = Periods.LENGTHS.stream()
+        int partitionLength = Periods.listMultiples(candidate.periodLength()).stream()
                 .filter(length -> length * rowsPerDate <= (double) limits.partitionRows())
                 .reduce(candidate.periodLength(), Math::max);
         return new MaterializedAggregate(
@@ -128,6 +128,7 @@ public record AggregateBuilder(WorkerPool workers, TaskSizes sizes, SelectionLim
             List<MaterializedAggregate> ancestors,
             IntRanges dates) {
         AggregateFormat format = aggregate.getFormat();
+        // A partition of months is one month, so it has no week that spans two.
         ReadPlan plan = ReadPlan.create(
                 inputs,
                 ancestors,

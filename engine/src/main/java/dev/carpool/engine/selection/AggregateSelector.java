@@ -39,9 +39,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides in the background which aggregates to build. While many reads are queued, it builds only those that repay their
- * cost on these reads, ahead of them. Otherwise it builds those that the past reads suggest, on half of the workers. It is
- * thread-safe.
+ * Decides in the background which aggregates to build. While few reads are queued, it builds those that the past reads
+ * suggest, on half of the workers. Only while seconds of reads are queued does it build ahead of them, and only those that repay
+ * their cost on these reads. It is thread-safe.
  */
 public final class AggregateSelector {
     private static final Logger LOG = LoggerFactory.getLogger(AggregateSelector.class);
@@ -56,6 +56,9 @@ public final class AggregateSelector {
 
     /** An estimator keeps its segments mapped, and may have sampled few of the sites. */
     private static final Duration ESTIMATOR_LIFETIME = Duration.ofMinutes(2);
+
+    /** Queued reads of this cost keep a worker busy for tens of milliseconds, so other work yields to them. */
+    private static final int BUSY_ROWS_PER_WORKER = 10_000_000;
 
     private static final int MAX_UNPROCESSED_READS = 20_000;
     private static final int MAX_REQUEST_COUNT = 256;
@@ -159,8 +162,19 @@ public final class AggregateSelector {
         return isRunning.get();
     }
 
+    /** Blocks while the workers are busy with reads, until a value of {@link System#nanoTime} at the latest. */
+    public void awaitIdleWorkers(long deadlineNanos) {
+        while (isBusy() && System.nanoTime() - deadlineNanos < 0) {
+            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+        }
+    }
+
     public void close() {
         isClosed = true;
+    }
+
+    private boolean isBusy() {
+        return queuedCost.get() / builder.workers().getWorkerCount() > BUSY_ROWS_PER_WORKER;
     }
 
     private void startThread() {
@@ -191,14 +205,15 @@ public final class AggregateSelector {
         while (!isClosed && !(unprocessedReads.isEmpty() && unexaminedInputs.isEmpty() && requests.isEmpty())) {
             long cost = queuedCost.get();
             Duration elapsed = Duration.ofNanos(System.nanoTime() - historyNanos);
-            if (cost > Math.max(limits.minQueuedRows(), examinedCost + examinedCost / 4)) {
+            if (cost / builder.workers().getWorkerCount() > limits.minQueuedRows()
+                    && cost > examinedCost + examinedCost / 4) {
                 examinedCost = buildForQueuedReads() ? 0 : cost;
             } else if (elapsed.compareTo(MAX_HISTORY_DELAY) > 0) {
                 long deadlineNanos = System.nanoTime() + MAX_HISTORY_DELAY.toNanos();
                 buildForHistory(() -> isClosed || System.nanoTime() - deadlineNanos > 0);
                 historyNanos = System.nanoTime();
             } else if (elapsed.compareTo(HISTORY_INTERVAL) > 0 && queuedReads.isEmpty()) {
-                buildForHistory(() -> isClosed || queuedCost.get() > limits.minQueuedRows());
+                buildForHistory(() -> isClosed || isBusy());
                 historyNanos = System.nanoTime();
                 examinedCost = 0;
             } else {
@@ -383,7 +398,7 @@ public final class AggregateSelector {
             ShardTable key, Inputs inputs, Demand demand, List<Shape> shapes, Shape seed, double repeatCount) {
         ScanSource.StoredRows table = inputs.table();
         Set<String> columnNames = CandidateSearch.getColumnNames(seed);
-        IntRanges week = findCostliestWeek(demand, seed);
+        IntRanges week = demand.findCostliestWeek(seed);
         ShardRows shard =
                 inputs.openSitesWith(key.shard(), site -> holdsColumns(site, key, seed, week) && hasRows(site, key));
         IntRanges seedDates = week.intersect(shard.getDates());
@@ -425,7 +440,7 @@ public final class AggregateSelector {
 
     /** Returns whether some sites with rows lack a shape's columns, and may be about to get them. */
     private boolean awaitsColumns(ShardTable key, Inputs inputs, Demand demand, Shape seed) {
-        IntRanges week = findCostliestWeek(demand, seed);
+        IntRanges week = demand.findCostliestWeek(seed);
         IntRanges lackingSites = inputs.openSitesWith(
                         key.shard(), site -> !holdsColumns(site, key, seed, week) && hasRows(site, key))
                 .getSiteIds();
@@ -433,10 +448,6 @@ public final class AggregateSelector {
                 && System.nanoTime()
                                 - partialCopies.get(new PartialCopy(key, lackingSites, week), _ -> System.nanoTime())
                         < PARTIAL_COPY_DELAY.toNanos();
-    }
-
-    private static IntRanges findCostliestWeek(Demand demand, Shape shape) {
-        return Periods.getPeriod(Periods.getFirstDate(demand.findCostliestWeek(shape)), Periods.WEEK);
     }
 
     private static boolean holdsColumns(SiteSnapshot site, ShardTable key, Shape shape, IntRanges dates) {

@@ -283,8 +283,8 @@ final class CandidateSearch {
         int length = Math.max(Periods.WEEK, candidate.periodLength());
         Map<IntRanges, Double> savingsByPeriod = new HashMap<>();
         demand.computeSavings(candidate)
-                .forEach((week, savings) -> savingsByPeriod.merge(
-                        Periods.getPeriod(Periods.getFirstDate(week), length), savings, Double::sum));
+                .forEach((date, savings) ->
+                        savingsByPeriod.merge(Periods.getPeriod(date, length), savings, Double::sum));
         IntRanges available = shard.getReadableDates(getColumnNames(candidate.shape()))
                 .subtract(existing == null ? IntRanges.EMPTY : existing.getDates());
         List<MaterializedAggregate> ancestors = aggregates.stream()

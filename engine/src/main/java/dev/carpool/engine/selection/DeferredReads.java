@@ -118,7 +118,7 @@ public final class DeferredReads {
     private static IntRanges takeDates(Deferred read, IntRanges heldDates) {
         IntRanges takenDates = heldDates.containsAll(read.getMissingDates())
                 ? heldDates
-                : Periods.selectWhole(heldDates, Periods.FOUR_WEEKS);
+                : Periods.selectWhole(heldDates, Periods.MONTH);
         return Objects.requireNonNull(read.missingDates().getAndUpdate(dates -> dates.subtract(takenDates)))
                 .intersect(takenDates);
     }

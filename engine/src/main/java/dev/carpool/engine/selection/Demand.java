@@ -16,9 +16,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The costs of reads of one table at one shard, by shape and week, in scanned rows. It is not thread-safe. */
@@ -40,9 +38,16 @@ final class Demand {
     /**
      * Reads for which an aggregate is about equally good.
      *
-     * @param periodLength the longest period that can stand for the dates
+     * @param firstDate the first of the dates that share a week and a month
+     * @param acceptsWeek whether their week can stand for them
      */
-    private record Cell(int week, int periodLength, boolean needsSiteKey, int siteCountMagnitude) {}
+    private record Cell(
+            int firstDate, boolean acceptsWeek, boolean acceptsMonth, boolean needsSiteKey, int siteCountMagnitude) {
+        boolean accepts(boolean hasSiteKey, int periodLength) {
+            return (hasSiteKey || !needsSiteKey)
+                    && (periodLength == Periods.DAY || (periodLength == Periods.WEEK ? acceptsWeek : acceptsMonth));
+        }
+    }
 
     private static final class Cost {
         /** With the best aggregate so far. */
@@ -62,7 +67,7 @@ final class Demand {
                     aggregate.getRowsPerSourceRow());
         }
 
-        /** Returns whether the sites and the periods suit a read. */
+        /** Returns whether the sites and the periods suit the build of another aggregate. */
         boolean isFineEnough(boolean needsSiteKey, int maxPeriodLength) {
             return periodLength <= maxPeriodLength && (hasSiteKey || !needsSiteKey);
         }
@@ -108,12 +113,13 @@ final class Demand {
     }
 
     /** Returns the week in which a shape costs most. */
-    int findCostliestWeek(Shape shape) {
-        return Collections.max(
+    IntRanges findCostliestWeek(Shape shape) {
+        int date = Collections.max(
                         Objects.requireNonNull(costsByShape.get(shape)).entrySet(),
                         Comparator.comparingDouble(entry -> entry.getValue().current))
                 .getKey()
-                .week();
+                .firstDate();
+        return Periods.getPeriod(date, Periods.WEEK);
     }
 
     /** Returns whether a shape's cost has grown much since it was last rejected. */
@@ -125,13 +131,13 @@ final class Demand {
         rejectedCosts.put(shape, getCost(shape));
     }
 
-    /** Returns the cost that a candidate would have avoided in each week. */
+    /** Returns the cost that a candidate would have avoided, by the first date of each part of a week within a month. */
     Map<Integer, Double> computeSavings(Candidate candidate) {
         Map<Integer, Double> savings = new HashMap<>();
         forEachImprovedCell(
                 candidate,
                 (cell, cost) -> savings.merge(
-                        cell.week(), cost.current - cost.unreduced * candidate.rowsPerSourceRow(), Double::sum));
+                        cell.firstDate(), cost.current - cost.unreduced * candidate.rowsPerSourceRow(), Double::sum));
         return savings;
     }
 
@@ -143,11 +149,9 @@ final class Demand {
 
     /** Lowers the costs of some dates, so that the same reads never pay for a second aggregate. */
     void applyCandidate(Candidate candidate, IntRanges dates) {
-        Set<Integer> weeks = dates.stream()
-                .mapToObj(date -> Periods.getIndex(date, Periods.WEEK))
-                .collect(Collectors.toSet());
+        IntRanges firstDates = IntRanges.from(dates.stream().map(Periods::getSharedStart));
         forEachImprovedCell(candidate, (cell, cost) -> {
-            if (weeks.contains(cell.week())) {
+            if (firstDates.contains(cell.firstDate())) {
                 cost.current = cost.unreduced * candidate.rowsPerSourceRow();
             }
         });
@@ -187,28 +191,28 @@ final class Demand {
                 (double) siteIds.getSize() / (double) shard.getSiteIds().getSize();
         double siteCost =
                 ReadPlan.getSiteCost(siteIds.getSize(), shard.getSiteIds().getSize());
-        IntRanges nearDates = Periods.widenDates(dates, Periods.FOUR_WEEKS).intersect(readDates);
-        IntRanges weeks = read.dateGroups.selectPeriods(nearDates, Periods.WEEK);
-        IntRanges longPeriods = read.dateGroups.selectPeriods(nearDates, Periods.FOUR_WEEKS);
+        IntRanges weeks = read.dateGroups.selectPeriods(
+                Periods.widenDates(dates, Periods.WEEK).intersect(readDates), Periods.WEEK);
+        IntRanges months = read.dateGroups.selectPeriods(
+                Periods.widenDates(dates, Periods.MONTH).intersect(readDates), Periods.MONTH);
         Map<Cell, Cost> costs = costsByShape.computeIfAbsent(read.shape, _ -> new HashMap<>());
         dates.stream().forEach(date -> {
-            int periodLength =
-                    longPeriods.contains(date) ? Periods.FOUR_WEEKS : weeks.contains(date) ? Periods.WEEK : Periods.DAY;
+            Cell cell = new Cell(
+                    Periods.getSharedStart(date),
+                    weeks.contains(date),
+                    months.contains(date),
+                    needsSiteKey,
+                    Long.numberOfLeadingZeros(siteIds.getSize()) / 2);
             double ratio = siteShare;
             for (MaterializedAggregate aggregate : aggregates) {
                 if (aggregate.getRowsPerSourceRow() * siteCost < ratio
-                        && Candidate.of(aggregate).isFineEnough(needsSiteKey, periodLength)
+                        && cell.accepts(
+                                aggregate.hasSiteKey(), aggregate.getFormat().getPeriodLength())
                         && aggregate.getDates().contains(date)) {
                     ratio = aggregate.getRowsPerSourceRow() * siteCost;
                 }
             }
-            Cost cost = costs.computeIfAbsent(
-                    new Cell(
-                            Periods.getIndex(date, Periods.WEEK),
-                            periodLength,
-                            needsSiteKey,
-                            Long.numberOfLeadingZeros(siteIds.getSize()) / 2),
-                    _ -> new Cost());
+            Cost cost = costs.computeIfAbsent(cell, _ -> new Cost());
             double rowCount = read.rowCost * (double) shard.countRows(date);
             cost.current += rowCount * ratio;
             cost.unreduced += rowCount * siteCost;
@@ -236,7 +240,7 @@ final class Demand {
     }
 
     private static boolean isImproved(Cell cell, Cost cost, Candidate candidate) {
-        return candidate.isFineEnough(cell.needsSiteKey(), cell.periodLength())
+        return cell.accepts(candidate.hasSiteKey(), candidate.periodLength())
                 && cost.unreduced * candidate.rowsPerSourceRow() < cost.current;
     }
 

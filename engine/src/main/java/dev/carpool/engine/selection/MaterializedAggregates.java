@@ -15,9 +15,12 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -114,16 +117,22 @@ public final class MaterializedAggregates {
         return true;
     }
 
-    /** Moves the recently read aggregates to a version. It blocks, and leaves a quarter of the workers to the queries. */
-    public void advance(long version, Function<String, Inputs> getInputs, WorkerPool workers) {
+    /**
+     * Moves the recently read aggregates to a version. It blocks, and leaves a quarter of the workers to the queries.
+     *
+     * @param awaitTurn blocks before each aggregate's move
+     */
+    public void advance(long version, Function<String, Inputs> getInputs, WorkerPool workers, Runnable awaitTurn) {
         announcedVersion = version;
         removeUnusable();
         List<MaterializedAggregate> active = listMaintained();
-        var _ = workers.callEach(
-                active,
-                workers.getWorkerCount() - workers.getWorkerCount() / 4,
-                aggregate -> aggregate.moveTo(getInputs.apply(aggregate.getTable())) != null);
-        LOG.debug("Advanced the aggregates: version={}, aggregateCount={}", version, active.size());
+        Queue<MaterializedAggregate> remaining = new ConcurrentLinkedQueue<>(active);
+        int workerCount = workers.getWorkerCount() - workers.getWorkerCount() / 4;
+        long movedCount = Stream.generate(() -> remaining)
+                .limit(workerCount)
+                .gather(Gatherers.mapConcurrent(workerCount, queue -> moveAll(queue, getInputs, workers, awaitTurn)))
+                .reduce(0L, Long::sum);
+        LOG.debug("Advanced the aggregates: version={}, aggregateCount={}", version, movedCount);
     }
 
     /** Returns the aggregates that have lately been read. */
@@ -140,6 +149,24 @@ public final class MaterializedAggregates {
     public synchronized void clear() {
         setAggregates(Stream.empty());
         results.invalidateAll();
+    }
+
+    /** Moves the aggregates of a shared queue one at a time, and returns how many have reached the version. */
+    private static long moveAll(
+            Queue<MaterializedAggregate> queue,
+            Function<String, Inputs> getInputs,
+            WorkerPool workers,
+            Runnable awaitTurn) {
+        long movedCount = 0;
+        for (MaterializedAggregate next; (next = queue.poll()) != null; ) {
+            awaitTurn.run();
+            movedCount += workers.callEach(
+                            List.of(next),
+                            1,
+                            aggregate -> aggregate.moveTo(getInputs.apply(aggregate.getTable())) == null ? 0 : 1)
+                    .getFirst();
+        }
+        return movedCount;
     }
 
     /** Removes the aggregates that are empty, idle or outdated by a schema change, and the least valuable beyond the limit. */

@@ -8,6 +8,7 @@ import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.config.Settings;
 import dev.carpool.engine.aggregate.Inputs;
+import dev.carpool.engine.aggregate.Periods;
 import dev.carpool.engine.aggregate.ReadPlan;
 import dev.carpool.engine.compute.FragmentEvaluator.Request;
 import dev.carpool.engine.compute.FragmentEvaluator.RowInput;
@@ -126,6 +127,28 @@ class MaterializedAggregateTest {
 
         assertThat(reads.countScannedRows("segment")).isEqualTo(scannedCount);
         assertThat(reads.countScannedRows("correction")).isEqualTo(correctedCount);
+    }
+
+    /** The rows span three months, of which the second starts on a Friday. */
+    @Test
+    void readsByMonthUseAnAggregateWithOneRowForEachMonth() {
+        replaceEvaluator(256 << 20, TaskSizes.DEFAULT, NEVER);
+        Read read = createRead(
+                "SELECT date_trunc('month', day), product, sum(amount) FROM sales WHERE day IS NOT NULL GROUP BY 1, 2",
+                ALL_SITES);
+        assertMatchesSql(read, replicas.getVersion());
+        reads.evaluator.materialization.selector.buildForHistory(() -> false);
+        replicas.advance(ALL_SITES);
+        double summaryCount = reads.countScannedRows("summary");
+
+        assertMatchesSql(read, replicas.getVersion());
+        assertMatchesSql(
+                createRead("SELECT date_trunc('week', day), product, sum(amount) FROM sales GROUP BY 1, 2", ALL_SITES),
+                replicas.getVersion());
+
+        assertThat(reads.evaluator.describeAggregates(ALL_SITES))
+                .anyMatch(aggregate -> aggregate.periodLength() == Periods.MONTH);
+        assertThat(reads.countScannedRows("summary")).isGreaterThan(summaryCount);
     }
 
     @Test

@@ -1,26 +1,19 @@
 package dev.carpool.engine.compute;
 
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import dev.carpool.core.expression.Expressions;
-import dev.carpool.core.aggregate.Source;
-import dev.carpool.core.Json;
-import java.util.stream.Stream;
-import io.micrometer.core.instrument.cumulative.CumulativeCounter;
-import io.micrometer.core.instrument.Meter;
-import io.micrometer.core.instrument.Counter;
-import java.util.concurrent.ConcurrentHashMap;
-import dev.carpool.core.fairness.WorkOwner;
-import dev.carpool.core.fairness.CostMeter;
-import dev.carpool.core.fairness.Share;
 import com.sun.management.OperatingSystemMXBean;
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.Json;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Fragment;
 import dev.carpool.core.aggregate.Rollup;
+import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.config.Settings;
+import dev.carpool.core.expression.Expressions;
+import dev.carpool.core.fairness.CostMeter;
+import dev.carpool.core.fairness.Share;
+import dev.carpool.core.fairness.WorkOwner;
 import dev.carpool.core.query.FragmentFilter;
 import dev.carpool.engine.compute.FragmentEvaluator.Request;
 import dev.carpool.engine.compute.FragmentEvaluator.RowInput;
@@ -36,12 +29,17 @@ import dev.carpool.storage.columnar.GroupedValueUnion;
 import dev.carpool.storage.segment.Segment;
 import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.ColumnBatch;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.Metrics;
+import io.micrometer.core.instrument.cumulative.CumulativeCounter;
 import io.micrometer.core.instrument.search.Search;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -54,10 +52,12 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Replays the fragments of a trace on one hub that holds all columns, without a cluster. A burst is submitted at once, and
@@ -343,16 +343,29 @@ public final class TestingEvaluatorBenchmark {
                     Map.entry("output_row_count", answer.aggregateRowCount()),
                     Map.entry("counted_key", answer.read().use().countedKey()),
                     Map.entry("is_derived", fragment.source() instanceof Source.Derived),
-                    Map.entry("keys", fragment.keys().stream().map(Expressions::toSql).toList()),
-                    Map.entry("predicate", fragment.predicate().stream().map(Expressions::toSql).toList()),
-                    Map.entry("measures", fragment.measures().stream()
-                            .map(measure -> measure.kind() + " " + measure.streamExpressions().map(Expressions::toSql).toList())
-                            .toList()),
+                    Map.entry(
+                            "keys",
+                            fragment.keys().stream().map(Expressions::toSql).toList()),
+                    Map.entry(
+                            "predicate",
+                            fragment.predicate().stream()
+                                    .map(Expressions::toSql)
+                                    .toList()),
+                    Map.entry(
+                            "measures",
+                            fragment.measures().stream()
+                                    .map(measure -> measure.kind() + " "
+                                            + measure.streamExpressions()
+                                                    .map(Expressions::toSql)
+                                                    .toList())
+                                    .toList()),
                     Map.entry("site_count", answer.request().rows().size()),
-                    Map.entry("input_row_count", answer.request().rows().stream()
-                            .flatMap(input -> input.tables().values().stream())
-                            .mapToLong(SiteRows::countRows)
-                            .sum())));
+                    Map.entry(
+                            "input_row_count",
+                            answer.request().rows().stream()
+                                    .flatMap(input -> input.tables().values().stream())
+                                    .mapToLong(SiteRows::countRows)
+                                    .sum())));
         });
         try {
             Files.write(file, lines.toList());
