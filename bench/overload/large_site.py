@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """Generates and imports one large store, restarts it, and replays the dashboards workload on an empty hub while it commits.
 
+It then empties the hub again, and times the roll-ups of a cold burst of --burst-size queries.
 Each step is skipped if an earlier run has left its output in --data or --directory. The store's generated files are
 deleted once they are imported. The site has its default limits: a heap of 1 GiB, and 2 GiB for DuckDB.
 """
@@ -84,11 +85,15 @@ def is_idle(cluster: LocalCluster, name: str) -> bool:
     return cluster.get_cpu_seconds(name) - cpu_before_s < 0.15
 
 
-def restart_nodes(cluster: LocalCluster, arguments: argparse.Namespace) -> None:
-    """Gives the hub an empty disk, and times the site's restart after a crash, with none of its files in memory."""
+def restart_empty_hub(cluster: LocalCluster, arguments: argparse.Namespace) -> None:
     cluster.kill(HUB)
     shutil.rmtree(get_data_directory(cluster, HUB) / "retained", ignore_errors=True)
     start_node(cluster, HUB, arguments.hub_cpus, HUB_VARIABLES)
+
+
+def restart_nodes(cluster: LocalCluster, arguments: argparse.Namespace) -> None:
+    """Gives the hub an empty disk, and times the site's restart after a crash, with none of its files in memory."""
+    restart_empty_hub(cluster, arguments)
     cluster.kill(SITE)
     evict_page_cache(get_data_directory(cluster, SITE))
     start = time.monotonic()
@@ -148,6 +153,29 @@ def replay_dashboards(cluster: LocalCluster, arguments: argparse.Namespace) -> N
     )
 
 
+def replay_rollup_burst(cluster: LocalCluster, arguments: argparse.Namespace) -> None:
+    restart_empty_hub(cluster, arguments)
+    seed_option = f"--seed={arguments.burst_seed}"
+    header, *queries = cluster.generate_trace("--workload=cold-burst", f"--burst-size={arguments.burst_size}", seed_option)
+    entries = [header, *(query for query in queries if query["class"] == "roll-up")]
+    trace_file = cluster.directory / "roll-ups.jsonl"
+    trace_file.write_text("".join(json.dumps(entry) + "\n" for entry in entries))
+    cpu_before_s = cluster.get_cpu_seconds(SITE)
+    options = [f"--trace={trace_file}", seed_option, f"--sample={arguments.sample}", f"--max-rows={arguments.max_rows}"]
+    is_correct, report = cluster.replay_workload("cold-burst", *options, "--timeout=900")
+    cluster.require(is_correct, "no violation in the burst")
+    cluster.require(report["answer_count"] == report["query_count"], "no failed or refused query in the burst")
+    print_figures(
+        "roll-ups",
+        answered=f"{report['answer_count']}/{report['query_count']}",
+        stale=report["stale_count"],
+        wait_ms=report["waits_ms"]["all"],
+        commits=report["commit_count"],
+        site_cpu_s=round(cluster.get_cpu_seconds(SITE) - cpu_before_s),
+        site_peak_rss_mib=cluster.get_memory_mib(SITE, "VmHWM"),
+    )
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     add_cluster_arguments(parser)
@@ -160,6 +188,8 @@ def main() -> int:
     parser.add_argument("--duration", type=int, default=3600, help="the seconds of the trace")
     parser.add_argument("--speed", type=float, default=1)
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--burst-size", type=int, default=2000, help="0 skips the last burst")
+    parser.add_argument("--burst-seed", type=int, default=2)
     parser.add_argument("--sample", type=float, default=0.02, help="the share of answers to compare with the oracle")
     parser.add_argument("--max-rows", type=int, default=130_000_000, help="the oracle's row budget")
     arguments = parser.parse_args()
@@ -172,6 +202,8 @@ def main() -> int:
         cluster.run_command("up")
         restart_nodes(cluster, arguments)
         replay_dashboards(cluster, arguments)
+        if arguments.burst_size:
+            replay_rollup_burst(cluster, arguments)
     finally:
         if cluster.cluster_file.exists():
             cluster.run_command("down")

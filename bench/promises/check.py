@@ -2,6 +2,7 @@
 
 import bisect
 import itertools
+import json
 import math
 import re
 from collections import Counter
@@ -17,7 +18,13 @@ from record import REJECTION_STATUSES, UNKNOWN_OUTCOME_STATUSES, Exchange
 from row_rules import check_rows
 
 STALE_AGE_MS = 60_000
+# A query does not take an older snapshot unless a site holds it back. The rest of STALE_AGE_MS is for its execution.
+MAX_INITIAL_AGE_MS = 45_000
+# The age of a snapshot that omits a commit from before a site's reboot.
+UNKNOWN_AGE_MS = 36_500 * 86_400_000
 CLOCK_TOLERANCE_MS = 50
+# After all nodes have become healthy, the leader may need this long to see every site.
+RECONNECTION_TIMEOUT_S = 10
 DIVISION_BY_ZERO = "22012"
 # A query that times out while it waits for a site fails with the second code.
 TIMEOUT_CODES = ("57014", "08006")
@@ -28,14 +35,14 @@ SAVED_VERSION_COUNT = 64
 CANCELLATION_CODE = "57014"
 CONFLICT_CODE = "40001"
 UNKNOWN_COMMIT_CODE = "08007"
-DENIAL_CODES = ("28000", "28P01", "42501", "42703", "42P01", "57P01")
+DENIAL_CODES = ("42501", "42703", "42P01")
+# NOLOGIN refuses a login, cancels a running statement, and ends its session.
+LOGIN_DENIAL_CODES = ("28000", "28P01", "57P01", CANCELLATION_CODE)
+REFUSED_LOGIN_PATTERN = re.compile("FATAL: +(password authentication failed|terminating connection because user)")
 LOST_CONNECTION_PATTERN = re.compile("Connection refused|Connection reset|closed (the connection )?unexpectedly|EOF detected")
 # A role's login needs a majority of the coordinators.
 NO_MAJORITY_PATTERN = re.compile("FATAL: +No majority")
-OUTCOME_FIELDS = (
-    *("state", "error", "snapshot_version", "completed_at_ms"),
-    *("staleness_ms", "stale", "lagging_sites", "excluded_sites"),
-)
+OUTCOME_FIELDS = ("state", "snapshot_version", "completed_at_ms", "staleness_ms", "stale", "lagging_sites", "error")
 
 
 def check_completeness(history: History) -> Iterator[Violation]:
@@ -105,6 +112,14 @@ def is_expected_outcome(history: History, body: model.Row, outcome: Exchange, is
     return is_cancelled if reply["state"] == "cancelled" else body["sql"] != FAILING_SQL
 
 
+def find_changed_fields(first: model.Row, later: model.Row) -> list[str]:
+    """Compares JSON texts, since Python has 0 == False. An earlier release omits excluded_sites, and excludes none."""
+    names = [name for name in OUTCOME_FIELDS if json.dumps(first.get(name)) != json.dumps(later.get(name))]
+    excluded = [reply["excluded_sites"] for reply in (first, later) if "excluded_sites" in reply]
+    has_changed = excluded[0] != excluded[1] if len(excluded) == 2 else any(excluded)
+    return [*names, "excluded_sites"] if has_changed else names
+
+
 def check_outcomes(history: History) -> Iterator[Violation]:
     first_outcomes = index_first([read for read in history.reads if is_finished(read)])
     for read in history.reads:
@@ -114,8 +129,7 @@ def check_outcomes(history: History) -> Iterator[Violation]:
             first_poll = history.outcomes.get(read.key, read)
             fields = () if read.kind == "cancel" else ("columns", "row_count", "rows_digest")
             changed = [name for name in fields if read.reply.get(name) != first_poll.reply.get(name)]
-            # An earlier release omits excluded_sites, which equals an empty list.
-            changed += [name for name in OUTCOME_FIELDS if first and (read.reply.get(name) or 0) != (first.reply.get(name) or 0)]
+            changed += find_changed_fields(first.reply, read.reply) if first else []
             if changed:
                 yield Violation("two outcomes for one query", read, f"fields={changed}")
         elif read.status == 200:
@@ -134,9 +148,14 @@ def check_outcomes(history: History) -> Iterator[Violation]:
 
 
 class OmittedCommits:
-    """An answer is at least as old as the first acknowledged commit that it omits, at a site that it reads."""
+    """An answer is at least as old as the first acknowledged commit that it omits.
 
-    def __init__(self, ordered_commits: list[Exchange]) -> None:
+    Unless the nodes have the client's clock, that holds only at the sites that it reads.
+    """
+
+    def __init__(self, history: History) -> None:
+        ordered_commits = history.ordered_commits
+        self._has_shared_clock = history.begin.body["has_shared_clock"]
         self._versions = [get_commit_version(commit) for commit in ordered_commits]
         # For each site and index in versions, the earliest acknowledgement among the commits from that index on.
         self._earliest_times: dict[str, list[float]] = {}
@@ -146,7 +165,8 @@ class OmittedCommits:
 
     def check_age(self, answer: Answer, completion_time: float, staleness_ms: int) -> Iterator[Violation]:
         index = bisect.bisect_right(self._versions, answer.version)
-        for node in {f"site-{site_id}" for site_id in answer.find_read_sites()} & self._earliest_times.keys():
+        site_ids = (0, *model.SITE_IDS) if self._has_shared_clock else answer.find_read_sites()
+        for node in {f"site-{site_id}" for site_id in site_ids} & self._earliest_times.keys():
             least_age_ms = 1000 * (completion_time - self._earliest_times[node][index])
             if staleness_ms < least_age_ms - CLOCK_TOLERANCE_MS:
                 evidence = f"staleness_ms={staleness_ms}, least_age_ms={least_age_ms:.0f}, site={node}"
@@ -155,7 +175,7 @@ class OmittedCommits:
 
 def check_freshness(history: History) -> Iterator[Violation]:
     """Unless the nodes have the client's clock, an answer's submission stands in for its completion."""
-    omitted_commits = OmittedCommits(history.ordered_commits)
+    omitted_commits = OmittedCommits(history)
     for answer in history.answers:
         reply = answer.read.reply
         if answer.version < answer.request.get("min_version", 0):
@@ -185,7 +205,7 @@ def check_postgres_replies(history: History) -> Iterator[Violation]:
             continue
         if code not in RETRYABLE_CODES and (code != STALE_CODE or read.body["accepts_stale"]):
             yield Violation("unexpected outcome", read, read.reply["message"])
-    omitted_commits = OmittedCommits(history.ordered_commits)
+    omitted_commits = OmittedCommits(history)
     for answer in history.postgres_answers:
         staleness_ms = answer.read.reply["staleness_ms"]
         if staleness_ms and not answer.read.body["accepts_stale"]:
@@ -212,14 +232,32 @@ def check_lagging_sites(history: History) -> Iterator[Violation]:
 
 def check_exclusions(history: History) -> Iterator[Violation]:
     for answer in history.answers + history.postgres_answers:
-        reply = answer.read.reply
         is_requested = "unavailable_sites" in answer.request
         for site_id in answer.excluded_site_ids:
-            is_offline = history.has_node_fault(f"site-{site_id}", answer.submit_time, answer.read.end)
+            is_offline = history.has_node_fault(f"site-{site_id}", answer.submit_time - RECONNECTION_TIMEOUT_S, answer.read.end)
             if not is_requested or site_id == 0 or not is_offline:
                 yield Violation("site wrongly excluded", answer.read, f"{site_id=}, {is_requested=}, {is_offline=}")
-        if is_requested and reply.get("stale") and any(site_id != 0 for site_id in reply["lagging_sites"]):
-            yield Violation("stale despite exclusion", answer.read, f"{reply['lagging_sites']} {answer.sql}")
+        if is_requested:
+            yield from check_age_with_exclusion(history, answer.read, answer.submit_time)
+    for read in history.by_kind["postgres"]:
+        if read.reply.get("error_code") == STALE_CODE and "unavailable_sites" in read.body:
+            yield from check_age_with_exclusion(history, read, read.start)
+
+
+def check_age_with_exclusion(history: History, read: Exchange, submit_time: float) -> Iterator[Violation]:
+    """Only a fault of site 0, the query's own wait, or a site's reboot in that wait can make such an answer stale."""
+    staleness_ms = read.reply["staleness_ms"] or 0
+    if staleness_ms <= STALE_AGE_MS:
+        return
+    lagging_sites, wait_ms = read.reply["lagging_sites"], round(1000 * (read.end - submit_time))
+    if lagging_sites:
+        is_explained = lagging_sites == [0] and history.has_node_fault("site-0", read.end - staleness_ms / 1000, read.end)
+    elif staleness_ms >= UNKNOWN_AGE_MS:
+        is_explained = any(history.has_node_fault(f"site-{each}", submit_time, read.end) for each in (0, *model.SITE_IDS))
+    else:
+        is_explained = staleness_ms - wait_ms <= MAX_INITIAL_AGE_MS
+    if not is_explained:
+        yield Violation("stale despite exclusion", read, f"{staleness_ms=}, {wait_ms=}, {lagging_sites=}")
 
 
 def check_batches(history: History) -> Iterator[Violation]:
@@ -237,7 +275,7 @@ def check_batches(history: History) -> Iterator[Violation]:
 
 
 def check_denials(history: History) -> Iterator[Violation]:
-    """A user's query fails for its rights only if it lacks one, or if they change meanwhile."""
+    """A user's query fails for its rights only if it lacks one, or loses one meanwhile."""
     for query in history.by_kind["role_query"]:
         code = query.reply.get("error_code")
         if "rows" in query.reply or code in RETRYABLE_CODES or is_connection_lost_in_fault(history, query):
@@ -245,10 +283,17 @@ def check_denials(history: History) -> Iterator[Violation]:
         if NO_MAJORITY_PATTERN.search(query.reply["message"]) and history.find_faults(query.start, query.end):
             continue
         rights = history.find_rights(query.start, query.end)
-        # NOLOGIN cancels a running statement and closes its connection. psql has no SQLSTATE for that, or for a refused login.
-        is_denial = code in DENIAL_CODES or (code in (None, CANCELLATION_CODE) and not all(each.can_log_in for each in rights))
-        if not is_denial or (len(rights) == 1 and rights[0].find_sites(query.body["sql"]) is not None):
-            yield Violation("valid request refused", query, f"{query.reply}, {rights}, sql={query.body['sql']}")
+        sql, message = query.body["sql"], query.reply["message"]
+        if code in DENIAL_CODES:
+            is_expected = any(each.find_sites(sql) is None for each in rights) or any(
+                earlier.is_revoked_by(later, sql) for earlier, later in itertools.pairwise(rights)
+            )
+        else:
+            # psql has no SQLSTATE for a refused login.
+            is_login_denial = code in LOGIN_DENIAL_CODES or (code is None and bool(REFUSED_LOGIN_PATTERN.search(message)))
+            is_expected = is_login_denial and not all(each.can_log_in for each in rights)
+        if not is_expected:
+            yield Violation("valid request refused", query, f"{query.reply}, {rights}, {sql=}")
 
 
 def check_offline_upgrade(history: History) -> Iterator[Violation]:

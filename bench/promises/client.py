@@ -36,7 +36,7 @@ class Client:
         self.answers: list[tuple[str, int]] = []
         self.commits: list[Exchange] = []
         self._threads: list[threading.Thread] = []
-        self._query_slots = threading.Semaphore(MAX_ACTIVE_QUERIES)
+        self._query_slots = {is_core: threading.Semaphore(MAX_ACTIVE_QUERIES) for is_core in (True, False)}
         self._write_slots = {site_id: threading.Semaphore(WRITERS_PER_SITE) for site_id in api.site_names}
 
     def start_thread(self, target: Callable[[], object]) -> None:
@@ -91,16 +91,17 @@ class Client:
                 return
             time.sleep(RETRY_DELAY_S)
 
-    def start_query(self, sql: str, **options: Any) -> None:
-        """Calls run_query in a new thread, unless MAX_ACTIVE_QUERIES are active."""
+    def start_query(self, sql: str, is_core: bool = False, **options: Any) -> None:
+        """Calls run_query in a new thread, unless MAX_ACTIVE_QUERIES with the same is_core are active."""
+        slots = self._query_slots[is_core]
 
         def run_in_slot() -> None:
             try:
                 self.run_query(sql, **options)
             finally:
-                self._query_slots.release()
+                slots.release()
 
-        if self._query_slots.acquire(blocking=False):
+        if slots.acquire(blocking=False):
             self.start_thread(run_in_slot)
 
     def run_query(self, sql: str, min_version: int = 0, is_cancelled: bool = False, **fields: Any) -> str:

@@ -126,6 +126,20 @@ def change_outcome(history: History) -> None:
     history.reads.append(replace(read, reply=read.reply | {"rows_digest": ""}))
 
 
+def replace_false_with_null(history: History) -> None:
+    read = next(answer.read for answer in history.answers if answer.read.kind == "poll" and not answer.read.reply["stale"])
+    history.reads.append(replace(read, reply=read.reply | {"stale": None}))
+
+
+def lose_connection_after_recovery(history: History) -> None:
+    start = history.by_kind["end"][0].end
+    history.begin.body["has_shared_clock"] = True
+    history.by_kind["fault"].append(Exchange("fault", "coordinator-1", "kill", start=start, end=start))
+    history.by_kind["recovery"].append(Exchange("recovery", start=start + 1, end=start + 1))
+    reply = {"error_code": None, "message": "Connection refused"}
+    history.by_kind["postgres"].append(Exchange("postgres", "coordinator-1", body={}, reply=reply, start=start + 2, end=start + 2))
+
+
 def assign_second_id(history: History) -> None:
     submit = history.acknowledgements[find_answer(history).read.key]
     history.by_kind["submit"].append(replace(submit, reply={"query_id": "0"}))
@@ -183,6 +197,8 @@ DEFECTS: dict[Callable[[History], None], str] = {
     lose_query: "acknowledged query lost",
     never_finish_query: "acknowledged query lost",
     change_outcome: "two outcomes for one query",
+    replace_false_with_null: "two outcomes for one query",
+    lose_connection_after_recovery: "unexpected outcome",
     assign_second_id: "keys and ids are not one to one",
     commit_twice: "two versions for one transaction",
     miscount_bytes: "ledger does not add up",

@@ -13,9 +13,6 @@ from client import UNIQUE_VIOLATION
 from oracle import Scope
 from record import ACTIVE_STATES, Exchange
 
-# After all nodes have become healthy, the leader may need this long to see every site.
-RECONNECTION_TIMEOUT_S = 10
-
 
 @dataclass(frozen=True)
 class Violation:
@@ -49,8 +46,8 @@ class Answer:
         """Returns the sites that the query reads whatever the data."""
         site_ids = {0} if any(table in self.sql for table in model.REFERENCE_TABLES) else set()
         if any(table in self.sql for table in model.SITE_TABLES) and not re.search(r"x\.(zone|tier) [=<>]", self.sql):
-            selection = re.search(r"c\.exchange_id (?:= |IN \()(\d+(?:, \d+)*)", self.sql)
-            selected_ids = set(map(int, selection[1].split(", ")) if selection else model.SITE_IDS)
+            selections = re.findall(r"c\.exchange_id (?:= |IN \()(\d+(?:, \d+)*)", self.sql)
+            selected_ids = {int(text) for selection in selections for text in selection.split(", ")} or set(model.SITE_IDS)
             site_ids |= selected_ids.intersection(*(scope.site_ids for scope in self.scopes))
         return site_ids
 
@@ -115,7 +112,7 @@ class History:
 
     def has_node_fault(self, node: str, start_time: float, end_time: float) -> bool:
         """A fault without a node affects all, and `load` records none."""
-        faults = self.find_faults(start_time - RECONNECTION_TIMEOUT_S, end_time)
+        faults = self.find_faults(start_time, end_time)
         return not self.begin.body["has_shared_clock"] or any(not each.node or node in each.node.split() for each in faults)
 
     def _create_answer(self, request: model.Row, submit_time: float, read: Exchange) -> Answer:

@@ -65,18 +65,25 @@ class Load:
             (10, lambda _: self._sample_nodes()),
             (2, self._send_invalid_requests),
             (2, self._start_failing_queries),
+        ]
+        # These add to the core load above, with their own seeds and query slots, and so never displace it.
+        additional_steps: list[Step] = [
             (1.5, self._start_dashboard),
+            (8 / self._options.queries_per_second, self._start_excluding_query),
+            (15, self._start_excluding_burst),
         ]
         dumps = list(queries.TABLE_DUMPS)
         if self._options.uses_psql:
             steps.append((1, self._start_postgres_query))
+            additional_steps.append((4, partial(self._start_postgres_query, is_excluding=True)))
             self._client.start_thread(self._start_team_steps)
             dumps += saved_tables.TABLE_DUMPS
         self._start_steps("", steps)
+        self._start_steps("additional", additional_steps)
         self._client.join_threads(self._end_time + DRAIN_TIMEOUT_S)
         last_version = max(commit.reply["commit_version"] for commit in self._client.commits)
         for sql in dumps:
-            self._client.start_query(sql, min_version=last_version)
+            self._client.start_thread(partial(self._client.run_query, sql, last_version))
         self._client.join_threads(time.time() + DRAIN_TIMEOUT_S)
         with ThreadPoolExecutor(16) as executor:
             list(executor.map(self._client.read_again, list(self._client.acknowledged_queries)))
@@ -159,9 +166,9 @@ class Load:
         self._client.start_thread(partial(self._client.run_query, queries.FAILING_SQL))
         self._client.start_thread(partial(self._client.run_query, sql, timeout_ms=generator.randint(1, 300)))
 
-    def _start_postgres_query(self, generator: random.Random) -> None:
+    def _start_postgres_query(self, generator: random.Random, is_excluding: bool = False) -> None:
         body = {"sql": queries.create_query(generator, self._options.query_mix), "accepts_stale": generator.random() < 0.5}
-        body |= self._draw_exclusion(generator)
+        body |= self._get_exclusion() if is_excluding else {}
         exchange = Exchange("postgres", self._api.choose_coordinator(), f"p{next(self._client.ids)}", body)
         self._client.start_thread(partial(self._run_postgres_query, exchange))
 
@@ -183,17 +190,23 @@ class Load:
         for _ in range(round(self._options.queries_per_second * 7.5)):
             self._start_query(generator)
 
-    def _start_query(self, generator: random.Random, min_version: int = 0) -> None:
+    def _start_query(self, generator: random.Random, min_version: int = 0, **fields: str) -> None:
         sql = queries.create_query(generator, self._options.query_mix)
         if generator.random() < 0.06:
             sql = fast_paths.EXPLAIN_PREFIX + sql
-        self._client.start_query(
-            sql, min_version=min_version, is_cancelled=generator.random() < 0.02, **self._draw_exclusion(generator)
-        )
+        self._client.start_query(sql, not fields, min_version=min_version, is_cancelled=generator.random() < 0.02, **fields)
+
+    def _start_excluding_burst(self, generator: random.Random) -> None:
+        for _ in range(round(self._options.queries_per_second * 2)):
+            self._start_excluding_query(generator)
+
+    def _start_excluding_query(self, generator: random.Random) -> None:
+        if fields := self._get_exclusion():
+            self._start_query(generator, **fields)
 
     def _start_dashboard(self, generator: random.Random) -> None:
         """A third of the pages must have the latest commit, so that an aggregate cannot be a version behind."""
-        fields = self._draw_exclusion(generator)
+        fields = queries.draw_exclusion(generator) if self.has_current_release.is_set() else {}
         if generator.random() < 0.3 and self._client.commits:
             fields["min_version"] = self._client.commits[-1].reply["commit_version"]
         panels = dashboards.draw_page(generator)
@@ -206,8 +219,8 @@ class Load:
             sql, version = generator.choice(self._client.answers[-generator.choice((50, 500, 0)) :])
             self._client.start_query(sql, as_of_version=version)
 
-    def _draw_exclusion(self, generator: random.Random) -> model.Row:
-        return queries.draw_exclusion(generator) if self.has_current_release.is_set() else {}
+    def _get_exclusion(self) -> model.Row:
+        return {"unavailable_sites": "exclude"} if self.has_current_release.is_set() else {}
 
     def _sample_nodes(self) -> None:
         for name, role in self._api.roles.items():

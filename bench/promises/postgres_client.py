@@ -24,8 +24,13 @@ def run_script(url: str, script: str, exchange: Exchange, *options: str) -> Exch
     if result.returncode == 0:
         exchange.reply["output"] = result.stdout
     else:
-        exchange.reply["error_code"] = next(reversed(re.findall(r"(?:ERROR|FATAL): +(\w{5}):", result.stderr)), None)
+        exchange.reply["error_code"] = next(iter(re.findall(r"(?:ERROR|FATAL): +(\w{5}):", result.stderr)), None)
     return exchange
+
+
+def parse_sites(label: str, message: str) -> list[int]:
+    match = re.search(rf"(?:WARNING|ERROR):.* {label} sites \[([\d, ]+)]", message)
+    return [int(site_id) for site_id in match[1].split(",")] if match else []
 
 
 def run_psql(url: str, exchange: Exchange) -> Exchange:
@@ -36,19 +41,18 @@ def run_psql(url: str, exchange: Exchange) -> Exchange:
         f"--command={exchange.body['sql']}",
     )
     reply = run_script(url, "", exchange, *options).reply
+    age = re.search(r"(?:WARNING|ERROR):.* age (\d+) ms", reply["message"])
+    reply |= {"staleness_ms": int(age[1]) if age else None, "lagging_sites": parse_sites("lagging", reply["message"])}
     if "error_code" in reply:
         return exchange
     output = reply.pop("output")
     lines = output.removesuffix("\n").split(ROW_SEPARATOR) if output else []
-    ((version, query_id),) = set(re.findall(r"snapshot version (\d+), query id (\d+)", reply["message"]))
-    age = re.search(r"WARNING:.* age (\d+) ms", reply["message"])
-    exclusion = re.search(r"WARNING:.* excluded sites \[(.*?)]", reply["message"])
+    ((version, query_id),) = re.findall(r"snapshot version (\d+), query id (\d+)", reply["message"])
     reply |= {
         "rows": [[None if text == NULL_MARKER else text for text in line.split(FIELD_SEPARATOR)] for line in lines],
         "row_count": len(lines),
         "query_id": query_id,
         "snapshot_version": int(version),
-        "staleness_ms": int(age[1]) if age else None,
-        "excluded_sites": [int(site_id) for site_id in exclusion[1].split(",")] if exclusion else [],
+        "excluded_sites": parse_sites("excluded", reply["message"]),
     }
     return exchange

@@ -23,17 +23,21 @@ def mount_image(node_directory: Path) -> None:
 def move_nodes_to_images(cluster: ClusterDriver) -> None:
     """The mounts end with the mount namespace, so run the check under `unshare --mount`."""
     cluster.run_command("down")
+    # The copies are complete, but copied stamps would make the nodes wait for a confirmation of their restore.
+    stamp_files = list((cluster.directory / "nodes").rglob("*.stamp"))
+    for stamp_file in stamp_files:
+        stamp_file.unlink()
     for name in cluster.get_names():
         directory = cluster.directory / "nodes" / name
-        # The copy is complete, but copied stamps would make the node wait for a confirmation of its restore.
-        for stamp_file in directory.rglob("*.stamp"):
-            stamp_file.unlink()
         command = ["mkfs.ext4", "-q", "-d", directory, directory.with_suffix(".img"), IMAGE_SIZE]
         subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
         shutil.rmtree(directory)
         directory.mkdir()
         mount_image(directory)
     cluster.start_nodes({})
+    # Without its stamp, a node could never mistake a power loss for a restore.
+    if missing_files := [stamp_file for stamp_file in stamp_files if not stamp_file.exists()]:
+        raise RuntimeError(f"The nodes have not written their stamps again: {missing_files=}")
 
 
 def discard_unsynchronized_writes(node_directory: Path) -> None:

@@ -41,6 +41,8 @@ FLAG_STATEMENTS = {
 @dataclass(frozen=True)
 class Rights:
     site_ids: tuple[int, ...] = model.SITE_IDS
+    # Until its first list of sites, the user also has those that may be added.
+    has_all_sites: bool = True
     can_log_in: bool = True
     is_reader: bool = True
     has_charge: bool = True
@@ -56,6 +58,12 @@ class Rights:
         if sql == VIEW_SQL and self.has_view:
             return set(model.SITE_IDS)
         return set(self.site_ids) if self.is_reader and (self.has_charge or ".charge" not in sql) else None
+
+    def is_revoked_by(self, later: "Rights", sql: str) -> bool:
+        """Returns whether the change to later fails a running query, as the table of revocations in docs/roles.md says."""
+        flags = ("has_all_sites", "can_log_in", "is_reader", "has_charge", *(["has_view"] if sql == VIEW_SQL else []))
+        has_lost_flag = any(getattr(self, flag) and not getattr(later, flag) for flag in flags)
+        return has_lost_flag or not set(self.site_ids) <= set(later.site_ids)
 
 
 class RoleLoad:
@@ -78,7 +86,7 @@ class RoleLoad:
         name = generator.choice(missing_flags or (*FLAG_STATEMENTS, "has_view", *["site_ids"] * 4))
         if name == "site_ids":
             site_ids = tuple(sorted(generator.sample(model.SITE_IDS, generator.randint(1, len(model.SITE_IDS)))))
-            self._rights = replace(self._rights, site_ids=site_ids)
+            self._rights = replace(self._rights, site_ids=site_ids, has_all_sites=False)
             script = f"ALTER ROLE {USER} SITES ({', '.join(map(str, site_ids))})"
         else:
             was_set = getattr(self._rights, name)

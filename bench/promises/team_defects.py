@@ -57,6 +57,12 @@ def wait_despite_exclusion(_: list[Exchange], history: History) -> None:
     list_answers(history, EXCLUSION_SQL)[0].read.reply |= {"staleness_ms": 60_001, "stale": True, "lagging_sites": [1]}
 
 
+def take_old_snapshot_despite_exclusion(_: list[Exchange], history: History) -> None:
+    answer = list_answers(history, EXCLUSION_SQL)[0]
+    staleness_ms = 60_001 + round(1000 * (answer.read.end - answer.submit_time))
+    answer.read.reply |= {"staleness_ms": staleness_ms, "stale": True, "lagging_sites": []}
+
+
 def lose_saved_row(_: list[Exchange], history: History) -> None:
     reply = list_saved_dumps(history)[-1].read.reply
     reply["rows"].pop()
@@ -119,6 +125,7 @@ DEFECTS: dict[Callable[[list[Exchange], History], None], str] = {
     omit_site_silently: "wrong answer",
     count_excluded_site: "wrong answer",
     wait_despite_exclusion: "stale despite exclusion",
+    take_old_snapshot_despite_exclusion: "stale despite exclusion",
     lose_saved_row: "wrong answer",
     lose_saved_transactions: "wrong answer",
     give_version_two_states: "saved rows do not follow versions",

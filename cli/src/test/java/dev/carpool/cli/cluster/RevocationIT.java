@@ -43,7 +43,13 @@ class RevocationIT extends RestoreTestBase {
         users.setUser(new Account("ana", "analyst", 0, Map.of(), null, null));
         assertThat(readUserNames("hub-1")).contains("till", "gone", "north", "ana");
 
-        testing.cluster.startNodes(List.of(getNode("site-0"), getNode("site-1")));
+        // The site of the removed source returns alone, so that no other site can report the removal.
+        startNode("site-1");
+        while (!readUserNames("site-1").contains("ana")) {
+            Thread.sleep(100);
+        }
+        assertThat(readUserNames("site-1")).containsExactly("carpool", "ana");
+        startNode("site-0");
         awaitNodes(users);
 
         for (String name : List.of("site-1", "hub-1", COORDINATOR)) {
@@ -63,14 +69,17 @@ class RevocationIT extends RestoreTestBase {
     }
 
     @Test
-    void unchangedUsersRemoveAUserThatOnlyTheSitesHave() throws Exception {
+    void unchangedUsersRemoveAUserThatOnlyOfflineSitesHave() throws Exception {
         ClusterUsers users = new ClusterUsers(testing.clusterDirectory);
         for (String name : RESTORED_NAMES) {
             backUpNode(name);
         }
         users.setUser(new Account("eve", "operator", 0, Map.of(), null, null));
         awaitNodes(users);
+        testing.cluster.stop();
         restoreImages();
+        users.applyAccounts(List.of());
+        testing.cluster.startNodes(List.of(getNode("site-0"), getNode("site-1")));
 
         do {
             users.applyAccounts(List.of());
@@ -102,7 +111,7 @@ class RevocationIT extends RestoreTestBase {
                 .isNotEqualTo(backedUpUsers.getEntry(UserFile.OPERATOR_NAME).token());
     }
 
-    /** Restores the coordinator and the hub undetectably, while the sites run. */
+    /** Restores the coordinator and the hub undetectably, and starts them. */
     private void restoreImages() throws Exception {
         for (String name : RESTORED_NAMES) {
             testing.cluster.stopNode(getNode(name));

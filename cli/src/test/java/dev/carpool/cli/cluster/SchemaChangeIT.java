@@ -25,6 +25,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
 import org.junit.jupiter.api.AfterEach;
@@ -215,6 +216,7 @@ class SchemaChangeIT {
         ClusterDirectory files = new ClusterDirectory(directory.resolve("a cluster"));
         try (ClusterClient client = new ClusterClient(chain.cluster.readClusterFile())) {
             for (String name : List.of("hub-2", "site-1")) {
+                awaitCommits();
                 chain.killNodeAndDeleteData(name);
                 Files.delete(files.getNodeDirectory(name).resolve("bootstrap.marker.catalog.json"));
                 JsonFiles.write(
@@ -241,10 +243,13 @@ class SchemaChangeIT {
                 assertEqualToPostgres(BY_CHANNEL.formatted("2, 3"));
             }
         }
+        // A version from the refused site would name a snapshot that can never have its rows.
+        Future<JsonNode> version = executor.submit(() -> chain.send(getNode("site-1"), "/v1/commit_version", null));
         assertThat(runQuery("SELECT min(amount) FROM sales", 2000)
                         .at("/error/code")
                         .asText())
                 .isEqualTo("08006");
+        assertThatThrownBy(() -> version.get(60, TimeUnit.SECONDS)).hasMessageContainingAll("status=503", "57P03");
     }
 
     /** The sales of one day only grow, so PostgreSQL can repeat an answer from its highest sale_id. */

@@ -137,13 +137,11 @@ class ZoneFailureIT {
         }
     }
 
-    /** Reads the result of every query so far. */
+    /** Reads the result of every query so far. Each must be complete within one poll of 10 s. */
     private void checkAnswers() throws InterruptedException {
         for (Map.Entry<String, Long> query : expectedSumsById.entrySet()) {
-            JsonNode answer = sendUntil(
-                    "/v1/queries/" + query.getKey() + "?wait_ms=10000",
-                    null,
-                    reply -> reply.hasNonNull("rows") || reply.hasNonNull("error"));
+            JsonNode answer = sendUntil("/v1/queries/" + query.getKey() + "?wait_ms=10000", null, _ -> true);
+            assertThat(answer.path("state").asText()).as(answer.toString()).isEqualTo("succeeded");
             assertThat(answer.at("/rows/0/0").asLong()).as(answer.toString()).isEqualTo(query.getValue());
         }
     }
