@@ -25,7 +25,7 @@ record PageTemplate(boolean isForOneStore, double weight, List<Panel> panels) {
     /** Reads the grocery chain's pages. */
     static List<PageTemplate> readAll(QueryTemplate.Group group) {
         String directory = "/" + BodegaSchema.NAME + "/templates/";
-        Map<String, Field> fields = Field.readAll(directory + "fields.txt");
+        Map<String, Field> fields = group.readFields(BodegaSchema.NAME);
         String text = group.getMembers()
                 .map(member -> Resources.readText(directory + member + "-pages.sql"))
                 .collect(Collectors.joining());

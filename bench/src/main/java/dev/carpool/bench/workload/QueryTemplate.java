@@ -21,11 +21,13 @@ public final class QueryTemplate {
     public enum Group {
         STANDARD,
         EXTENDED,
+        /** Only for a final measurement, so ALL omits it. */
+        HELD_OUT,
         ALL;
 
         /** Reads the templates under a resource directory, such as "bodega". */
         public List<QueryTemplate> readTemplates(String schemaName) {
-            Map<String, Field> fields = Field.readAll("/" + schemaName + "/templates/fields.txt");
+            Map<String, Field> fields = readFields(schemaName);
             return getMembers()
                     .flatMap(group -> DEFINITION
                             .matcher(Resources.readText("/" + schemaName + "/templates/" + group + ".sql"))
@@ -38,6 +40,14 @@ public final class QueryTemplate {
                             match.group(5),
                             fields))
                     .toList();
+        }
+
+        Map<String, Field> readFields(String schemaName) {
+            Map<String, Field> fields = Field.readAll("/" + schemaName + "/templates/fields.txt");
+            if (this == HELD_OUT) {
+                fields.putAll(Field.readAll("/" + schemaName + "/templates/held-out-fields.txt"));
+            }
+            return fields;
         }
 
         Stream<Group> getMembers() {

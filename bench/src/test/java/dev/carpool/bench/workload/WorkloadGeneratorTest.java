@@ -77,6 +77,14 @@ class WorkloadGeneratorTest {
     }
 
     @Test
+    void heldOutTemplatesAndPanelsAreInNoOtherGroup() {
+        assertThat(getTemplateNames(generate(WorkloadSpec.Kind.DASHBOARDS, QueryTemplate.Group.HELD_OUT)))
+                .hasSizeGreaterThan(40)
+                .doesNotContainAnyElementsOf(
+                        getTemplateNames(generate(WorkloadSpec.Kind.DASHBOARDS, QueryTemplate.Group.ALL)));
+    }
+
+    @Test
     void driftChangesTheMostFrequentTemplate() {
         Map<Long, Map<String, Long>> countsByPhase =
                 generate(WorkloadSpec.Kind.DRIFT, QueryTemplate.Group.STANDARD).stream()
