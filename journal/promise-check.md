@@ -4,6 +4,32 @@ The fault scenarios in `bench/faults` share their author's assumptions and the p
 promises from the requirements and the docs, and tests them from outside with its own client and oracle.
 [docs/promise-check.md](../docs/promise-check.md) describes it.
 
+## Restoring its strictness
+
+A review found that the newer features had weakened the check. A model that wrote no product code changed these rules.
+
+| Weakness | Now |
+| --- | --- |
+| null, false, 0 and `[]` were equal in two reads of a query. | JSON texts are compared. Only an absent `excluded_sites` has a default. |
+| A lost connection was excused for 10 s after the recovery. | It is excused until the recovery. |
+| The age was checked only at sites that a pattern found in the SQL. | With a shared clock it is checked at every site, as the guarantee says. |
+| With `exclude`, any stale answer passed unless it named a store, and psql was not checked. | Its wait, a fault of site 0 or an unknown age after a site's restart must explain it, also over psql. |
+| Any change of rights excused any denial, and `NOLOGIN` any error without a code. | Only a loss excuses a denial. A closed connection needs 57P01. |
+| psql's duplicate notices passed, and its last error hid the first. | A duplicate fails, and the first error counts. |
+| Dashboards and `exclude` displaced the earlier queries. | They have their own seeds and query slots. |
+
+Three settings weaken nothing. With `hub.aggregate_repeat_count=1000`, a run still reads 15 million rows of columns beside 0.5 million of aggregates.
+The power check deletes the nodes' stamps only before the load, and now verifies that they return. The overload scripts' `timeout_ms` of 300,000 is the server's default.
+
+In older records, the new rules report one age of 98 s after a wait of 50 s (0f207382), and one connection that `NOLOGIN` closed without 57P01 (7090449b).
+Seed 81 at 8bde44a9 had two answers of unknown age after the power loss of all nodes; the rule's first version reported one of them, which the guarantees allow.
+
+At 805af28c, `--seed 81 --seconds 280 --psql --faults combined` ran on 2 saturated cores: 3 faults, 3,474 queries, and a median wait of 23 s.
+No answer was wrong or lost, but the run **failed** two rules. Both causes come from reading the code and the logs.
+
+- One query left out two healthy sites, and named them. They had just moved a connection to a returning hub, and their probe seems to have outlasted `SiteOutages.PROBE_DURATION`.
+- Three polls of a role got 401 without a `NOLOGIN`. A sign-in whose commit takes over 3 s gets a session that only its own coordinator accepts.
+
 ## Aggregates, exclusion, saved tables and roles
 
 The reviewer was a model that had written none of the product. It then made one change to it, the first finding's annotation.

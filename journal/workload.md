@@ -23,6 +23,10 @@ Two choices make it easier than it could be. 88% of the sessions limit distinct 
 
 The extended group has its own 30 templates. It was named `held-out` until a final measurement used it; the name does not enter the trace.
 
+The present held-out group has 30 templates and 20 panels on 6 pages, with its own fields. A model wrote it from the schema and the other groups, without reading the engine.
+In an hour of `dashboards` at seed 7, 85.5% of its queries are roll-ups, 11.6% distinct counts, 2.4% percentiles and 0.5% cross-site joins; `extended` has 84.1%, 12.9%, 2.4% and 0.6%.
+A tiny cluster answered 982 queries of all 50 kinds. Two differed from the oracle, since DuckDB's `percentile_cont` keeps a decimal's scale and PostgreSQL's does not. With a cast, those templates agree. One panel had no rows on that data.
+
 ## Commit 0ee5987 does not converge
 
 4 stores and a warehouse (49.8 million rows), 1 coordinator and 2 hubs on 8 shared cores, with the sources committing.
