@@ -366,6 +366,29 @@ class PlannerTest {
         assertThat(plan(planner, VIEW, fragments).sharedAggregates()).hasSize(fragments.length);
     }
 
+    @Test
+    void windowBehindABurstSharesMoreTransfers() {
+        List<Slice> burst = IntStream.range(0, 300)
+                .mapToObj(value -> sumBy(IntRanges.of(1), 1, List.of(isEqual(TICKET, value))))
+                .toList();
+        Planner busy = new Planner(CATALOG, SharingMode.FULL);
+        burst.forEach(fragment -> plan(busy, VIEW, fragment));
+        Slice[] fragments = createFragments(new Random(1), 100).toArray(Slice[]::new);
+
+        WindowPlan idlePlan = plan(new Planner(CATALOG, SharingMode.FULL), VIEW, fragments);
+        WindowPlan busyPlan = plan(busy, VIEW, fragments);
+
+        assertThat(countSiteTransfers(busyPlan)).isLessThan(countSiteTransfers(idlePlan));
+        assertThat(getBytes(busyPlan))
+                .isLessThan(2 * getBytes(plan(new Planner(CATALOG, SharingMode.NONE), VIEW, fragments)));
+    }
+
+    private static long countSiteTransfers(WindowPlan plan) {
+        return plan.sharedAggregates().stream()
+                .mapToLong(sharedAggregate -> sharedAggregate.slice().sites().getSize())
+                .sum();
+    }
+
     private static List<Slice> createFragments(Random random, int count) {
         return Stream.generate(() -> createRandomFragment(random, 16))
                 .limit(count)

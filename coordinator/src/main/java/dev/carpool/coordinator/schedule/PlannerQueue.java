@@ -2,6 +2,7 @@ package dev.carpool.coordinator.schedule;
 
 import dev.carpool.coordinator.loop.EventLoop;
 import dev.carpool.coordinator.schedule.QueryScheduler.ExplainMode;
+import dev.carpool.core.CpuStarvation;
 import dev.carpool.core.SharingMode;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Slice;
@@ -10,6 +11,7 @@ import dev.carpool.planner.ClusterView;
 import dev.carpool.planner.Planner;
 import dev.carpool.planner.QueryDemand;
 import dev.carpool.planner.ReductionAdvisor;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -111,12 +113,11 @@ final class PlannerQueue {
         if (queries.isEmpty()) {
             return new Result(decisions, Optional.empty());
         }
+        // A search that a lack of CPU time ends early multiplies the scans, and so the CPU time of the whole cluster.
+        Duration budget = options.planningBudget().multipliedBy(CpuStarvation.getFactor());
         return new Result(
                 decisions,
-                Optional.of(
-                        isPlanOnly
-                                ? planner.explain(queries, view, options.planningBudget())
-                                : planner.plan(queries, view, options.planningBudget())));
+                Optional.of(isPlanOnly ? planner.explain(queries, view, budget) : planner.plan(queries, view, budget)));
     }
 
     private Optional<PlanDecision> findDecision(

@@ -90,14 +90,14 @@ public final class CostModel {
     }
 
     public double getBytes(Slice slice) {
-        return getCost(slice, 0);
+        return getCost(slice, ScanPrice.ZERO);
     }
 
-    /** Returns the bytes plus scanWeight of the cost of the scans. */
-    public double getCost(Slice slice, double scanWeight) {
+    /** Returns the bytes plus the price of the scans. */
+    public double getCost(Slice slice, ScanPrice scanPrice) {
         TableProfile profile = getProfile(slice.definition().source());
         return getEstimate(slice.definition())
-                .getCost(profile.getVolume(slice.sites()), profile.countDays(slice.dates()), scanWeight);
+                .getCost(profile.getVolume(slice.sites()), profile.countDays(slice.dates()), scanPrice);
     }
 
     public SizeEstimate getEstimate(AggregateDefinition definition) {

@@ -8,9 +8,6 @@ public final class SizeEstimate {
     /** The request and the framing of one site's transfer. */
     private static final double OVERHEAD_BYTES = 60;
 
-    /** The link bytes that one row scanned at a site is worth. Among plans of similar size, it picks fewer scans. */
-    private static final double SCAN_BYTES_PER_ROW = 0.0005;
-
     /** The bits of a measure over one row, when the codec has seen the aggregate row's keys on an earlier date. */
     private static final double FIRST_MEASURE_BITS = 1.5;
 
@@ -80,13 +77,14 @@ public final class SizeEstimate {
 
     /** Returns what the planner minimizes: the bytes, plus the cost of the sites' scans in bytes. */
     public double getCost(SiteVolume volume, int dayCount) {
-        return getCost(volume, dayCount, 1);
+        return getCost(volume, dayCount, ScanPrice.ROWS);
     }
 
-    /** Returns the cost with only scanWeight, from 0 to 1, of the cost of the scans. */
-    public double getCost(SiteVolume volume, int dayCount, double scanWeight) {
+    /** Returns the bytes plus the price of the scans. */
+    public double getCost(SiteVolume volume, int dayCount, ScanPrice price) {
         return getBytes(volume, dayCount)
-                + scanWeight * SCAN_BYTES_PER_ROW * volume.rowCount() * dayCount / keys.spanDays();
+                + price.bytesPerTransfer() * volume.siteCount()
+                + price.bytesPerRow() * volume.rowCount() * dayCount / keys.spanDays();
     }
 
     /** Returns the factor by which observations currently correct the model. */

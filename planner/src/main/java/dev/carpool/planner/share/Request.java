@@ -2,6 +2,7 @@ package dev.carpool.planner.share;
 
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.Slice;
+import dev.carpool.planner.cost.ScanPrice;
 import dev.carpool.planner.cost.SizeEstimate;
 import dev.carpool.planner.cost.TableProfile;
 import dev.carpool.planner.cost.TableProfile.SiteVolume;
@@ -42,8 +43,8 @@ public final class Request {
         ownBytes = ownEstimate.getBytes(volume, dayCount);
     }
 
-    double getOwnCost(double scanWeight) {
-        return ownEstimate.getCost(volume, dayCount, scanWeight);
+    double getOwnCost(ScanPrice scanPrice) {
+        return ownEstimate.getCost(volume, dayCount, scanPrice);
     }
 
     /** Returns the cost of the own shared aggregate on some of the dates. */

@@ -8,6 +8,7 @@ import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.planner.cost.CostModel;
+import dev.carpool.planner.cost.ScanPrice;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -31,7 +32,7 @@ public final class RequestGroupMerger {
         this.pushDown = pushDown;
     }
 
-    List<RequestGroup> merge(List<RequestGroup> groups, double scanWeight, BooleanSupplier isExpired) {
+    List<RequestGroup> merge(List<RequestGroup> groups, ScanPrice scanPrice, BooleanSupplier isExpired) {
         Map<Scan, List<RequestGroup>> mergedByScan = new LinkedHashMap<>();
         for (RequestGroup group : groups.stream()
                 .sorted(Comparator.comparingDouble(RequestGroup::bytes).reversed())
@@ -44,7 +45,7 @@ public final class RequestGroupMerger {
                             group.sharedAggregate().dates(),
                             definition.isAdditive()),
                     _ -> new ArrayList<>());
-            if (isExpired.getAsBoolean() || !mergeInto(targets, group, scanWeight)) {
+            if (isExpired.getAsBoolean() || !mergeInto(targets, group, scanPrice)) {
                 targets.add(group);
             }
         }
@@ -87,7 +88,7 @@ public final class RequestGroupMerger {
         return outer.dates().containsAll(inner.dates()) && outer.sites().containsAll(inner.sites());
     }
 
-    private boolean mergeInto(List<RequestGroup> targets, RequestGroup group, double scanWeight) {
+    private boolean mergeInto(List<RequestGroup> targets, RequestGroup group, ScanPrice scanPrice) {
         AggregateDefinition right = group.sharedAggregate().definition();
         for (int index = 0; index < Math.min(targets.size(), MAX_MERGE_TARGETS); index++) {
             RequestGroup target = targets.get(index);
@@ -106,9 +107,9 @@ public final class RequestGroupMerger {
                             .sites()
                             .union(group.sharedAggregate().sites()),
                     group.sharedAggregate().dates());
-            if (costModel.getCost(sharedAggregate, scanWeight)
-                            <= costModel.getCost(target.sharedAggregate(), scanWeight)
-                                    + costModel.getCost(group.sharedAggregate(), scanWeight)
+            if (costModel.getCost(sharedAggregate, scanPrice)
+                            <= costModel.getCost(target.sharedAggregate(), scanPrice)
+                                    + costModel.getCost(group.sharedAggregate(), scanPrice)
                     && canServe(union, target)
                     && canServe(union, group)) {
                 targets.set(

@@ -8,6 +8,7 @@ import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.planner.cost.CostModel;
 import dev.carpool.planner.cost.DefinitionCache;
+import dev.carpool.planner.cost.ScanPrice;
 import dev.carpool.planner.cost.SizeEstimate;
 import dev.carpool.planner.cost.TableProfile;
 import dev.carpool.planner.share.AccessPattern.CandidateGroup;
@@ -43,7 +44,7 @@ final class SetCoverSearch {
     private final CostModel costModel;
     private final AccessPatternAnalyzer analyzer;
     private final CandidateGroup candidateGroup;
-    private final double scanWeight;
+    private final ScanPrice scanPrice;
     private final List<Member> members = new ArrayList<>();
     private final Map<AccessPattern, List<Member>> membersByPattern = new LinkedHashMap<>();
     private final Map<IntRanges, List<Member>> membersByDates = new LinkedHashMap<>();
@@ -54,14 +55,14 @@ final class SetCoverSearch {
             CostModel costModel,
             AccessPatternAnalyzer analyzer,
             WaitLimit waitLimit,
-            double scanWeight,
+            ScanPrice scanPrice,
             CandidateGroup candidateGroup,
             Map<Request, AccessPattern> patterns) {
         this.catalog = catalog;
         this.costModel = costModel;
         this.analyzer = analyzer;
         this.candidateGroup = candidateGroup;
-        this.scanWeight = scanWeight;
+        this.scanPrice = scanPrice;
         TableProfile profile = costModel.getProfile(candidateGroup.source());
         Map<IntRanges, long[]> siteMasks = new HashMap<>();
         int[] siteIds = patterns.keySet().stream()
@@ -82,7 +83,7 @@ final class SetCoverSearch {
                     pattern,
                     sites,
                     toMask(request.days, profile.getSpanDays()),
-                    scanWeight,
+                    scanPrice,
                     waitLimit.getMaxBytes(request));
             members.add(member);
             membersByPattern.computeIfAbsent(pattern, _ -> new ArrayList<>()).add(member);
@@ -192,7 +193,7 @@ final class SetCoverSearch {
         List<Request> requests = served.stream().map(member -> member.request).toList();
         Slice sharedAggregate =
                 new Slice(definition, computeUnion(requests, Slice::sites), computeUnion(requests, Slice::dates));
-        if (costModel.getCost(sharedAggregate, scanWeight)
+        if (costModel.getCost(sharedAggregate, scanPrice)
                 >= served.stream().mapToDouble(member -> member.ownCost).sum()) {
             return Optional.empty();
         }

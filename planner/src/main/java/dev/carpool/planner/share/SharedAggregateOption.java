@@ -1,5 +1,6 @@
 package dev.carpool.planner.share;
 
+import dev.carpool.planner.cost.ScanPrice;
 import dev.carpool.planner.cost.SizeEstimate;
 import dev.carpool.planner.cost.TableProfile.SiteVolume;
 import dev.carpool.planner.share.CandidateGenerator.Candidate;
@@ -27,7 +28,7 @@ final class SharedAggregateOption {
         final AccessPattern pattern;
         final long[] sites;
         final long[] days;
-        final double scanWeight;
+        final ScanPrice scanPrice;
         final double ownCost;
         final double maxWaitBytes;
         boolean isAssigned;
@@ -37,10 +38,10 @@ final class SharedAggregateOption {
                 AccessPattern pattern,
                 long[] sites,
                 long[] days,
-                double scanWeight,
+                ScanPrice scanPrice,
                 double maxWaitBytes) {
-            this.scanWeight = scanWeight;
-            ownCost = request.getOwnCost(scanWeight);
+            this.scanPrice = scanPrice;
+            ownCost = request.getOwnCost(scanPrice);
             this.request = request;
             this.pattern = pattern;
             this.sites = sites;
@@ -126,7 +127,7 @@ final class SharedAggregateOption {
 
     private static double getShare(SizeEstimate estimate, Member member) {
         return member.ownCost
-                / Math.max(1, estimate.getCost(member.request.volume, member.request.dayCount, member.scanWeight));
+                / Math.max(1, estimate.getCost(member.request.volume, member.request.dayCount, member.scanPrice));
     }
 
     private static int findFirstContaining(List<Extent> extents, Member member) {
@@ -179,7 +180,7 @@ final class SharedAggregateOption {
                 dayCount += Long.bitCount(days[word]);
             }
             volume = grown;
-            cost = estimate.getCost(volume, dayCount, member.scanWeight);
+            cost = estimate.getCost(volume, dayCount, member.scanPrice);
         }
 
         boolean contains(Member member) {

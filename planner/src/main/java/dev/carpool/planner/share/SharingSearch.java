@@ -9,6 +9,7 @@ import dev.carpool.core.config.SiteLink;
 import dev.carpool.core.config.Topology;
 import dev.carpool.planner.ClusterView;
 import dev.carpool.planner.cost.CostModel;
+import dev.carpool.planner.cost.ScanPrice;
 import dev.carpool.planner.share.AccessPattern.CandidateGroup;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -20,11 +21,6 @@ import java.util.function.BooleanSupplier;
 
 /** Assigns shared aggregates to every fragment of a window: match what is retained, then share within the window. */
 public final class SharingSearch {
-    /** A few scans do not load a site, so a small window minimizes bytes alone, and a burst also counts its scans. */
-    private static final int FREE_SCAN_COUNT = 20;
-
-    private static final int FULL_COST_SCAN_COUNT = 200;
-
     private final Catalog catalog;
     private final SharingMode mode;
     private final Set<Mechanism> mechanisms;
@@ -158,8 +154,15 @@ public final class SharingSearch {
                 return requests.stream().map(RequestGroup::ofOwnSharedAggregate).toList();
             }
             WaitLimit waitLimit = WaitLimit.forTopology(topology);
-            double scanWeight = Math.clamp(
-                    (double) (requests.size() - FREE_SCAN_COUNT) / (FULL_COST_SCAN_COUNT - FREE_SCAN_COUNT), 0, 1);
+            ScanPrice scanPrice = ScanPrice.forWindow(
+                    requests.size(),
+                    retained.getPlannedCount(),
+                    requests.stream().mapToDouble(Request::getOwnBytes).sum()
+                            / Math.max(
+                                    1,
+                                    requests.stream()
+                                            .mapToLong(request -> request.volume.siteCount())
+                                            .sum()));
             List<RequestGroup> shared = new ArrayList<>();
             List<RequestGroup> withoutLookups = new ArrayList<>();
             Map<CandidateGroup, Map<Request, AccessPattern>> candidateGroups = new LinkedHashMap<>();
@@ -177,9 +180,9 @@ public final class SharingSearch {
                 }
             }
             candidateGroups.forEach((candidateGroup, patterns) -> shared.addAll(
-                    new SetCoverSearch(catalog, costModel, analyzer, waitLimit, scanWeight, candidateGroup, patterns)
+                    new SetCoverSearch(catalog, costModel, analyzer, waitLimit, scanPrice, candidateGroup, patterns)
                             .search(generator, isExpired)));
-            withoutLookups.addAll(merger.merge(shared, scanWeight, isExpired));
+            withoutLookups.addAll(merger.merge(shared, scanPrice, isExpired));
             return withoutLookups;
         }
 
