@@ -2,10 +2,7 @@ package dev.carpool.storage;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import org.duckdb.DuckDBReadableVector;
 import org.jspecify.annotations.Nullable;
@@ -16,10 +13,8 @@ import org.jspecify.annotations.Nullable;
  * bytes of a longer text and its address. ChunkIoTest holds that against a driver upgrade.
  */
 final class TextReader {
-    private static final int MAX_INLINE_LENGTH = 12;
+    static final int MAX_INLINE_LENGTH = 12;
     private static final int SLOT_BITS = 6;
-    private static final VarHandle INTS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
-    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
     @SuppressWarnings("restricted") // Reads stay within the lengths that the vector's entries state.
     private static final MemorySegment MEMORY = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
@@ -49,17 +44,8 @@ final class TextReader {
         }
     }
 
-    /** See {@link TextVectors#copyBytes}. */
-    static void copyBytes(ByteBuffer entries, int row, byte[] target) {
-        int offset = row * VectorLayout.WIDE;
-        int length = entries.getInt(offset);
-        long tail = entries.getLong(offset + Long.BYTES);
-        if (length <= MAX_INLINE_LENGTH) {
-            INTS.set(target, 0, entries.getInt(offset + Integer.BYTES));
-            LONGS.set(target, Integer.BYTES, tail);
-        } else {
-            MemorySegment.copy(MEMORY, ValueLayout.JAVA_BYTE, tail, target, 0, length);
-        }
+    static void copyLongText(long address, byte[] target, int length) {
+        MemorySegment.copy(MEMORY, ValueLayout.JAVA_BYTE, address, target, 0, length);
     }
 
     /** The row must not be NULL. */

@@ -34,6 +34,7 @@ final class ColumnarEvaluation {
     private final Function<ColumnBatch, byte[]> encoder;
     private final Set<Integer> skippedSiteIds = ConcurrentHashMap.newKeySet();
     private final AtomicLong partialBytes = new AtomicLong();
+    private volatile boolean hasExceededMemory;
 
     /** The partial aggregate rows that remain to be merged, and the final chunks. */
     private static final class TaskResult {
@@ -105,6 +106,41 @@ final class ColumnarEvaluation {
             }
             return result.chunks;
         }
+    }
+
+    /** Returns whether {@link #run} has failed because the partial aggregate rows exceeded the memory pool. */
+    boolean hasExceededMemory() {
+        return hasExceededMemory;
+    }
+
+    /**
+     * Like {@link #run} for scans of sites, but encodes the groups of every few blocks at once, so it holds almost none. Blocks are
+     * ordered by date, so few keys repeat within a site if the date is one of them.
+     */
+    List<byte[]> runWithoutMerge(ScanPlan plan) {
+        return tasks
+                .runStage(plan.scans(), plan.getCost() / ROWS_PER_COST_UNIT, scan -> encodeGroups((Scan.OfSite) scan))
+                .stream()
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    private List<byte[]> encodeGroups(Scan.OfSite site) {
+        List<byte[]> chunks = new ArrayList<>();
+        PartialAggregateRows aggregateRows = new PartialAggregateRows(
+                Math.min(sizes.maxSharedBytes(), maxAggregationBytes / 4),
+                sizes.maxSharedBytes(),
+                tasks::throwIfStopped,
+                (block, _) -> {
+                    if (block.getRowCount() > 0) {
+                        chunks.add(encoder.apply(block.toBatch()));
+                    }
+                });
+        if (!site.scan().scanPatchedSite(site.blocks(), aggregateRows)) {
+            throw new UnsupportedAggregationException("The changes of a site cannot be patched in");
+        }
+        aggregateRows.finish();
+        return chunks;
     }
 
     private TaskResult runWhole(ScanPlan plan, MemoryPool.Reservation reservation) {
@@ -214,6 +250,7 @@ final class ColumnarEvaluation {
         reservation.resize(totalBytes);
         if (totalBytes > memory.getCapacityBytes() / 2
                 || (totalBytes > maxAggregationBytes && memory.getReservedBytes() > memory.getCapacityBytes())) {
+            hasExceededMemory = true;
             throw new UnsupportedAggregationException(
                     "The partial cells exceed the memory pool: byteCount=" + totalBytes);
         }

@@ -22,6 +22,7 @@ import dev.carpool.engine.scan.ComputeCaches;
 import dev.carpool.engine.scan.ComputeContext;
 import dev.carpool.engine.scan.GroupedRows;
 import dev.carpool.engine.scan.ScanSource;
+import dev.carpool.engine.scan.Shape;
 import dev.carpool.engine.selection.AggregateBuilder;
 import dev.carpool.engine.selection.SelectionLimits;
 import dev.carpool.engine.sql.Preaggregation;
@@ -410,9 +411,19 @@ public final class FragmentEvaluator implements AutoCloseable {
     }
 
     private List<byte[]> evaluateTable(Request request, ScanSource.StoredRows table, RequestTasks tasks) {
+        AggregateDefinition fragment = request.fragment();
+        ColumnarEvaluation evaluation = createEvaluation(table.context(), tasks, tasks::encodeChunk);
         try (TablePlanner planner = caches.isRetaining() ? materialization.findPlanner(table, request) : null) {
-            return createEvaluation(table.context(), tasks, tasks::encodeChunk)
-                    .run(planner != null ? planner : () -> planRows(table, request.fragment(), request));
+            return evaluation.run(planner != null ? planner : () -> planRows(table, fragment, request));
+        } catch (UnsupportedAggregationException e) {
+            if (!evaluation.hasExceededMemory()
+                    || table.date() == null
+                    || !fragment.keys().contains(table.date())
+                    || fragment.measures().stream().anyMatch(Shape::isDistinct)) {
+                throw e;
+            }
+            tasks.restart();
+            return evaluation.runWithoutMerge(planRows(table, fragment, request));
         }
     }
 

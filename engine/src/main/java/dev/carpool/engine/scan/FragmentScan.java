@@ -74,7 +74,16 @@ public final class FragmentScan {
 
     /** Adds one site to the output. Returns false, without adding anything, if only DuckDB can compute its aggregate rows. */
     public boolean scanSite(SiteBlocks site, PartialAggregateRows output) {
-        List<Split> splits = changesPlan != null ? site.getBaseSplits() : source.findPatchedSplits(site);
+        return scanSite(site, changesPlan, output);
+    }
+
+    /** Like {@link #scanSite(SiteBlocks, PartialAggregateRows)}, but adds no signed aggregate rows. */
+    public boolean scanPatchedSite(SiteBlocks site, PartialAggregateRows output) {
+        return scanSite(site, null, output);
+    }
+
+    private boolean scanSite(SiteBlocks site, @Nullable AggregationPlan signedPlan, PartialAggregateRows output) {
+        List<Split> splits = signedPlan != null ? site.getBaseSplits() : source.findPatchedSplits(site);
         if (splits == null) {
             return false;
         }
@@ -96,8 +105,8 @@ public final class FragmentScan {
                         .forEach(rows -> output.addBlock(blockMerge, rows, IntRanges.ALL, false));
             }
         }
-        if (changesPlan != null) {
-            site.changes.forEach(changes -> output.addBlock(changesPlan, changes, site.dates, true));
+        if (signedPlan != null) {
+            site.changes.forEach(changes -> output.addBlock(signedPlan, changes, site.dates, true));
         }
         output.finishSite();
         return true;

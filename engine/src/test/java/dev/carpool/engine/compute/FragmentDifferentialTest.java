@@ -1,5 +1,7 @@
 package dev.carpool.engine.compute;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.carpool.core.config.Settings;
 import dev.carpool.engine.compute.FragmentEvaluator.Request;
 import dev.carpool.engine.compute.TestingReads.Read;
@@ -74,6 +76,23 @@ class FragmentDifferentialTest {
                             .iterator();
                     round.forEach(next -> reads.assertMatchesSql(next.read(), next.snapshot(), results.next()));
                 });
+    }
+
+    @Test
+    void groupsByDateThatExceedTheMemoryPoolNeedNoSql() {
+        MemoryPool memory = new MemoryPool(1 << 20);
+        // Other requests hold the whole pool.
+        var _ = memory.account(memory.getCapacityBytes() - 1);
+        reads.replaceEvaluator(memory, Settings.EMPTY, new TaskSizes(1, 1, 1, 50, 1, 1));
+
+        runRounds(
+                Stream.of(
+                        "SELECT site_id, day, product, quantity, amount FROM sales",
+                        "SELECT day, customer, channel, sum(amount), max(quantity) FROM sales GROUP BY 1, 2, 3"),
+                ROUND_COUNT,
+                this::assertSequentialReadsMatchSql);
+
+        assertThat(reads.countSqlScans()).isZero();
     }
 
     private void assertSequentialReadsMatchSql(List<VersionedRead> round) {

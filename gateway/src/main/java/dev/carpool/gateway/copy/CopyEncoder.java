@@ -6,9 +6,6 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.gateway.types.BinaryFormat;
 import dev.carpool.gateway.types.Field;
 import dev.carpool.protocol.PageValues;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -76,7 +73,7 @@ public final class CopyEncoder {
     }
 
     /** Writes a row in the text or CSV format. Any thread may call it. */
-    public void writeLine(ByteBuf output, PageValues values, int row) {
+    public void writeLine(LineBuffer output, PageValues values, int row) {
         writeLine(output, values, row, quotedColumns);
     }
 
@@ -104,12 +101,12 @@ public final class CopyEncoder {
 
     private byte[] encodeLine(List<@Nullable String> row, BitSet forcedColumns) {
         PageValues values = PageValues.fromRows(List.of(row));
-        ByteBuf line = Unpooled.buffer(values.getBytes().length);
+        LineBuffer line = new LineBuffer(values.getBytes().length);
         writeLine(line, values, 0, forcedColumns);
-        return ByteBufUtil.getBytes(line);
+        return line.toByteArray();
     }
 
-    private void writeLine(ByteBuf output, PageValues values, int row, BitSet forcedColumns) {
+    private void writeLine(LineBuffer output, PageValues values, int row, BitSet forcedColumns) {
         byte[] bytes = values.getBytes();
         for (int column = 0; column < fields.size(); column++) {
             int index = row * fields.size() + column;
@@ -119,14 +116,14 @@ public final class CopyEncoder {
                 output.writeByte(format.delimiter());
             }
             if (values.isNull(index)) {
-                output.writeBytes(nullBytes);
+                output.writeBytes(nullBytes, 0, nullBytes.length);
             } else if (format.kind() == CopyFormat.Kind.TEXT && hasSpecialByte(bytes, start, end)) {
                 writeEscaped(output, bytes, start, end);
             } else if (format.kind() == CopyFormat.Kind.CSV
                     && (forcedColumns.get(column) || needsQuotes(values, index))) {
                 writeQuoted(output, bytes, start, end);
             } else {
-                output.writeBytes(bytes, start, end - start);
+                output.writeBytes(bytes, start, end);
             }
         }
         output.writeByte('\n');
@@ -147,19 +144,20 @@ public final class CopyEncoder {
                 || (fields.size() == 1 && values.hasBytes(index, END_MARKER, 0, END_MARKER.length));
     }
 
-    private void writeEscaped(ByteBuf output, byte[] bytes, int start, int end) {
+    private void writeEscaped(LineBuffer output, byte[] bytes, int start, int end) {
         for (int offset = start; offset < end; offset++) {
             byte next = bytes[offset];
             if (isSpecial[Byte.toUnsignedInt(next)]) {
                 int escapeIndex = ESCAPED_CHARACTERS.indexOf(next);
-                output.writeByte('\\').writeByte(escapeIndex < 0 ? next : ESCAPE_LETTERS.charAt(escapeIndex));
+                output.writeByte('\\');
+                output.writeByte(escapeIndex < 0 ? next : ESCAPE_LETTERS.charAt(escapeIndex));
             } else {
                 output.writeByte(next);
             }
         }
     }
 
-    private void writeQuoted(ByteBuf output, byte[] bytes, int start, int end) {
+    private void writeQuoted(LineBuffer output, byte[] bytes, int start, int end) {
         output.writeByte(format.quote());
         for (int offset = start; offset < end; offset++) {
             if (bytes[offset] == format.quote() || bytes[offset] == format.escape()) {

@@ -5,13 +5,12 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Lists;
 import dev.carpool.gateway.copy.CopyEncoder;
 import dev.carpool.gateway.copy.CopyFormat;
+import dev.carpool.gateway.copy.LineBuffer;
 import dev.carpool.gateway.copy.ParquetEncoder;
 import dev.carpool.gateway.session.PagedRows;
 import dev.carpool.gateway.session.Session;
 import dev.carpool.gateway.types.Field;
 import dev.carpool.protocol.PageValues;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -33,10 +32,11 @@ record CopyProtocol(MessageStream stream) implements Session.CopyInput {
     private static final ParquetSlots PARQUET_SLOTS = new ParquetSlots(
             Math.clamp(Runtime.getRuntime().maxMemory() >> 26, 2, 1024), Duration.ofSeconds(20), System::nanoTime);
 
-    private static final int HEADER_LENGTH = 1 + Integer.BYTES;
+    /** The type of a CopyData message, and room for its length. */
+    private static final byte[] EMPTY_HEADER = {'d', 0, 0, 0, 0};
 
     /** The CopyData messages of a page. */
-    private record LinePage(int rowCount, ByteBuf frames) {}
+    private record LinePage(int rowCount, ByteBuffer frames) {}
 
     /** Returns the number of rows. */
     long sendRows(CopyFormat format, List<Field> fields, Iterator<List<@Nullable String>> rows) throws IOException {
@@ -78,13 +78,14 @@ record CopyProtocol(MessageStream stream) implements Session.CopyInput {
 
     /** Drivers expect one row in each message. */
     private static LinePage frameLines(CopyEncoder encoder, PageValues values) {
-        ByteBuf frames = Unpooled.buffer(values.getBytes().length + HEADER_LENGTH * values.getRowCount());
+        LineBuffer frames = new LineBuffer(values.getBytes().length + EMPTY_HEADER.length * values.getRowCount());
         for (int row = 0; row < values.getRowCount(); row++) {
-            int lengthIndex = frames.writeByte('d').writerIndex();
-            encoder.writeLine(frames.writeInt(0), values, row);
-            frames.setInt(lengthIndex, frames.writerIndex() - lengthIndex);
+            int lengthOffset = frames.getLength() + 1;
+            frames.writeBytes(EMPTY_HEADER, 0, EMPTY_HEADER.length);
+            encoder.writeLine(frames, values, row);
+            frames.setInt(lengthOffset, frames.getLength() - lengthOffset);
         }
-        return new LinePage(values.getRowCount(), frames);
+        return new LinePage(values.getRowCount(), frames.toByteBuffer());
     }
 
     private long sendParquet(CopyFormat format, List<Field> fields, Iterator<List<@Nullable String>> rows)

@@ -2,7 +2,6 @@ package dev.carpool.gateway.postgres;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
-import io.netty.buffer.ByteBuf;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -12,6 +11,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
+import java.nio.ByteBuffer;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
@@ -96,8 +96,8 @@ final class MessageStream {
     }
 
     /** Writes messages that are already framed. */
-    void writeFrames(ByteBuf frames) throws IOException {
-        frames.readBytes(output, frames.readableBytes());
+    void writeFrames(ByteBuffer frames) throws IOException {
+        output.write(frames.array(), frames.arrayOffset() + frames.position(), frames.remaining());
     }
 
     /** Sends the one-byte reply to a request for encryption. */

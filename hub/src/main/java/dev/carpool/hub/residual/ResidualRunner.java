@@ -42,6 +42,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -269,7 +270,14 @@ public final class ResidualRunner {
             }
             String sql = toWithClause(relations) + bodySql;
             Database database = isSmall ? serial : parallel;
+            // DuckDB streams an ordered result from one thread. Fragments have no order to preserve.
+            boolean isUnordered =
+                    chunks.stream().mapToLong(ChunkCodec::getRowCount).sum() > MAX_SERIAL_AGGREGATE_ROWS
+                            && !sql.toUpperCase(Locale.ROOT).contains("ORDER BY");
             CancellationScope.callDatabase(database, connection -> {
+                if (!isSmall) {
+                    Database.execute(connection, "SET SESSION preserve_insertion_order = " + !isUnordered);
+                }
                 try (ConnectionInterrupter interrupter = new ConnectionInterrupter(connection)) {
                     var _ = query.whenComplete((_, _) -> interrupter.interruptUntilClosed());
                     return export.exportRows(connection, sql);

@@ -86,12 +86,17 @@ final class Partials {
             return rows.relation();
         }
         Column remaining = allocator.createColumn(SqlType.BIGINT);
-        Relation batches =
-                addUnnest(rows.relation(), remaining, "range({0}, 0, -" + EXPANSION_BATCH_SIZE + ")", rows.weight());
+        // DuckDB computes the length of a range in 128 bits, which costs more than the rest of the expansion.
+        Relation batches = addUnnest(
+                rows.relation(),
+                remaining,
+                "CASE WHEN {0} BETWEEN 1 AND %d THEN [CAST({0} AS BIGINT)] ELSE range({0}, 0, -%<d) END"
+                        .formatted(EXPANSION_BATCH_SIZE),
+                rows.weight());
         return addUnnest(
                 batches,
                 allocator.createColumn(SqlType.BIGINT),
-                "range(least({0}, " + EXPANSION_BATCH_SIZE + "))",
+                "repeat([CAST(0 AS BIGINT)], least({0}, " + EXPANSION_BATCH_SIZE + "))",
                 remaining);
     }
 
