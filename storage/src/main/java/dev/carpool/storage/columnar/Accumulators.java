@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,8 +18,10 @@ import org.jspecify.annotations.Nullable;
 final class Accumulators {
     private static final int MAX_FUSED_SUMS = 4;
 
+    /** The vector of a count without a filter. It is never modified. */
+    private static final long[] ONES = LongStream.generate(() -> 1).limit(ScanCursor.VECTOR_SIZE).toArray();
+
     private final List<Term> terms;
-    private final int[] sumTerms;
     private final int stride;
 
     /** For each sum, a bound on the absolute value of every partial sum. */
@@ -38,20 +41,15 @@ final class Accumulators {
         this.terms = terms;
         sumBounds = new double[terms.size()];
         lastValueOffsets = new int[terms.size()];
-        int[] sums = new int[terms.size()];
-        int sumCount = 0;
         int valueCount = terms.size();
         for (int index = 0; index < terms.size(); index++) {
             Term term = terms.get(index);
-            if (term.kind() == Measure.Kind.SUM) {
-                sums[sumCount++] = index;
-            } else if (term.countedName() != null && isClustered.test(term.countedName())) {
+            if (term.countedName() != null && isClustered.test(term.countedName())) {
                 lastValueOffsets[index] = valueCount++;
             } else if (term.kind() == Measure.Kind.COUNT_DISTINCT) {
                 distinctSets.put(index, new DistinctValues(term.arguments()));
             }
         }
-        sumTerms = Arrays.copyOf(sums, sumCount);
         stride = valueCount;
     }
 
@@ -130,7 +128,7 @@ final class Accumulators {
             if (term.kind() == Measure.Kind.COUNT_DISTINCT && lastValueOffsets[index] == 0) {
                 System.arraycopy(positions, 0, vector, 0, cursor.count);
                 addDistinctValues(cursor, siteId, index, vector);
-                ScatteredSums.add(values, positions, cursor.count, new long[][] {vector}, new int[] {index});
+                ScatteredSums.add(values, positions, cursor.count, new long[][] {vector}, index);
             } else if (term.kind() != Measure.Kind.SUM || onlyPosition > 0) {
                 evaluateTerm(cursor, runs, index, vector);
                 switch (term.kind()) {
@@ -143,8 +141,12 @@ final class Accumulators {
             }
         }
         ScanCursor.returnVector(vector);
-        for (int first = 0; onlyPosition == 0 && first < sumTerms.length; first += MAX_FUSED_SUMS) {
-            addSums(cursor, runs, positions, first, Math.min(MAX_FUSED_SUMS, sumTerms.length - first));
+        for (int first = 0; onlyPosition == 0 && first < terms.size(); ) {
+            int sumCount = countAdjacentSums(first);
+            if (sumCount > 0) {
+                addSums(cursor, runs, positions, first, sumCount);
+            }
+            first += Math.max(1, sumCount);
         }
     }
 
@@ -152,7 +154,7 @@ final class Accumulators {
     int[] findNonEmptyGroups() {
         int[] groups = new int[usedGroupCount];
         // Unless rows have weights, every non-empty group has a positive row count.
-        int testedCount = terms.getFirst().arguments().getFirst().equals(FunctionCompiler.ONE) ? 1 : stride;
+        int testedCount = countsRows() ? 1 : stride;
         int count = 0;
         for (int group = 1; group < groups.length; group++) {
             long bits = values[group * stride];
@@ -185,17 +187,31 @@ final class Accumulators {
         }
     }
 
+    private int countAdjacentSums(int firstTerm) {
+        int end = firstTerm;
+        while (end < Math.min(terms.size(), firstTerm + MAX_FUSED_SUMS) && terms.get(end).kind() == Measure.Kind.SUM) {
+            end++;
+        }
+        return end - firstTerm;
+    }
+
     private void addSums(ScanCursor cursor, @Nullable RunSelection runs, long[] positions, int first, int sumCount) {
         long[][] vectors = new long[sumCount][];
-        for (int index = 0; index < sumCount; index++) {
+        int onesCount = (first == 0 && runs == null && countsRows()) ? 1 : 0;
+        Arrays.fill(vectors, 0, onesCount, ONES);
+        for (int index = onesCount; index < sumCount; index++) {
             vectors[index] = ScanCursor.borrowVector();
-            evaluateTerm(cursor, runs, sumTerms[first + index], vectors[index]);
+            evaluateTerm(cursor, runs, first + index, vectors[index]);
         }
-        ScatteredSums.add(
-                values, positions, cursor.count, vectors, Arrays.copyOfRange(sumTerms, first, first + sumCount));
-        for (long[] vector : vectors) {
-            ScanCursor.returnVector(vector);
+        ScatteredSums.add(values, positions, cursor.count, vectors, first);
+        for (int index = onesCount; index < sumCount; index++) {
+            ScanCursor.returnVector(vectors[index]);
         }
+    }
+
+    /** Returns whether the rows have no weights, so that each adds 1 to the first term. */
+    private boolean countsRows() {
+        return terms.getFirst().arguments().getFirst().equals(FunctionCompiler.ONE);
     }
 
     /** Adds the cursor's rows to the values of one distinct count, and replaces their positions by 1 where a value is new. */

@@ -21,6 +21,9 @@ public final class Aggregation extends BlockScan {
     private static final int TILE_ROWS = 2048;
     private static final int MIN_ROWS_FOR_RUNS = 64;
 
+    /** The rows of a vector from which to estimate the pass rate of a filter that does not narrow it. */
+    private static final int SAMPLED_ROWS = 32;
+
     private final Accumulators accumulators;
     private final GroupTable groups;
     private final boolean hasDateKey;
@@ -141,7 +144,7 @@ public final class Aggregation extends BlockScan {
             return false;
         }
         keys[0] = constantKey;
-        groups.findGroups(keys, 1);
+        groups.findGroups(keys, 1, false);
         PackedColumn column = reserveSets(codeSets);
         int group = (int) keys[0] / accumulators.getStride();
         int endIndex = column.getIndex(end - 1) + 1;
@@ -162,17 +165,20 @@ public final class Aggregation extends BlockScan {
             Arrays.fill(keys, 0, count, constantKey);
         }
         boolean isOneGroup = constantKey >= 0;
+        boolean hasRejectedRows = false;
         for (PartScan scan : variableParts) {
-            if (scan.isGrouping || (scan.isFiltering && !scan.isNarrowing)) {
-                scan.part.codes().evaluate(cursor, codes);
-                int rejectedCount = addTuples(codes, count, scan.entries, groups.getWeight(scan.index), keys);
-                if (!scan.isNarrowing) {
-                    scan.recordPassRate(count - rejectedCount, count);
-                }
+            boolean marksRows = scan.isFiltering && !scan.isNarrowing;
+            if (scan.isGrouping || marksRows) {
+                addTuples(scan, codes, keys);
                 isOneGroup &= !scan.isGrouping;
             }
+            if (marksRows) {
+                int sampledCount = Math.min(count, SAMPLED_ROWS);
+                scan.recordPassRate(countAcceptedKeys(keys, sampledCount), sampledCount);
+                hasRejectedRows = true;
+            }
         }
-        groups.findGroups(keys, count);
+        groups.findGroups(keys, count, hasRejectedRows);
         if (codeSets != null) {
             reserveSets(codeSets);
             accumulators.toGroupNumbers(keys, count);
@@ -215,18 +221,26 @@ public final class Aggregation extends BlockScan {
         }
     }
 
-    /** Adds one digit to each key, and sets the sign bit of a rejected row's key. Returns the number of those rows. */
-    private static int addTuples(long[] codes, int count, int[] entries, long weight, long[] keys) {
-        for (int index = 0; index < count; index++) {
-            codes[index] = entries[(int) codes[index]];
+    /** Adds one digit to the key of each of the cursor's rows, or makes the key negative if the part rejects the row. */
+    private void addTuples(PartScan scan, long[] codes, long[] keys) {
+        long weight = groups.getWeight(scan.index);
+        if (groups.hasSmallKeys()) {
+            cursor.addEntries(scan.part.codes(), scan.entries, weight, codes, keys);
+            return;
         }
-        long rejectedCount = 0;
-        for (int index = 0; index < count; index++) {
-            long tuple = codes[index];
+        scan.part.codes().evaluate(cursor, codes);
+        for (int index = 0; index < cursor.count; index++) {
+            long tuple = scan.entries[(int) codes[index]];
             keys[index] = (keys[index] + (tuple & Integer.MAX_VALUE) * weight) | (tuple & Long.MIN_VALUE);
-            rejectedCount += tuple >>> 63;
         }
-        return (int) rejectedCount;
+    }
+
+    private static int countAcceptedKeys(long[] keys, int count) {
+        int acceptedCount = 0;
+        for (int index = 0; index < count; index++) {
+            acceptedCount += (int) (~keys[index] >>> 63);
+        }
+        return acceptedCount;
     }
 
     /** It packs a tile of groups at a time, so that their keys and terms stay in a core's cache. */

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the group of each row. A group's key is a number in a mixed radix. Its low digits are the tuples of the key parts
  * that vary by row. Its highest digit, the outer index, numbers the combinations of the site's tuple, the date's tuple and
- * the number keys that have occurred. While the keys are dense, key + 1 is the group; otherwise a hash table numbers them.
+ * the number keys that have occurred. While the keys are dense, key + 1 is the group, and scans compute its accumulators'
+ * position in place of the key. Otherwise a hash table numbers the keys.
  * Group 0 receives the rows with a negative key, which a filter has rejected.
  */
 final class GroupTable {
@@ -86,8 +87,14 @@ final class GroupTable {
         }
     }
 
+    /** Returns the factor of a part's tuple in the keys that {@link #findGroups} takes. */
     long getWeight(int part) {
-        return weights[part];
+        return hashTable == null ? weights[part] * accumulators.getStride() : weights[part];
+    }
+
+    /** Returns whether adding {@link TupleMap#REJECTED} times its weight to a key, for any parts, makes the key negative. */
+    boolean hasSmallKeys() {
+        return (outerIndex.size() + 1.0) * (double) getWeight(parts.size()) * parts.size() < Integer.MAX_VALUE;
     }
 
     /**
@@ -101,13 +108,14 @@ final class GroupTable {
         } else {
             outerIndex.addAll(constantTuples, numberKeys, count, keys);
         }
-        long weight = weights[parts.size()];
-        verifyKeyRange((double) weight * outerIndex.size());
-        for (int index = 0; index < count; index++) {
-            keys[index] *= weight;
-        }
+        verifyKeyRange((double) weights[parts.size()] * outerIndex.size());
         if (hashTable == null && !isDense(weights, 1)) {
             rebuild(weights, false);
+        }
+        long weight = getWeight(parts.size());
+        long origin = getOrigin();
+        for (int index = 0; index < count; index++) {
+            keys[index] = origin + keys[index] * weight;
         }
     }
 
@@ -116,13 +124,17 @@ final class GroupTable {
         return constantTuples << Integer.SIZE | tuple;
     }
 
-    /** Replaces a vector of keys by the positions of their groups' accumulators, and adds the groups that are new. */
-    void findGroups(long[] keys, int count) {
+    /**
+     * Replaces a vector of keys by the positions of their groups' accumulators, and adds the groups that are new.
+     *
+     * @param hasRejectedRows whether a key may be negative
+     */
+    void findGroups(long[] keys, int count, boolean hasRejectedRows) {
         TupleIndex index = hashTable;
         long stride = accumulators.getStride();
         if (index == null) {
-            for (int row = 0; row < count; row++) {
-                keys[row] = ((keys[row] + 1) & ~(keys[row] >> 63)) * stride;
+            for (int row = 0; hasRejectedRows && row < count; row++) {
+                keys[row] &= ~(keys[row] >> 63);
             }
         } else if (isSequential && weights[parts.size()] <= MAX_CACHED_KEY_COUNT) {
             findRecentGroups(index, keys, count);
@@ -261,6 +273,11 @@ final class GroupTable {
         }
     }
 
+    /** Returns the key whose digits are all 0. */
+    private long getOrigin() {
+        return hashTable == null ? accumulators.getStride() : 0;
+    }
+
     private int getOuterCapacity() {
         return Math.max(outerIndex.size(), expectedOuterCount);
     }
@@ -281,22 +298,24 @@ final class GroupTable {
                 ? accumulators.findNonEmptyGroups()
                 : IntStream.range(1, hashTable.size()).toArray();
         int[][] digits = splitKeys(groups);
-        long[] keys = new long[groups.length];
-        for (int part = 0; part < digits.length; part++) {
-            for (int row = 0; row < keys.length; row++) {
-                keys[row] += digits[part][row] * newWeights[part];
-            }
-        }
         weights = newWeights;
         cachedPositions = new int[0];
         recentGroups = new int[0];
         hashTable = isDense ? null : createHashTable();
+        long[] keys = new long[groups.length];
+        Arrays.fill(keys, getOrigin());
+        for (int part = 0; part < digits.length; part++) {
+            long weight = getWeight(part);
+            for (int row = 0; row < keys.length; row++) {
+                keys[row] += digits[part][row] * weight;
+            }
+        }
         long[] oldValues = accumulators.removeValues();
         long[] vector = ScanCursor.borrowVector();
         for (int start = 0; start < keys.length; start += vector.length) {
             int count = Math.min(vector.length, keys.length - start);
             System.arraycopy(keys, start, vector, 0, count);
-            findGroups(vector, count);
+            findGroups(vector, count, false);
             accumulators.restoreValues(oldValues, Arrays.copyOfRange(groups, start, start + count), vector);
         }
         ScanCursor.returnVector(vector);

@@ -36,7 +36,7 @@ public final class PackedColumn implements Sized {
 
     final int size;
     private final int width;
-    private final long base;
+    final long base;
 
     /** The statistics of {@link CodeIndexCache}. A lost update only delays or repeats a build. */
     float indexSavings;
@@ -366,28 +366,9 @@ public final class PackedColumn implements Sized {
         }
     }
 
-    /**
-     * Appends the rows of a range whose code has the flag 1 to the first listedCount of rows, without widening the codes
-     * first. Returns their new count, or -1 unless there is a code of 1 or 2 bytes for each row.
-     */
-    int selectFlaggedRows(int start, int count, byte[] flags, int[] rows, int listedCount) {
-        if (runs != null || hasNulls || (width != Byte.BYTES && width != Short.BYTES)) {
-            return -1;
-        }
-        int codeBase = (int) base;
-        int keptCount = listedCount;
-        if (offsets instanceof short[] codes) {
-            for (int row = start; row < start + count; row++) {
-                rows[keptCount] = row;
-                keptCount += flags[codeBase + codes[row]];
-            }
-        } else if (offsets instanceof byte[] codes) {
-            for (int row = start; row < start + count; row++) {
-                rows[keptCount] = row;
-                keptCount += flags[codeBase + codes[row]];
-            }
-        }
-        return keptCount;
+    /** Returns the shared offsets from {@link #base}, if each row has one of 2 bytes, and none is NULL. */
+    short @Nullable [] findShortOffsets() {
+        return (runs == null && !hasNulls && offsets instanceof short[] shorts) ? shorts : null;
     }
 
     /** Writes the integers of the first count rows of a list to the start of output. */

@@ -1,5 +1,6 @@
 package dev.carpool.storage.columnar;
 
+import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -102,17 +103,20 @@ public final class RunBitmap {
 
     /** Writes the values of count rows from start on, given the values of their runs from the first on. */
     void expandRuns(int start, int count, long[] runValues, long[] output, int outputOffset) {
-        // The first row has the first value, whether or not it starts a run.
-        int run = -(int) (words[start >>> 6] >>> start & 1);
-        for (int row = start; row < start + count; ) {
-            long bits = words[row >>> 6] >>> row;
-            int end = Math.min(start + count, (row | (Long.SIZE - 1)) + 1);
-            for (int index = outputOffset + row - start; index < outputOffset + end - start; index++) {
-                run += (int) bits & 1;
-                bits >>>= 1;
-                output[index] = runValues[run];
+        // Each run's first row receives the difference to the previous run, so only the running sum takes a step a row.
+        Arrays.fill(output, outputOffset, outputOffset + count, 0);
+        int end = start + count;
+        int run = 0;
+        for (int row = start + 1; row < end; row = (row | (Long.SIZE - 1)) + 1) {
+            long bits = (words[row >>> 6] >>> row) & (-1L >>> Math.max(0, Long.SIZE - (end - row)));
+            for (int offset = outputOffset + row - start; bits != 0; bits &= bits - 1, run++) {
+                output[offset + Long.numberOfTrailingZeros(bits)] = runValues[run + 1] - runValues[run];
             }
-            row = end;
+        }
+        long value = runValues[0];
+        for (int index = outputOffset; index < outputOffset + count; index++) {
+            value += output[index];
+            output[index] = value;
         }
     }
 

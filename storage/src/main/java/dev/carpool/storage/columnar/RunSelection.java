@@ -142,7 +142,9 @@ final class RunSelection {
             int end = Math.min(endRow, first - first % ScanCursor.VECTOR_SIZE + ScanCursor.VECTOR_SIZE);
             rowCursor.selectRange(first, end - first);
             term.arguments().getFirst().evaluate(rowCursor, values);
-            if (term.kind() == Measure.Kind.SUM) {
+            if (term.kind() == Measure.Kind.SUM && ends[index] == end) {
+                output[index++] = sumValues(values, end - first);
+            } else if (term.kind() == Measure.Kind.SUM) {
                 computePrefixSums(values, end - first);
                 output[index] = values[ends[index] - first - 1];
                 for (index++; index < cursor.count && rows[index] < end; index++) {
@@ -187,6 +189,14 @@ final class RunSelection {
                         && collectBitmaps(choice.ifTrue(), cursor, bitmaps)
                         && collectBitmaps(choice.otherwise(), cursor, bitmaps);
         };
+    }
+
+    private static long sumValues(long[] values, int count) {
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += values[index];
+        }
+        return sum;
     }
 
     private static void computePrefixSums(long[] values, int count) {

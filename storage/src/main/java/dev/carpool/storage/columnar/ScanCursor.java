@@ -86,13 +86,29 @@ final class ScanCursor {
         }
     }
 
+    /** Adds the entry of each selected row's code, times weight, to the start of output. It may overwrite codes. */
+    void addEntries(RowFunction codeFunction, int[] entries, long weight, long[] codes, long[] output) {
+        PackedColumn column = findColumn(codeFunction);
+        short[] offsets = column == null ? null : column.findShortOffsets();
+        if (column != null && offsets != null) {
+            if (isRange) {
+                CodeLookups.addRange(offsets, (int) column.base, start, count, entries, weight, output);
+            } else {
+                CodeLookups.addRows(offsets, (int) column.base, rows, count, entries, weight, output);
+            }
+        } else {
+            codeFunction.evaluate(this, codes);
+            CodeLookups.addCodes(codes, count, entries, weight, output);
+        }
+    }
+
     /** Keeps the selected rows whose code has the flag 1. */
     void retainRows(RowFunction codeFunction, byte[] flags, long[] codes) {
         if (isRange) {
             selectFlaggedRows(codeFunction, flags, codes, start, start + count);
         } else {
             codeFunction.evaluate(this, codes);
-            count = selectInList(codes, flags, count, rows);
+            count = CodeLookups.selectInList(codes, flags, count, rows);
         }
     }
 
@@ -101,19 +117,19 @@ final class ScanCursor {
      * the first row that it has not tested.
      */
     int selectFlaggedRows(RowFunction codeFunction, byte[] flags, long[] codes, int firstRow, int endRow) {
+        PackedColumn column = findColumn(codeFunction);
+        short[] offsets = column == null ? null : column.findShortOffsets();
         rows = getRowList();
         int keptCount = 0;
         int row = firstRow;
         for (; row < endRow && keptCount < VECTOR_SIZE / 2; row += count) {
             selectRange(row, Math.min(VECTOR_SIZE - keptCount, endRow - row));
-            int newCount = codeFunction instanceof RowFunction.Input(int inputIndex)
-                    ? columns[inputIndex].selectFlaggedRows(row, count, flags, rows, keptCount)
-                    : -1;
-            if (newCount < 0) {
+            if (column != null && offsets != null) {
+                keptCount = CodeLookups.selectInRange(offsets, (int) column.base, flags, row, count, rows, keptCount);
+            } else {
                 codeFunction.evaluate(this, codes);
-                newCount = selectInRange(codes, flags, row, count, rows, keptCount);
+                keptCount = CodeLookups.selectInRange(codes, flags, row, count, rows, keptCount);
             }
-            keptCount = newCount;
         }
         start = firstRow;
         count = keptCount;
@@ -139,21 +155,7 @@ final class ScanCursor {
         return Math.min(endRow, word * Long.SIZE);
     }
 
-    private static int selectInRange(long[] codes, byte[] flags, int start, int count, int[] rows, int listedCount) {
-        int keptCount = listedCount;
-        for (int index = 0; index < count; index++) {
-            rows[keptCount] = start + index;
-            keptCount += flags[(int) codes[index]];
-        }
-        return keptCount;
-    }
-
-    private static int selectInList(long[] codes, byte[] flags, int count, int[] rows) {
-        int keptCount = 0;
-        for (int index = 0; index < count; index++) {
-            rows[keptCount] = rows[index];
-            keptCount += flags[(int) codes[index]];
-        }
-        return keptCount;
+    private @Nullable PackedColumn findColumn(RowFunction function) {
+        return function instanceof RowFunction.Input(int inputIndex) ? columns[inputIndex] : null;
     }
 }
