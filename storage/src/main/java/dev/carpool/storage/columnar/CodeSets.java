@@ -90,10 +90,7 @@ final class CodeSets {
         } else if (bitmaps[group] == null) {
             replaceList(group, added.length == wordCount ? added : Arrays.copyOf(added, wordCount));
         } else {
-            long[] bitmap = bitmaps[group];
-            for (int word = 0; word < Math.min(added.length, wordCount); word++) {
-                bitmap[word] |= added[word];
-            }
+            addBitmap(added, bitmaps[group]);
         }
     }
 
@@ -109,18 +106,20 @@ final class CodeSets {
 
     /** Returns the {@link GroupedValues#words} of the sets, without one code, which may be -1. */
     ColumnBatch toWords(IntToLongFunction getValue, int omittedCode) {
-        GroupedValues.WordWriter writer = new GroupedValues.WordWriter(0);
+        int listedCount = 0;
         for (int group = 0; group < groupCount; group++) {
             removeRepeats(group, omittedCode);
+            listedCount += listSizes[group];
+        }
+        GroupedValues.WordWriter writer = new GroupedValues.WordWriter(listedCount + countBitmapWords());
+        for (int group = 0; group < groupCount; group++) {
             for (int index = 0; index < listSizes[group]; index++) {
                 writer.addWord(getValue.applyAsLong(lists[group][index]), group / Long.SIZE, 1L << group);
             }
         }
         long[] groupBits = new long[Long.SIZE];
         for (int first = 0; first < groupCount; first += Long.SIZE) {
-            int[] groups = IntStream.range(first, Math.min(groupCount, first + Long.SIZE))
-                    .filter(group -> bitmaps[group] != null)
-                    .toArray();
+            int[] groups = findBitmapGroups(first);
             for (int word = 0; groups.length > 0 && word < wordCount; word++) {
                 for (long codes = transposeWord(groups, word, groupBits); codes != 0; codes &= codes - 1) {
                     int bit = Long.numberOfTrailingZeros(codes);
@@ -130,6 +129,33 @@ final class CodeSets {
             }
         }
         return writer.toBatch();
+    }
+
+    /** Returns the groups that have a bitmap among the 64 from firstGroup on. */
+    private int[] findBitmapGroups(int firstGroup) {
+        return IntStream.range(firstGroup, Math.min(groupCount, firstGroup + Long.SIZE))
+                .filter(group -> bitmaps[group] != null)
+                .toArray();
+    }
+
+    /** Returns the number of words that {@link #toWords} writes for the groups with bitmaps. */
+    private int countBitmapWords() {
+        long count = 0;
+        for (int first = 0; first < groupCount; first += Long.SIZE) {
+            int[] groups = findBitmapGroups(first);
+            long[] union = new long[groups.length == 0 ? 0 : wordCount];
+            for (int group : groups) {
+                addBitmap(bitmaps[group], union);
+            }
+            count += countBits(union);
+        }
+        return Math.toIntExact(count);
+    }
+
+    private static void addBitmap(long[] added, long[] bitmap) {
+        for (int word = 0; word < Math.min(added.length, bitmap.length); word++) {
+            bitmap[word] |= added[word];
+        }
     }
 
     /** Sets the bits of the groups of each code in one word of their bitmaps, and returns the union of those words. */

@@ -5,6 +5,7 @@ import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.ColumnVector;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** Unites the distinct integers of equal groups from any sites, dates and hubs. It is not thread-safe. */
@@ -24,7 +25,10 @@ public final class GroupedValueUnion {
         if (counts != null) {
             return counts;
         }
-        return create(chunks, valueIndex, groupIndexes, groupTypes).toCounts();
+        return chunks.stream().allMatch(GroupedValues::isChunk)
+                ? new GroupedValueUnion(groupTypes)
+                        .countParts(chunks.stream().map(GroupedValues::decodeChunk).toList())
+                : create(chunks, valueIndex, groupIndexes, groupTypes).toCounts();
     }
 
     /** Returns {@link #toValues} of some chunks. A single chunk of {@link GroupedValues} is only decoded. */
@@ -61,9 +65,7 @@ public final class GroupedValueUnion {
     }
 
     public void addValues(GroupedValues other) {
-        int[] newGroups = groups.encodeRows(other.groups());
-        int[] indexes = indexValues(other.getColumn(0));
-        other.forEachBit((row, group) -> sets.addCode(newGroups[group], indexes[row]));
+        addWords(other, groups.encodeRows(other.groups()));
     }
 
     public GroupedValues toValues() {
@@ -72,8 +74,36 @@ public final class GroupedValueUnion {
 
     /** Returns one row for each group, with the number of its values as the last column. */
     public ColumnBatch toCounts() {
+        return toBatch(sets.countCodes(-1));
+    }
+
+    /** Most values are in one word of one hub's part, so it counts the bits of those, and hashes only the others. */
+    private ColumnBatch countParts(List<GroupedValues> parts) {
+        RepeatFilter filter =
+                new RepeatFilter(parts.stream().map(part -> part.getColumn(0)).toList());
+        List<int[]> groupNumbers =
+                parts.stream().map(part -> groups.encodeRows(part.groups())).toList();
+        long[] counts = new long[groups.getSize()];
+        for (int index = 0; index < parts.size(); index++) {
+            GroupedValues part = parts.get(index);
+            int[] newGroups = groupNumbers.get(index);
+            int[] repeatedRows = filter.findRepeats(part.getColumn(0));
+            addWords(new GroupedValues(part.groups(), part.words().selectRows(repeatedRows)), newGroups);
+            part.countBits(repeatedRows, newGroups, counts);
+        }
+        long[] repeatedCounts = sets.countCodes(-1);
+        Arrays.setAll(counts, group -> counts[group] + repeatedCounts[group]);
+        return toBatch(counts);
+    }
+
+    private void addWords(GroupedValues other, int[] newGroups) {
+        int[] indexes = indexValues(other.getColumn(0));
+        other.forEachBit((row, group) -> sets.addCode(newGroups[group], indexes[row]));
+    }
+
+    private ColumnBatch toBatch(long[] counts) {
         List<ColumnVector> columns = new ArrayList<>(groups.decodeAll().columns());
-        columns.add(ColumnVector.Longs.of(sets.countCodes(-1)));
+        columns.add(ColumnVector.Longs.of(counts));
         return new ColumnBatch(groups.getSize(), columns);
     }
 

@@ -52,7 +52,7 @@ public record GroupedValues(ColumnBatch groups, ColumnBatch words) {
             return new ColumnBatch(
                     count,
                     Arrays.stream(columns)
-                            .<ColumnVector>map(column -> ColumnVector.Longs.of(Arrays.copyOf(column, count)))
+                            .<ColumnVector>map(column -> ColumnVector.Longs.of(column.length == count ? column : Arrays.copyOf(column, count)))
                             .toList());
         }
     }
@@ -122,6 +122,20 @@ public record GroupedValues(ColumnBatch groups, ColumnBatch words) {
         for (int row = 0; row < bitmaps.length; row++) {
             for (long bits = bitmaps[row]; bits != 0; bits &= bits - 1) {
                 consumer.accept(row, (int) wordIndexes[row] * Long.SIZE + Long.numberOfTrailingZeros(bits));
+            }
+        }
+    }
+
+    /** Adds 1 to {@code counts[countIndexes[group]]} for each bit, other than those of some ascending rows of the words. */
+    void countBits(int[] omittedRows, int[] countIndexes, long[] counts) {
+        long[] wordIndexes = getColumn(1);
+        long[] bitmaps = getColumn(2).clone();
+        for (int row : omittedRows) {
+            bitmaps[row] = 0;
+        }
+        for (int row = 0; row < bitmaps.length; row++) {
+            for (long bits = bitmaps[row]; bits != 0; bits &= bits - 1) {
+                counts[countIndexes[(int) wordIndexes[row] * Long.SIZE + Long.numberOfTrailingZeros(bits)]]++;
             }
         }
     }
