@@ -41,9 +41,15 @@ public final class Preaggregation {
     final Rollup rollup;
 
     private final ScanSource.StoredRows table;
+    private final AggregateDefinition fragment;
 
-    private Preaggregation(ScanSource.StoredRows table, AggregateDefinition sharedAggregate, Rollup rollup) {
+    private Preaggregation(
+            ScanSource.StoredRows table,
+            AggregateDefinition fragment,
+            AggregateDefinition sharedAggregate,
+            Rollup rollup) {
         this.table = table;
+        this.fragment = fragment;
         this.sharedAggregate = sharedAggregate;
         this.rollup = rollup;
     }
@@ -79,22 +85,39 @@ public final class Preaggregation {
                 .map(name -> new TableSchema(name, List.of(), List.of(), null))
                 .toList());
         return Rollup.fromAggregateRows(sharedAggregate, fragment, lookupCatalog)
-                .map(rollup -> new Preaggregation(table, sharedAggregate, rollup))
+                .map(rollup -> new Preaggregation(table, fragment, sharedAggregate, rollup))
                 .orElse(null);
     }
 
     /** Returns one site's rows of the shared aggregate, or null if they are too many. */
     @Nullable
     List<ColumnBatch> findAggregateRows(FragmentEvaluator.RowInput input, Runnable cancellationCheck) {
+        return aggregateSite(sharedAggregate, input, MAX_BYTES, cancellationCheck);
+    }
+
+    /**
+     * Returns one site's rows of the fragment itself, or null if the engine cannot compute them. It can if the groups of all
+     * sites together have exceeded the memory pool, and those of this site fit a worker's share.
+     */
+    @Nullable
+    List<ColumnBatch> findFragmentRows(FragmentEvaluator.RowInput input, Runnable cancellationCheck) {
+        return aggregateSite(fragment, input, Long.MAX_VALUE, cancellationCheck);
+    }
+
+    private @Nullable List<ColumnBatch> aggregateSite(
+            AggregateDefinition definition,
+            FragmentEvaluator.RowInput input,
+            long maxBytes,
+            Runnable cancellationCheck) {
         try {
+            FragmentScan scan = new FragmentScan(table, definition);
             SiteBlocks site = table.listBlocks(input.siteId(), input.getRows(table.table()));
-            FragmentScan scan = new FragmentScan(table, sharedAggregate);
             Aggregation merge = FragmentScan.planMerge(table.context(), scan.getDirectPlan())
                     .start();
             PartialAggregateRows aggregateRows =
                     new PartialAggregateRows(MAX_BYTES, MAX_BYTES, cancellationCheck, (block, _) -> {
                         merge.add(block, IntRanges.ALL);
-                        if (merge.getByteCount() > MAX_BYTES) {
+                        if (merge.getByteCount() > maxBytes) {
                             throw new UnsupportedAggregationException(
                                     "Too many cells: byteCount=" + merge.getByteCount());
                         }

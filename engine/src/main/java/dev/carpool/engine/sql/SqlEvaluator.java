@@ -64,7 +64,7 @@ public final class SqlEvaluator {
         return context;
     }
 
-    /** Aggregates one site's rows. It runs no statement if the engine can run their subquery or join their lookups. */
+    /** Aggregates one site's rows. It runs no statement if the engine can group them, run their subquery or join their lookups. */
     public void aggregateRows(
             AggregateDefinition fragment,
             RowInput input,
@@ -78,6 +78,9 @@ public final class SqlEvaluator {
                     .orElse(null);
         } catch (UnsupportedAggregationException e) {
             LOG.debug("A site-local query runs in DuckDB: {}", e.getMessage());
+        }
+        if (aggregateRows == null && preaggregation != null) {
+            aggregateRows = preaggregation.findFragmentRows(input, cancellationCheck);
         }
         if (aggregateRows != null) {
             aggregateRows.forEach(output);

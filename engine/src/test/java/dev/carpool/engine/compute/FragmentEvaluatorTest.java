@@ -215,6 +215,27 @@ SELECT date_key, count(*) FROM visits GROUP BY 1 | [[5, 1], [5000000000, 1], [50
     }
 
     @Test
+    void groupsOfAllSitesBeyondTheMemoryPoolAreComputedForEachSiteWithoutSql() {
+        AggregateDefinition fragment = reads.compileFragment("SELECT customer, count(*) FROM sales GROUP BY 1");
+        Segment segment = sites.readSegment(
+                "SELECT DATE '2025-01-01', range * 5000000011 FROM range(1000)",
+                List.of(new Column("day", SqlType.DATE), new Column("customer", SqlType.BIGINT)),
+                "day");
+        List<RowInput> rows = IntStream.rangeClosed(1, 300)
+                .mapToObj(siteId ->
+                        new RowInput(siteId, Map.of("sales", new SiteRows(List.of(segment), null, IntRanges.ALL))))
+                .toList();
+        reads.replaceEvaluator(new MemoryPool(4 << 20), Settings.EMPTY, new TaskSizes(1, 1, 1, 100_000, 1, 1));
+
+        List<ColumnBatch> aggregateRows = reads.evaluateRows(fragment, rows, null);
+
+        assertThat(reads.readRows(
+                        fragment, aggregateRows, "SELECT count(*), sum(row_count), count(DISTINCT k0) FROM %s"))
+                .containsExactly("[300000, 300000, 1000]");
+        assertThat(reads.countSqlScans()).isZero();
+    }
+
+    @Test
     void largeResultsAreMergedInPartitions() {
         AggregateDefinition fragment =
                 reads.compileFragment("SELECT customer, channel, count(*) FROM sales GROUP BY 1, 2");

@@ -19,7 +19,8 @@ final class Accumulators {
     private static final int MAX_FUSED_SUMS = 4;
 
     /** The vector of a count without a filter. It is never modified. */
-    private static final long[] ONES = LongStream.generate(() -> 1).limit(ScanCursor.VECTOR_SIZE).toArray();
+    private static final long[] ONES =
+            LongStream.generate(() -> 1).limit(ScanCursor.VECTOR_SIZE).toArray();
 
     private final List<Term> terms;
     private final int stride;
@@ -122,31 +123,22 @@ final class Accumulators {
      * @param onlyPosition the position of every row whose position is not 0; otherwise 0
      */
     void addRows(ScanCursor cursor, @Nullable RunSelection runs, int siteId, long[] positions, int onlyPosition) {
-        long[] vector = ScanCursor.borrowVector();
-        for (int index = 0; index < terms.size(); index++) {
-            Term term = terms.get(index);
-            if (term.kind() == Measure.Kind.COUNT_DISTINCT && lastValueOffsets[index] == 0) {
-                System.arraycopy(positions, 0, vector, 0, cursor.count);
-                addDistinctValues(cursor, siteId, index, vector);
-                ScatteredSums.add(values, positions, cursor.count, new long[][] {vector}, index);
-            } else if (term.kind() != Measure.Kind.SUM || onlyPosition > 0) {
-                evaluateTerm(cursor, runs, index, vector);
-                switch (term.kind()) {
-                    case SUM, COUNT -> values[onlyPosition + index] += sumAccepted(vector, positions, cursor.count);
-                    case MIN -> addExtremes(values, index, positions, vector, -1, cursor.count);
-                    case MAX -> addExtremes(values, index, positions, vector, 1, cursor.count);
-                    case COUNT_DISTINCT ->
-                        countChanges(values, index, lastValueOffsets[index], positions, vector, cursor.count);
-                }
-            }
-        }
-        ScanCursor.returnVector(vector);
-        for (int first = 0; onlyPosition == 0 && first < terms.size(); ) {
-            int sumCount = countAdjacentSums(first);
+        for (int index = 0; index < terms.size(); ) {
+            int sumCount = onlyPosition > 0 ? 0 : countAdjacentSums(index);
             if (sumCount > 0) {
-                addSums(cursor, runs, positions, first, sumCount);
+                addSums(cursor, runs, siteId, positions, index, sumCount);
+                index += sumCount;
+                continue;
             }
-            first += Math.max(1, sumCount);
+            long[] vector = ScanCursor.borrowVector();
+            evaluateTerm(cursor, runs, siteId, positions, index, vector);
+            switch (terms.get(index).kind()) {
+                case MIN -> addExtremes(values, index, positions, vector, -1, cursor.count);
+                case MAX -> addExtremes(values, index, positions, vector, 1, cursor.count);
+                default -> values[onlyPosition + index] += sumAccepted(vector, positions, cursor.count);
+            }
+            ScanCursor.returnVector(vector);
+            index++;
         }
     }
 
@@ -179,29 +171,49 @@ final class Accumulators {
         return result;
     }
 
-    private void evaluateTerm(ScanCursor cursor, @Nullable RunSelection runs, int termIndex, long[] output) {
+    /** Writes what each row contributes to a term. For a distinct count, that is 1 if the row's value is new to its group. */
+    private void evaluateTerm(
+            ScanCursor cursor,
+            @Nullable RunSelection runs,
+            int siteId,
+            long[] positions,
+            int termIndex,
+            long[] output) {
+        Term term = terms.get(termIndex);
+        if (term.kind() == Measure.Kind.COUNT_DISTINCT && lastValueOffsets[termIndex] == 0) {
+            System.arraycopy(positions, 0, output, 0, cursor.count);
+            addDistinctValues(cursor, siteId, termIndex, output);
+            return;
+        }
+        boolean hasNulls = true;
         if (runs == null) {
-            terms.get(termIndex).arguments().getFirst().evaluate(cursor, output);
+            hasNulls = term.arguments().getFirst().evaluate(cursor, output);
         } else {
             runs.evaluateTerm(termIndex, output);
+        }
+        if (term.kind() == Measure.Kind.COUNT_DISTINCT) {
+            flagChanges(values, lastValueOffsets[termIndex], positions, output, cursor.count, hasNulls);
         }
     }
 
     private int countAdjacentSums(int firstTerm) {
         int end = firstTerm;
-        while (end < Math.min(terms.size(), firstTerm + MAX_FUSED_SUMS) && terms.get(end).kind() == Measure.Kind.SUM) {
+        while (end < Math.min(terms.size(), firstTerm + MAX_FUSED_SUMS)
+                && terms.get(end).kind() != Measure.Kind.MIN
+                && terms.get(end).kind() != Measure.Kind.MAX) {
             end++;
         }
         return end - firstTerm;
     }
 
-    private void addSums(ScanCursor cursor, @Nullable RunSelection runs, long[] positions, int first, int sumCount) {
+    private void addSums(
+            ScanCursor cursor, @Nullable RunSelection runs, int siteId, long[] positions, int first, int sumCount) {
         long[][] vectors = new long[sumCount][];
         int onesCount = (first == 0 && runs == null && countsRows()) ? 1 : 0;
         Arrays.fill(vectors, 0, onesCount, ONES);
         for (int index = onesCount; index < sumCount; index++) {
             vectors[index] = ScanCursor.borrowVector();
-            evaluateTerm(cursor, runs, first + index, vectors[index]);
+            evaluateTerm(cursor, runs, siteId, positions, first + index, vectors[index]);
         }
         ScatteredSums.add(values, positions, cursor.count, vectors, first);
         for (int index = onesCount; index < sumCount; index++) {
@@ -252,14 +264,30 @@ final class Accumulators {
         }
     }
 
-    /** A NULL leaves the last value as it is, since a filter can reject some rows in the middle of a cluster. */
-    private static void countChanges(
-            long[] values, int offset, int lastValueOffset, long[] positions, long[] vector, int count) {
+    /**
+     * Replaces each value by 1 if it differs from the last one of its group, and otherwise by 0. A NULL counts as 0 and leaves
+     * the last value as it is, since a filter can reject some rows in the middle of a cluster.
+     */
+    private static void flagChanges(
+            long[] values, int lastValueOffset, long[] positions, long[] vector, int count, boolean hasNulls) {
+        if (hasNulls) {
+            for (int row = 0; row < count; row++) {
+                long value = vector[row] - PackedColumn.NULL;
+                long mask = -Flags.isNonZero(value);
+                int position = (int) (positions[row] & mask) + lastValueOffset;
+                vector[row] = (values[position] ^ value) & mask;
+                values[position] = value;
+            }
+        } else {
+            for (int row = 0; row < count; row++) {
+                long value = vector[row] - PackedColumn.NULL;
+                int position = (int) positions[row] + lastValueOffset;
+                vector[row] = values[position] ^ value;
+                values[position] = value;
+            }
+        }
         for (int row = 0; row < count; row++) {
-            long value = vector[row] - PackedColumn.NULL;
-            int position = (int) (positions[row] & -Flags.isNonZero(value));
-            values[position + offset] += Flags.isNonZero(values[position + lastValueOffset] ^ value);
-            values[position + lastValueOffset] = value;
+            vector[row] = Flags.isNonZero(vector[row]);
         }
     }
 }

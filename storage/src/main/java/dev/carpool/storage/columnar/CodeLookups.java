@@ -20,8 +20,21 @@ final class CodeLookups {
     }
 
     static void addCodes(long[] codes, int count, int[] entries, long weight, long[] output) {
+        if (entries.length == 3) {
+            addThreeCodes(codes, count, entries[0] * weight, entries[1] * weight, entries[2] * weight, output);
+            return;
+        }
         for (int index = 0; index < count; index++) {
             output[index] += entries[(int) codes[index]] * weight;
+        }
+    }
+
+    /** The codes of a condition need no array, so the JIT compiler vectorizes this loop. */
+    private static void addThreeCodes(long[] codes, int count, long first, long second, long third, long[] output) {
+        long secondStep = second - first;
+        long thirdStep = third - first;
+        for (int index = 0; index < count; index++) {
+            output[index] += first + (-(codes[index] & 1) & secondStep) + (-(codes[index] >>> 1) & thirdStep);
         }
     }
 

@@ -27,7 +27,8 @@ public final class GroupedValueUnion {
         }
         return chunks.stream().allMatch(GroupedValues::isChunk)
                 ? new GroupedValueUnion(groupTypes)
-                        .countParts(chunks.stream().map(GroupedValues::decodeChunk).toList())
+                        .countParts(
+                                chunks.stream().map(GroupedValues::decodeChunk).toList())
                 : create(chunks, valueIndex, groupIndexes, groupTypes).toCounts();
     }
 

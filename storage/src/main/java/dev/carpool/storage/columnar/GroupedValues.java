@@ -52,7 +52,8 @@ public record GroupedValues(ColumnBatch groups, ColumnBatch words) {
             return new ColumnBatch(
                     count,
                     Arrays.stream(columns)
-                            .<ColumnVector>map(column -> ColumnVector.Longs.of(column.length == count ? column : Arrays.copyOf(column, count)))
+                            .<ColumnVector>map(column -> ColumnVector.Longs.of(
+                                    column.length == count ? column : Arrays.copyOf(column, count)))
                             .toList());
         }
     }
