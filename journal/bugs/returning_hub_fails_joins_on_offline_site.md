@@ -12,4 +12,4 @@
 
 **Cost:** A copy of the reference tables over the backbone, and its memory, for each such version. A connected site that must send a diff with lookups at that version still needs its own history of those columns.
 
-**Test:** `ReferenceStoreTest.aHubWithoutTheHistoryTakesAnOldVersionFromAnother`, with real hubs and a real site. It replaces a test against simulated hubs, which assumed a fix at the leader.
+**Test:** `ReferenceStoreTest.aHubWithoutTheHistoryTakesAnOldVersionFromAnother`, with real hubs and a real site. It replaces a test against simulated hubs, which assumed a fix at the leader. `ReturningHubIT` runs the scenario on a cluster, through the leader.
