@@ -170,13 +170,15 @@ public final class CachedBlock implements Block {
         return stored == null ? null : stored.block().findIndexedRows(name, values, MAX_INDEXED_SHARE);
     }
 
-    /** Like {@link #findRows(String, ValueSet)}, but it scans a cached form of the column for values that are not rare. */
+    /** Like {@link #findRows(String, ValueSet)}, but it uses a cached form of the column, and the index of that. */
     public int[] findRows(ColumnForm form, ValueSet values) {
         if (stored == null || !isDecoded(form)) {
             return findRows(form.name(), values);
         }
-        int[] rows = findFewRows(form.name(), values);
-        return rows != null ? rows : getColumn(form).findRows(values, getRowCount());
+        PackedColumn column = getColumn(form);
+        int[] rows = caches.getIndexes().findRows(column, values);
+        rows = rows != null ? rows : findFewRows(form.name(), values);
+        return rows != null ? rows : column.findRows(values, getRowCount());
     }
 
     @Override

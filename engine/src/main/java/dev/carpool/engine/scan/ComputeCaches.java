@@ -8,6 +8,7 @@ import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.engine.aggregate.ShardRows;
 import dev.carpool.engine.memory.MemoryPool;
 import dev.carpool.engine.table.SiteSnapshot;
+import dev.carpool.storage.columnar.CodeIndexCache;
 import dev.carpool.storage.columnar.ColumnAggregator;
 import dev.carpool.storage.columnar.Sized;
 import dev.carpool.storage.columnar.UnsupportedAggregationException;
@@ -64,6 +65,7 @@ public final class ComputeCaches implements ColumnAggregator.CacheFactory {
             .build();
 
     private final MemoryPool memory;
+    private final CodeIndexCache indexes;
 
     @GuardedBy("this")
     private Set<Long> heldSegmentIds = Set.of();
@@ -71,6 +73,12 @@ public final class ComputeCaches implements ColumnAggregator.CacheFactory {
     public ComputeCaches(MemoryPool memory, boolean isRetaining) {
         this.memory = memory;
         this.isRetaining = isRetaining;
+        indexes = new CodeIndexCache(new ColumnAggregator.CacheFactory() {
+            @Override
+            public <K, V> Cache<K, V> createCache(Caffeine<Object, Object> builder, ToLongBiFunction<K, V> weigher) {
+                return memory.createCache(3, builder, weigher);
+            }
+        });
         temporary = createExpiringCache(memory, 1, isRetaining ? TEMPORARY_IDLE_TIMEOUT : Duration.ZERO);
         keyRows = isRetaining
                 ? memory.createCache(
@@ -121,8 +129,8 @@ public final class ComputeCaches implements ColumnAggregator.CacheFactory {
     }
 
     @Override
-    public <K, V> Cache<K, V> createIndexCache(Caffeine<Object, Object> builder, ToLongBiFunction<K, V> weigher) {
-        return memory.createCache(3, builder, weigher);
+    public CodeIndexCache getIndexes() {
+        return indexes;
     }
 
     @Override

@@ -1,5 +1,7 @@
 package dev.carpool.storage.columnar;
 
+import java.util.Arrays;
+
 /**
  * An immutable inverted index of a column that has a code for each row. It lists the ascending rows of each code by their
  * distances, in about 2 bytes a row and 4 bytes a code.
@@ -49,6 +51,22 @@ final class CodeIndex implements Sized {
             }
         }
         ScanCursor.returnVector(ranges);
+    }
+
+    /** Returns the ascending rows that have a code. */
+    int[] listRows(int code) {
+        if (code >= starts.length - 1) {
+            return new int[0];
+        }
+        int[] rows = new int[starts[code + 1] - starts[code]];
+        int count = 0;
+        int row = 0;
+        for (int position = starts[code]; position < starts[code + 1]; position++) {
+            row += entries[position];
+            rows[count] = row;
+            count += (int) Flags.isNonZero(entries[position] ^ SKIP);
+        }
+        return Arrays.copyOf(rows, count);
     }
 
     @Override

@@ -2,15 +2,17 @@ package dev.carpool.storage.columnar;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the rows that pass a selective filter through a {@link CodeIndex}. It builds the index of a column once that would have
  * saved as much as it costs, and drops it with the column. Costs are in scanned rows. It is thread-safe.
  */
-final class CodeIndexCache {
+public final class CodeIndexCache {
     private static final int COST_PER_ACCEPTED_CODE = 40;
     private static final int COST_PER_ACCEPTED_ROW = 6;
+    private static final double SEARCH_COST_PER_ROW = 0.5;
     private static final int BUILD_COST_PER_ROW = 10;
 
     /** Clearing and listing the bits of this many rows costs as much as scanning one. */
@@ -23,9 +25,25 @@ final class CodeIndexCache {
 
     private final Cache<PackedColumn, CodeIndex> indexes;
 
-    CodeIndexCache(ColumnAggregator.CacheFactory cacheFactory) {
-        indexes = cacheFactory.createIndexCache(
+    public CodeIndexCache(ColumnAggregator.CacheFactory cacheFactory) {
+        indexes = cacheFactory.createCache(
                 Caffeine.newBuilder().weakKeys().executor(Runnable::run), (_, index) -> index.getByteCount());
+    }
+
+    /** Returns the ascending rows in which a column has one of a few values, or null if a search of the column is cheaper. */
+    public int @Nullable [] findRows(PackedColumn column, ValueSet values) {
+        long[] codes = (column.size < MIN_SCANNED_ROWS || !canIndex(column))
+                ? null
+                : values.toIntegers(column.dictionary, new ValueBounds(column.minimum, column.maximum, false))
+                        .findNumbers(column.size / MIN_SCANNED_ROWS);
+        CodeIndex index = codes == null ? null : findIndex(column, SEARCH_COST_PER_ROW * column.size);
+        return (codes == null || index == null)
+                ? null
+                : Arrays.stream(codes)
+                        .mapToObj(code -> index.listRows((int) code))
+                        .flatMapToInt(Arrays::stream)
+                        .sorted()
+                        .toArray();
     }
 
     /**
@@ -35,9 +53,7 @@ final class CodeIndexCache {
      * @param scannedRowCount the number of rows that a scan would test
      */
     long @Nullable [] findAcceptedRows(PackedColumn codes, TupleMap map, int scannedRowCount) {
-        if (scannedRowCount < MIN_SCANNED_ROWS
-                || codes.runs != null
-                || codes.maximum >= Math.min(MAX_CODE_COUNT, codes.size)) {
+        if (scannedRowCount < MIN_SCANNED_ROWS || !canIndex(codes)) {
             return null;
         }
         int[] acceptedCodes = map.getAcceptedCodes();
@@ -51,6 +67,12 @@ final class CodeIndexCache {
         long[] bitmap = new long[Math.ceilDiv(codes.size, Long.SIZE)];
         index.markRows(acceptedCodes, bitmap);
         return bitmap;
+    }
+
+    private static boolean canIndex(PackedColumn column) {
+        return column.dictionary != null
+                && column.runs == null
+                && column.maximum < Math.min(MAX_CODE_COUNT, column.size);
     }
 
     /** Each eviction raises the savings that the next build requires, so a small cache causes few builds. */

@@ -75,7 +75,7 @@ final class CodeMapCache {
         tupleMaps = cacheFactory.createCache(
                 Caffeine.newBuilder().executor(Runnable::run).expireAfterAccess(TUPLE_MAP_IDLE_TIMEOUT),
                 (_, entry) -> entry.byteCount());
-        indexes = new CodeIndexCache(cacheFactory);
+        indexes = cacheFactory.getIndexes();
         branches.encodeNumbers(
                 LongStream.range(0, FunctionCompiler.MAX_ARGUMENT_COUNT).toArray());
         booleans.encodeNumbers(new long[] {0, 1, PackedColumn.NULL});

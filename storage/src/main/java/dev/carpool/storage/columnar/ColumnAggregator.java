@@ -35,9 +35,9 @@ public final class ColumnAggregator {
     public interface CacheFactory {
         <K, V> Cache<K, V> createCache(Caffeine<Object, Object> builder, ToLongBiFunction<K, V> weigher);
 
-        /** Creates the cache of the indexes of columns, whose useful size grows with the rows. */
-        default <K, V> Cache<K, V> createIndexCache(Caffeine<Object, Object> builder, ToLongBiFunction<K, V> weigher) {
-            return createCache(builder, weigher);
+        /** Returns the indexes that an aggregator's scans use. */
+        default CodeIndexCache getIndexes() {
+            return new CodeIndexCache(this);
         }
 
         /** Called after a large dictionary has left its cache. It must not block. */

@@ -2,6 +2,12 @@ package dev.carpool.storage.columnar;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.transport.codec.ColumnVector;
+import java.util.function.ToLongBiFunction;
+import org.junit.jupiter.api.Test;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Random;
@@ -26,6 +32,10 @@ class CodeIndexTest {
         }
         CodeIndex index = new CodeIndex(PackedColumn.pack(codes.clone(), null, null));
 
+        for (int code : new int[] {0, codeCount / 2, codeCount, codeCount + 1, codeCount + 2, codeCount + 4, codeCount + 5}) {
+            assertThat(index.listRows(code))
+                    .isEqualTo(IntStream.range(0, rowCount).filter(row -> codes[row] == code).toArray());
+        }
         for (int codesPerAcceptedCode : new int[] {1, 2, 3, 14, 1000}) {
             BitSet accepted = new BitSet();
             IntStream.range(0, codeCount + 100)
@@ -40,6 +50,27 @@ class CodeIndexTest {
                     .isEqualTo(IntStream.range(start, end)
                             .filter(row -> accepted.get((int) codes[row]))
                             .toArray());
+        }
+    }
+
+    @Test
+    void repeatedSearchesBuildAnIndexThatFindsTheSameRows() {
+        Random random = new Random(1);
+        ValueDictionary dictionary = new ValueDictionary(SqlType.INTEGER);
+        long[] values = random.longs(20_000, -500, 500).toArray();
+        PackedColumn column = PackedColumn.pack(dictionary.encode(ColumnVector.Longs.of(values)), dictionary, null);
+        dictionary.encode(ColumnVector.Longs.of(new long[] {501, 502}));
+        CodeIndexCache indexes = new CodeIndexCache(new ColumnAggregator.CacheFactory() {
+            @Override
+            public <K, V> Cache<K, V> createCache(Caffeine<Object, Object> builder, ToLongBiFunction<K, V> weigher) {
+                return builder.build();
+            }
+        });
+
+        for (int round = 0; round < 100; round++) {
+            ValueSet keys = ValueSet.of(ColumnVector.Longs.of(random.longs(3, 480, 505).toArray()));
+            assertThat(indexes.findRows(column, keys))
+                    .isEqualTo(round < 19 ? null : column.findRows(keys, values.length));
         }
     }
 
