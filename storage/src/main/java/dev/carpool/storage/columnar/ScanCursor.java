@@ -144,8 +144,10 @@ final class ScanCursor {
         int word = firstRow >>> 6;
         int endWord = Math.ceilDiv(endRow, Long.SIZE);
         for (long mask = -1L << firstRow; word < endWord && keptCount <= VECTOR_SIZE - Long.SIZE; word++, mask = -1) {
-            for (long bits = bitmap[word] & mask; bits != 0; bits &= bits - 1) {
-                list[keptCount++] = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+            long bits = bitmap[word] & mask;
+            if (bits != 0) {
+                listBits(bits, word * Long.SIZE, list, keptCount);
+                keptCount += Long.bitCount(bits);
             }
         }
         while (keptCount > 0 && list[keptCount - 1] >= endRow) {
@@ -153,6 +155,21 @@ final class ScanCursor {
         }
         selectListedRows(keptCount);
         return Math.min(endRow, word * Long.SIZE);
+    }
+
+    /** Writes firstRow plus the index of each set bit, from offset on. Writing four at a time, and so up to three more, saves mispredicted branches. */
+    private static void listBits(long word, int firstRow, int[] output, int offset) {
+        long bits = word;
+        for (int index = offset; bits != 0; index += 4) {
+            output[index] = firstRow + Long.numberOfTrailingZeros(bits);
+            bits &= bits - 1;
+            output[index + 1] = firstRow + Long.numberOfTrailingZeros(bits);
+            bits &= bits - 1;
+            output[index + 2] = firstRow + Long.numberOfTrailingZeros(bits);
+            bits &= bits - 1;
+            output[index + 3] = firstRow + Long.numberOfTrailingZeros(bits);
+            bits &= bits - 1;
+        }
     }
 
     private @Nullable PackedColumn findColumn(RowFunction function) {

@@ -6,12 +6,12 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.transport.codec.ColumnVector;
-import java.util.function.ToLongBiFunction;
-import org.junit.jupiter.api.Test;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Random;
+import java.util.function.ToLongBiFunction;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -32,9 +32,12 @@ class CodeIndexTest {
         }
         CodeIndex index = new CodeIndex(PackedColumn.pack(codes.clone(), null, null));
 
-        for (int code : new int[] {0, codeCount / 2, codeCount, codeCount + 1, codeCount + 2, codeCount + 4, codeCount + 5}) {
+        for (int code :
+                new int[] {0, codeCount / 2, codeCount, codeCount + 1, codeCount + 2, codeCount + 4, codeCount + 5}) {
             assertThat(index.listRows(code))
-                    .isEqualTo(IntStream.range(0, rowCount).filter(row -> codes[row] == code).toArray());
+                    .isEqualTo(IntStream.range(0, rowCount)
+                            .filter(row -> codes[row] == code)
+                            .toArray());
         }
         for (int codesPerAcceptedCode : new int[] {1, 2, 3, 14, 1000}) {
             BitSet accepted = new BitSet();
@@ -68,7 +71,8 @@ class CodeIndexTest {
         });
 
         for (int round = 0; round < 100; round++) {
-            ValueSet keys = ValueSet.of(ColumnVector.Longs.of(random.longs(3, 480, 505).toArray()));
+            ValueSet keys =
+                    ValueSet.of(ColumnVector.Longs.of(random.longs(3, 480, 505).toArray()));
             assertThat(indexes.findRows(column, keys))
                     .isEqualTo(round < 19 ? null : column.findRows(keys, values.length));
         }
