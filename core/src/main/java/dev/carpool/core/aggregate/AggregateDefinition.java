@@ -3,7 +3,10 @@ package dev.carpool.core.aggregate;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expressions;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -54,30 +57,39 @@ public record AggregateDefinition(
 
     /** Returns the predicate, the keys, and the arguments and filters of the measures. */
     public Stream<Expression> streamExpressions() {
-        return Stream.of(predicate.stream(), keys.stream(), measures.stream().flatMap(Measure::streamExpressions))
-                .flatMap(Function.identity());
+        return listExpressions().stream();
+    }
+
+    private List<Expression> listExpressions() {
+        List<Expression> expressions = new ArrayList<>(predicate);
+        expressions.addAll(keys);
+        for (Measure measure : measures) {
+            expressions.addAll(measure.arguments());
+            expressions.addAll(measure.filter());
+        }
+        return expressions;
     }
 
     /** Returns the names of the columns that the definition reads, by table name. The site column may be absent. */
     public Map<String, Set<String>> getReadColumns() {
         Map<String, Set<String>> columnsByTable = new TreeMap<>();
         Function<String, Set<String>> getColumns = table -> columnsByTable.computeIfAbsent(table, _ -> new TreeSet<>());
-        switch (source) {
-            case Source.Table table ->
-                getColumns
-                        .apply(table.name())
-                        .addAll(streamExpressions()
-                                .flatMap(Expressions::streamColumns)
-                                .filter(column -> !column.equals(AggregateRows.SITE))
-                                .map(Expression.Column::name)
-                                .toList());
-            case Source.Derived derived ->
-                derived.inputs()
-                        .forEach((table, columns) -> getColumns.apply(table).addAll(columns));
+        if (source instanceof Source.Derived derived) {
+            derived.inputs().forEach((table, columns) -> getColumns.apply(table).addAll(columns));
         }
-        streamExpressions()
-                .flatMap(Expressions::streamLookups)
-                .forEach(lookup -> getColumns.apply(lookup.table()).add(lookup.column()));
+        // The expressions of a derived source read its outputs, which are no table's columns.
+        Set<String> sourceColumns =
+                source instanceof Source.Table table ? getColumns.apply(table.name()) : new TreeSet<>();
+        Deque<Expression> unvisited = new ArrayDeque<>(listExpressions());
+        while (!unvisited.isEmpty()) {
+            Expression node = unvisited.removeLast();
+            if (node instanceof Expression.Column column && !column.equals(AggregateRows.SITE)) {
+                sourceColumns.add(column.name());
+            } else if (node instanceof Expression.Lookup lookup) {
+                getColumns.apply(lookup.table()).add(lookup.column());
+            }
+            unvisited.addAll(node.getChildren());
+        }
         return columnsByTable;
     }
 

@@ -36,10 +36,12 @@ import dev.carpool.transport.protocol.ColumnRequest;
 import dev.carpool.transport.protocol.LinkProtocol.ProjectionChanges;
 import dev.carpool.transport.protocol.LinkProtocol.ProjectionRequest;
 import dev.carpool.transport.protocol.ReferenceLayout;
+import dev.carpool.transport.protocol.RequestCodec;
 import dev.carpool.transport.protocol.SiteRequest;
 import dev.carpool.transport.protocol.SiteRequest.Advance;
 import dev.carpool.transport.protocol.SiteRequest.Fetch;
 import dev.carpool.transport.protocol.StatisticsCodec;
+import dev.carpool.transport.protocol.TransferKey;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -47,17 +49,23 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Computes the payloads of requests. Its methods block, and are called on virtual threads. */
 final class PayloadProducer {
+    private static final Logger LOG = LoggerFactory.getLogger(PayloadProducer.class);
+
     /** The changes of one advance are on the heap in several encodings. */
     private static final long MAX_CHANGE_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
@@ -78,6 +86,9 @@ final class PayloadProducer {
     private final ScanQueue scanQueue;
     private final ColumnProducer columns;
     private final KeyDictionaries dictionaries;
+
+    /** The hubs' requests whose scans are queued or running. */
+    private final AtomicInteger pendingScanCount = new AtomicInteger();
 
     /** Each encoder repeats its own refusal, so copies with and without history have one each. */
     private final ReferenceCopyEncoder historyEncoder;
@@ -145,7 +156,7 @@ final class PayloadProducer {
                 System::nanoTime,
                 Runtime.getRuntime().availableProcessors(),
                 pools::isApplyingChanges);
-        this.warmUp = new ScanWarmUp(database, catalog, segments, scanner);
+        this.warmUp = new ScanWarmUp(catalog, segments, scanner, this::runWarmUpScans);
         this.columns = new ColumnProducer(catalog, database, store, segments, pools, spool);
         this.historyEncoder = new ReferenceCopyEncoder(database, catalog);
         this.snapshotEncoder = new ReferenceCopyEncoder(database, catalog);
@@ -233,10 +244,15 @@ final class PayloadProducer {
                 .checkReadable(siteId, fetch.key().toVersion());
         ReferenceView references = replica.openView(fetch.key(), requester::readProjection);
         ScanQueue queue = fetch.key().isDiff() ? diffQueue : scanQueue;
-        return new Result(
-                key.toPayloadKey(),
-                queue.submit(key, references, fetch.queryIds().size(), requester::isAbandoned)
-                        .join());
+        pendingScanCount.incrementAndGet();
+        try {
+            return new Result(
+                    key.toPayloadKey(),
+                    queue.submit(key, references, fetch.queryIds().size(), requester::isAbandoned)
+                            .join());
+        } finally {
+            pendingScanCount.decrementAndGet();
+        }
     }
 
     Result produceColumns(SiteRequest.FetchColumns fetch, Requester requester) {
@@ -313,9 +329,37 @@ final class PayloadProducer {
                 .max(Map.Entry.comparingByValue())
                 .map(Map.Entry::getKey)
                 .ifPresent(table -> {
-                    columns.getCosts(table, store.getIncarnation());
-                    warmUp.runScans(store.getIncarnation(), table, pools::isScanning);
+                    warmUp.runScans(store.getIncarnation(), table, () -> pendingScanCount.get() > 0);
+                    rowCounts.forEach((name, rowCount) -> {
+                        if (rowCount > 0 && !catalog.getTable(name).isReference()) {
+                            columns.getCosts(name, store.getIncarnation());
+                        }
+                    });
                 });
+    }
+
+    /** Takes the path of a hub's requests, from their packet to the spool. */
+    private void runWarmUpScans(List<TransferKey> keys) {
+        byte[] packet = new RequestCodec()
+                .encode(keys.stream()
+                        .<SiteRequest>map(key -> new Fetch(key, List.of()))
+                        .toList());
+        ReferenceView references = new ReferenceView(catalog, List.of());
+        List<CompletableFuture<Payload>> payloads = new ArrayList<>();
+        for (SiteRequest request : new RequestCodec().decode(packet)) {
+            checkReadable(request);
+            payloads.add(scanQueue.submit(
+                    new SpoolKey(store.getIncarnation(), ((Fetch) request).key()), references, 1, () -> false));
+        }
+        try {
+            CompletableFuture.allOf(payloads.toArray(CompletableFuture<?>[]::new))
+                    .get();
+        } catch (ExecutionException e) {
+            LOG.debug("A scan of the warm-up failed: {}", e.getMessage());
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new CarpoolException(ErrorCode.QUERY_CANCELED, "The warm-up was interrupted", e);
+        }
     }
 
     VersionCloser getVersionCloser() {

@@ -78,10 +78,6 @@ final class ScanPools implements AutoCloseable {
                 || Stream.of(changePool, tablePool, diffPool, scanPool).anyMatch(pool -> pool.getActiveCount() > 0);
     }
 
-    boolean isScanning() {
-        return scanPool.getActiveCount() > 0;
-    }
-
     boolean isApplyingChanges() {
         return changePool.getActiveCount() > 0;
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.carpool.site.scan.TestingScanSite.Task;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -14,15 +15,21 @@ class ScanWarmUpTest {
     void runsItsScansInSharedPassesOnceAndOnlyWhileTheSiteIsIdle(@TempDir Path directory) {
         try (TestingScanSite site = new TestingScanSite(directory)) {
             site.runMaintenance();
-            ScanWarmUp warmUp = site.createWarmUp();
+            List<Task> tasks = new ArrayList<>();
+            ScanWarmUp warmUp = site.createWarmUp(tasks);
 
-            assertThat(warmUp.runScans(site.getIncarnation(), "sales", () -> true))
-                    .isZero();
-            assertThat(warmUp.runScans(site.getIncarnation(), "sales", () -> false))
+            warmUp.runScans(site.getIncarnation(), "sales", () -> true);
+            assertThat(tasks).isEmpty();
+
+            warmUp.runScans(site.getIncarnation(), "sales", () -> false);
+            assertThat(tasks)
                     .as("All of 49 batches of 40 scans, and the scans of the keys")
-                    .isGreaterThan(49 * 40);
-            assertThat(warmUp.runScans(site.getIncarnation(), "sales", () -> false))
-                    .isZero();
+                    .hasSizeGreaterThan(49 * 40)
+                    .allMatch(task -> task.isShared);
+
+            tasks.clear();
+            warmUp.runScans(site.getIncarnation(), "sales", () -> false);
+            assertThat(tasks).isEmpty();
         }
     }
 
@@ -31,7 +38,7 @@ class ScanWarmUpTest {
         try (TestingScanSite site = new TestingScanSite(directory)) {
             long earlier = site.commitChanges(100);
             site.runMaintenance();
-            site.createWarmUp().runScans(site.getIncarnation(), "sales", () -> false);
+            site.createWarmUp(new ArrayList<>()).runScans(site.getIncarnation(), "sales", () -> false);
             long later = site.moveProduct(1, 100);
             List<Task> tasks = Stream.of(0L, earlier)
                     .flatMap(from -> Stream.generate(

@@ -210,8 +210,13 @@ final class TestingScanSite implements AutoCloseable {
         return store.getIncarnation();
     }
 
-    ScanWarmUp createWarmUp() {
-        return new ScanWarmUp(database, CATALOG, segments, scanner);
+    /** The warm-up adds its tasks to {@code finishedTasks}. */
+    ScanWarmUp createWarmUp(List<Task> finishedTasks) {
+        return new ScanWarmUp(CATALOG, segments, scanner, keys -> {
+            List<Task> tasks = keys.stream().map(Task::new).toList();
+            runTasks(tasks);
+            finishedTasks.addAll(tasks);
+        });
     }
 
     Database getDatabase() {
