@@ -9,8 +9,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param meter receives the CPU time of this node
  * @param transferMeter receives the CPU time and the bytes of requests to sites, which more queries may share
+ * @param urgency multiplies the number of waiting queries by which a site orders the user's scans; at least 1
  */
-public record WorkOwner(Share share, CostMeter meter, CostMeter transferMeter) {
+public record WorkOwner(Share share, CostMeter meter, CostMeter transferMeter, int urgency) {
     /** Nothing reads its meter. */
     public static final WorkOwner BACKGROUND = new WorkOwner(Share.BACKGROUND);
 
@@ -21,7 +22,11 @@ public record WorkOwner(Share share, CostMeter meter, CostMeter transferMeter) {
     }
 
     public WorkOwner(Share share, CostMeter meter) {
-        this(share, meter, meter);
+        this(share, meter, 1);
+    }
+
+    public WorkOwner(Share share, CostMeter meter, int urgency) {
+        this(share, meter, meter, urgency);
     }
 
     public static WorkOwner getCurrent() {

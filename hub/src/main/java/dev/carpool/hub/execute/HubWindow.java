@@ -68,7 +68,7 @@ final class HubWindow {
         earliestDispatchNanos = earliest != null && earliest.processId() == now.processId()
                 ? OptionalLong.of(earliest.nanos())
                 : OptionalLong.empty();
-        meters = new WindowMeters(fragments, request.shares().common());
+        meters = new WindowMeters(fragments, request.shares().common(), request.isBurst());
         cache = new PartialResultCache(services.partialResults());
         reader = new PartialResultReader(request, fragments, services, cache, this::fetchKeyHashes);
         sender = new PartialResultSender(request, dispatchedAtNanos, services, reader, inbox, meters);

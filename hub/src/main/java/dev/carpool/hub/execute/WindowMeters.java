@@ -1,5 +1,6 @@
 package dev.carpool.hub.execute;
 
+import dev.carpool.core.query.WindowPlan.FragmentPlan;
 import dev.carpool.core.fairness.Cost;
 import dev.carpool.core.fairness.CostMeter;
 import dev.carpool.core.fairness.Share;
@@ -18,7 +19,11 @@ final class WindowMeters {
     /** This bounds the entries of a heartbeat by the cores and links, instead of the queries. */
     private static final long MIN_REPORTED_MICROS = 10_000;
 
+    /** The greatest factor of a fragment's urgency for reading few sites, and the factor for being outside a burst. */
+    private static final int URGENCY_FACTOR = 16;
+
     private final WindowFragments fragments;
+    private final boolean isBurst;
     private final Share commonShare;
     private final Map<Integer, Share> sharesByFragment = new ConcurrentHashMap<>();
     private final Map<String, Share> sharesByResultId = new ConcurrentHashMap<>();
@@ -26,7 +31,8 @@ final class WindowMeters {
     private final Map<Integer, CostMeter> fragmentMeters = new ConcurrentHashMap<>();
     private final Map<String, CostMeter> queryMeters = new ConcurrentHashMap<>();
 
-    WindowMeters(WindowFragments fragments, Share commonShare) {
+    WindowMeters(WindowFragments fragments, Share commonShare, boolean isBurst) {
+        this.isBurst = isBurst;
         this.fragments = fragments;
         this.commonShare = commonShare;
     }
@@ -37,13 +43,18 @@ final class WindowMeters {
         sharesByResultId.putAll(shares.byResultId());
     }
 
-    /** Blocks until the fragment has arrived. */
+    /**
+     * Blocks until the fragment has arrived. A fragment of few sites is more urgent at each of them: its queries end with that
+     * scan, while those of many sites mostly go on to wait for a slower one.
+     */
     WorkOwner getFragmentOwner(int fragmentIndex) {
-        int sharedAggregateIndex = fragments.getFragment(fragmentIndex).sharedAggregateIndex();
+        FragmentPlan fragment = fragments.getFragment(fragmentIndex);
+        int siteCount = (int) Math.max(1, fragment.slice().sites().getSize());
         return new WorkOwner(
                 sharesByFragment.getOrDefault(fragmentIndex, commonShare),
                 getMeter(fragmentMeters, fragmentIndex),
-                getMeter(transferMeters, sharedAggregateIndex));
+                getMeter(transferMeters, fragment.sharedAggregateIndex()),
+                Math.ceilDiv(URGENCY_FACTOR, siteCount) * (isBurst ? 1 : URGENCY_FACTOR));
     }
 
     WorkOwner getQueryOwner(String resultId) {

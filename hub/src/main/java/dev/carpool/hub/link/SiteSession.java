@@ -2,7 +2,6 @@ package dev.carpool.hub.link;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
-import dev.carpool.core.fairness.Share;
 import dev.carpool.engine.memory.MemoryPool;
 import dev.carpool.transport.protocol.LinkProtocol;
 import dev.carpool.transport.protocol.LinkProtocol.SegmentRequest;
@@ -53,7 +52,7 @@ final class SiteSession {
     private final CreditWindow backgroundWindow = new CreditWindow(Priority.BULK);
     private final LinkMeter meter;
     private ChangeStreamReader changeStream = new ChangeStreamReader();
-    private Share share = Share.BACKGROUND;
+    private SiteRequest.SetShare share = SiteRequest.SetShare.INITIAL;
     private long nextRequestId;
     private long nextSequenceNumber;
     private long silentSinceNanos;
@@ -89,9 +88,10 @@ final class SiteSession {
         }
         List<SiteRequest> encoded = new ArrayList<>();
         for (PendingRequest pending : requests) {
-            if (pending.isScheduledByUser() && !pending.getOwner().share().equals(share)) {
-                share = pending.getOwner().share();
-                encoded.add(new SiteRequest.SetShare(share));
+            SiteRequest.SetShare required = new SiteRequest.SetShare(pending.getOwner().share(), pending.getOwner().urgency());
+            if (pending.isScheduledByUser() && !required.equals(share)) {
+                share = required;
+                encoded.add(share);
                 nextRequestId++;
             }
             encoded.add(assignChangeStream(pending));

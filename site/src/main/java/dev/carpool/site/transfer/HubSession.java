@@ -1,8 +1,8 @@
 package dev.carpool.site.transfer;
 
+import dev.carpool.core.fairness.CostMeter;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
-import dev.carpool.core.fairness.Share;
 import dev.carpool.core.fairness.WorkOwner;
 import dev.carpool.site.ledger.ByteLedger;
 import dev.carpool.transport.protocol.ChangeStream;
@@ -52,7 +52,7 @@ final class HubSession {
     private final LinkedHashMap<Long, LongConsumer> spooledByteCounters = new LinkedHashMap<>();
     private long nextSequenceNumber;
     private long nextRequestId;
-    private Share share = Share.BACKGROUND;
+    private SiteRequest.SetShare share = SiteRequest.SetShare.INITIAL;
     private ChangeStream changeStream = ChangeStream.createEncoder();
     private volatile long lastActivityNanos = System.nanoTime();
 
@@ -81,13 +81,13 @@ final class HubSession {
                 long requestId = nextRequestId++;
                 if (request instanceof Cancel cancel) {
                     pendingRequests.remove(cancel.requestId());
-                } else if (request instanceof SiteRequest.SetShare(Share next)) {
+                } else if (request instanceof SiteRequest.SetShare next) {
                     share = next;
                 } else {
                     if (request instanceof Advance advance && advance.transfersRows() && !advance.continuesStream()) {
                         changeStream = ChangeStream.createEncoder();
                     }
-                    SessionRequester requester = new SessionRequester(requestId, changeStream, new WorkOwner(share));
+                    SessionRequester requester = new SessionRequester(requestId, changeStream, new WorkOwner(share.share(), new CostMeter(), share.urgency()));
                     pendingRequests.put(requestId, requester);
                     requests.put(requester, request);
                 }

@@ -1,5 +1,7 @@
 package dev.carpool.site.transfer;
 
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.Checksums;
 import dev.carpool.core.ErrorCode;
@@ -45,8 +47,11 @@ import org.slf4j.LoggerFactory;
 /**
  * Computes each aggregate transfer once for all its requesters. The users take turns in a {@link FairQueue}. A worker takes its
  * user's task with the earliest deadline, and with it that user's queued tasks of the same batch and a similar cost. The deadline
- * is the submission time plus a bounded delay that grows with the CPU time for each waiting query, so cheap tasks overtake, but
+ * is the arrival plus a bounded delay that grows with the CPU time for each waiting query, so cheap tasks overtake, but
  * none starves. The sessions bound the queue by limiting their pending requests.
+ *
+ * <p>A query waits for its slowest site, so all sites must work through a burst in the same order. The tasks of one version
+ * therefore count as arriving together, whatever their requests have waited for, and passes of cheap tasks are short.
  */
 final class ScanQueue {
     private static final Logger LOG = LoggerFactory.getLogger(ScanQueue.class);
@@ -60,6 +65,12 @@ final class ScanQueue {
 
     /** The tasks of a pass finish together, so a pass of light tasks takes no more once it has this much work. */
     private static final long MAX_LIGHT_RUN_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
+    /** A cheap scan shares little, so its pass takes no more once it has this many times its work. */
+    private static final int MAX_LIGHT_RUN_MULTIPLE = 8;
+
+    /** The CPU time of planning and encoding, which each task takes beside its route's estimate. */
+    private static final long TASK_OVERHEAD_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
     private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
@@ -79,6 +90,7 @@ final class ScanQueue {
     private final BooleanSupplier isApplyingChanges;
     private final long createdAtNanos;
     private final Map<SpoolKey, Task> tasksByKey = new HashMap<>();
+    private final SequencedMap<Long, Long> arrivalNanosByVersion = new LinkedHashMap<>();
     private final FairQueue<Task> queue;
     private final Set<Run> runs = new HashSet<>();
     private int threadCount;
@@ -178,9 +190,10 @@ final class ScanQueue {
         long definitionId = key.definitionDigest().longValue();
         ScanRoute cheapest = scanner.findRoute(key.incarnation(), key.transfer());
         ScanRoute route = journal.isSuspect(definitionId) ? new ScanRoute(null, cheapest.estimatedNanos()) : cheapest;
-        double weight = Math.sqrt(route.estimatedNanos() / HALF_DELAY_CPU_NANOS / Math.max(1, queryCount));
-        long delayNanos = (long) (MAX_DELAY_NANOS * weight / (1 + weight));
         WorkOwner owner = WorkOwner.getCurrent();
+        double weight = Math.sqrt(estimateNanos(route) / HALF_DELAY_CPU_NANOS / Math.max(1, queryCount) / Math.max(1, owner.urgency()));
+        // The definition breaks ties in the same way at every site.
+        long delayNanos = (long) (MAX_DELAY_NANOS * weight / (1 + weight)) + (definitionId & 0xFFFF);
         synchronized (this) {
             Task task = tasksByKey.get(key);
             if (task == null) {
@@ -208,6 +221,19 @@ final class ScanQueue {
                 run.interruption.complete(true);
             }
         }
+    }
+
+    private static long estimateNanos(ScanRoute route) {
+        return TASK_OVERHEAD_NANOS + route.estimatedNanos();
+    }
+
+    /** Returns the arrival of the version's first task, since the queue's creation. It expires, so that no task starves. */
+    private long recordArrival(long version) {
+        long nowNanos = nanoClock.getAsLong() - createdAtNanos;
+        while (!arrivalNanosByVersion.isEmpty() && nowNanos - arrivalNanosByVersion.firstEntry().getValue() >= MAX_DELAY_NANOS) {
+            arrivalNanosByVersion.pollFirstEntry();
+        }
+        return arrivalNanosByVersion.computeIfAbsent(version, _ -> nowNanos);
     }
 
     private void startWorker() {
@@ -333,13 +359,15 @@ final class ScanQueue {
                                 && task.delayNanos <= first.delayNanos + BATCH_SLACK_NANOS)
                         .toList();
         List<Task> tasks = new ArrayList<>(List.of(first));
-        long remainingNanos =
-                first.route.isHeavy() ? Long.MAX_VALUE : MAX_LIGHT_RUN_NANOS - first.route.estimatedNanos();
+        long firstNanos = estimateNanos(first.route);
+        long remainingNanos = first.route.isHeavy()
+                ? Long.MAX_VALUE
+                : Math.min(MAX_LIGHT_RUN_NANOS, MAX_LIGHT_RUN_MULTIPLE * firstNanos) - firstNanos;
         for (Task task : candidates) {
             if (remainingNanos <= 0) {
                 break;
             }
-            remainingNanos -= task.route.estimatedNanos();
+            remainingNanos -= estimateNanos(task.route);
             task.dequeue();
             if (task.isAbandoned()) {
                 task.cancel();
@@ -374,6 +402,7 @@ final class ScanQueue {
         final ReferenceView references;
         final long delayNanos;
         final long deadlineNanos;
+        final long submittedAtNanos = nanoClock.getAsLong();
         final CostMeter meter;
         final Map<Share, FairQueue<Task>.Entry> entries = new HashMap<>();
         final List<BooleanSupplier> abandonmentChecks = new CopyOnWriteArrayList<>();
@@ -396,7 +425,7 @@ final class ScanQueue {
             this.references = references;
             this.route = route;
             this.delayNanos = delayNanos;
-            this.deadlineNanos = nanoClock.getAsLong() - createdAtNanos + delayNanos;
+            this.deadlineNanos = recordArrival(key.transfer().toVersion()) + delayNanos;
             this.meter = owner.meter();
         }
 
@@ -439,7 +468,7 @@ final class ScanQueue {
         public void yieldCore() {
             while (areCoresShared
                     && route.batch() != null
-                    && nanoClock.getAsLong() - createdAtNanos < deadlineNanos
+                    && nanoClock.getAsLong() - submittedAtNanos < delayNanos
                     && (isApplyingChanges.getAsBoolean() || (route.isHeavy() && hasLightRun()))) {
                 LockSupport.parkNanos(PAUSE_NANOS);
             }
@@ -457,7 +486,7 @@ final class ScanQueue {
                     written.byteCount(),
                     route.batch() != null,
                     TimeUnit.NANOSECONDS.toMillis(elapsedNanos),
-                    TimeUnit.NANOSECONDS.toMillis(startNanos - createdAtNanos - deadlineNanos + delayNanos),
+                    TimeUnit.NANOSECONDS.toMillis(startNanos - submittedAtNanos),
                     getKey());
             journal.recordCompletion(definitionId);
             unregister();

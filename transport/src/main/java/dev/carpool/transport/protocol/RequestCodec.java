@@ -37,7 +37,7 @@ public final class RequestCodec {
     private final InternTable<ReferenceStamp> stamps = new InternTable<>(CAPACITY, this::writeStamp, this::readStamp);
     private final InternTable<VersionRange> versionRanges =
             new InternTable<>(CAPACITY, this::writeVersionRange, this::readVersionRange);
-    private final InternTable<Share> shares =
+    private final InternTable<SiteRequest.SetShare> shares =
             new InternTable<>(CAPACITY, RequestCodec::writeShare, RequestCodec::readShare);
     private final PacketCompressor compressor = new PacketCompressor();
     private long previousVersion;
@@ -107,9 +107,9 @@ public final class RequestCodec {
                 definitions.getStrings().write(output, table);
             }
             case GetStatistics _ -> output.writeUnsigned(GET_STATISTICS);
-            case SiteRequest.SetShare(Share share) -> {
+            case SiteRequest.SetShare setShare -> {
                 output.writeUnsigned(SET_SHARE);
-                shares.write(output, share);
+                shares.write(output, setShare);
             }
             case Cancel(long requestId) -> {
                 output.writeUnsigned(CANCEL);
@@ -158,7 +158,7 @@ public final class RequestCodec {
             case GET_COLUMN_COSTS ->
                 new SiteRequest.GetColumnCosts(definitions.getStrings().read(input));
             case GET_STATISTICS -> new GetStatistics();
-            case SET_SHARE -> new SiteRequest.SetShare(shares.read(input));
+            case SET_SHARE -> shares.read(input);
             default -> new Cancel(input.readUnsigned());
         };
     }
@@ -203,12 +203,13 @@ public final class RequestCodec {
         return new ReferenceStamp(incarnations.read(input), input.readList(versions::read));
     }
 
-    private static void writeShare(WireWriter output, Share share) {
-        output.writeSigned(share.id());
-        output.writeUnsigned(share.weight());
+    private static void writeShare(WireWriter output, SiteRequest.SetShare setShare) {
+        output.writeSigned(setShare.share().id());
+        output.writeUnsigned(setShare.share().weight());
+        output.writeUnsigned(setShare.urgency());
     }
 
-    private static Share readShare(WireReader input) {
-        return new Share(Math.toIntExact(input.readSigned()), input.readIndex(Integer.MAX_VALUE));
+    private static SiteRequest.SetShare readShare(WireReader input) {
+        return new SiteRequest.SetShare(new Share(Math.toIntExact(input.readSigned()), input.readIndex(Integer.MAX_VALUE)), input.readIndex(Integer.MAX_VALUE));
     }
 }

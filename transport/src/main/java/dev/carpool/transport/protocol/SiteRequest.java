@@ -1,5 +1,6 @@
 package dev.carpool.transport.protocol;
 
+import dev.carpool.core.fairness.WorkOwner;
 import dev.carpool.core.fairness.Share;
 import java.util.List;
 import java.util.Map;
@@ -72,6 +73,9 @@ public sealed interface SiteRequest {
     /** Withdraws an earlier request, which may then go unanswered. */
     record Cancel(long requestId) implements SiteRequest {}
 
-    /** Names the user of the later requests of the connection. At its start, that is {@link Share#BACKGROUND}. */
-    record SetShare(Share share) implements SiteRequest {}
+    /** Names the user of the later requests of the connection, and their {@link WorkOwner#urgency}. */
+    record SetShare(Share share, int urgency) implements SiteRequest {
+        /** Applies at the start of a connection. */
+        public static final SetShare INITIAL = new SetShare(Share.BACKGROUND, 1);
+    }
 }
