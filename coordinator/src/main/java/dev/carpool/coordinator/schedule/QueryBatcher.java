@@ -1,5 +1,6 @@
 package dev.carpool.coordinator.schedule;
 
+import dev.carpool.core.fairness.TaskClass;
 import dev.carpool.coordinator.loop.EventLoop;
 import dev.carpool.core.SharingMode;
 import dev.carpool.core.fairness.FairQueue;
@@ -257,7 +258,7 @@ final class QueryBatcher {
             }
             queriesByUser
                     .computeIfAbsent(query.request.userName(), _ -> new LinkedHashMap<>())
-                    .put(query, order.add(query.share, false, 0, query));
+                    .put(query, order.add(query.share, TaskClass.INTERACTIVE, 0, query));
             if (!isTimerSet) {
                 setTimer();
             }

@@ -33,15 +33,15 @@ public final class FairExecutor implements AutoCloseable {
 
     /** Queues a task behind the earlier ones of its user. */
     public <T> CompletableFuture<T> submit(WorkOwner owner, Supplier<T> work) {
-        return submit(owner, false, 0, work);
+        return submit(owner, TaskClass.INTERACTIVE, 0, work);
     }
 
-    public synchronized <T> CompletableFuture<T> submit(WorkOwner owner, boolean isBulk, long rank, Supplier<T> work) {
+    public synchronized <T> CompletableFuture<T> submit(WorkOwner owner, TaskClass taskClass, long rank, Supplier<T> work) {
         if (threads.isShutdown()) {
             throw new RejectedExecutionException("The executor is closed");
         }
         Task<T> task = new Task<>(owner, work, new CompletableFuture<>());
-        queue.add(owner.share(), isBulk, rank, task);
+        queue.add(owner.share(), taskClass, rank, task);
         startThreads();
         return task.result;
     }
@@ -61,8 +61,8 @@ public final class FairExecutor implements AutoCloseable {
     }
 
     /** Returns how many more tasks of a user would start at once. */
-    public synchronized int countIdleWorkers(Share share, boolean isBulk) {
-        return queue.countIdleWorkers(share, isBulk, workerCount);
+    public synchronized int countIdleWorkers(Share share, TaskClass taskClass) {
+        return queue.countIdleWorkers(share, taskClass, workerCount);
     }
 
     /** Interrupts the running tasks, and cancels the waiting ones. */

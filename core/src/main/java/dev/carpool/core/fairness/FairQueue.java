@@ -1,5 +1,6 @@
 package dev.carpool.core.fairness;
 
+import java.util.EnumMap;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -21,12 +22,12 @@ import org.jspecify.annotations.Nullable;
  * Orders the waiting work of several users, at coordinators, hubs and sites. Its owner provides the locking.
  *
  * <p>The user with the least recent <i>usage</i> for its weight goes first. Usage is the time for which the user's tasks have
- * run, plus what {@link #charge} adds, and it decays. Within a user, interactive tasks precede bulk ones, and then the least
+ * run, plus what {@link #charge} adds, and it decays. Within a user, tasks go by {@link TaskClass}, and then the least
  * rank goes first.
  *
- * <p>Tasks cannot be preempted. So a task does not wait for the workers that run its own user's bulk tasks, or those of a user
- * with over twice the usage: it starts on a further thread, and those tasks start only as the total allows. A quarter as many
- * threads again are reserved for the users that would otherwise run nothing, since others can depend on their shared work.
+ * <p>Tasks cannot be preempted. So a task does not wait for the workers that run a later class of its own user, or a user
+ * with over twice the usage, or, unless it is bulk, the node's own work. It starts on a further thread, and those tasks start only
+ * as the total allows. A quarter as many threads again are reserved for the users that would otherwise run nothing, since others can depend on their shared work.
  */
 public final class FairQueue<T> {
     /** Usage falls to 37% in this time. A burst is over sooner, so it overtakes a sustained load. */
@@ -69,20 +70,19 @@ public final class FairQueue<T> {
             return lane.account.share;
         }
 
-        /** Returns the waiting tasks of the same user and kind, in their order. */
+        /** Returns the waiting tasks of the same user and class, in their order. */
         public SortedSet<Entry> getWaitingPeers() {
             return Collections.unmodifiableSortedSet(lane.waiting);
         }
 
-        /** Returns the number of running tasks of the same user and kind. */
+        /** Returns the number of running tasks of the same user and class. */
         public int getRunningPeerCount() {
             return lane.runningCount;
         }
     }
 
     private final class Account {
-        final Lane interactive = new Lane(this, false);
-        final Lane bulk = new Lane(this, true);
+        final Map<TaskClass, Lane> lanes = new EnumMap<>(TaskClass.class);
         Share share;
 
         /** Scaled to the default weight. */
@@ -97,20 +97,24 @@ public final class FairQueue<T> {
         }
 
         boolean isNegligible() {
-            return usageNanos < SIGNIFICANT_NANOS / 100 && interactive.countTasks() + bulk.countTasks() == 0;
+            return usageNanos < SIGNIFICANT_NANOS / 100 && lanes.values().stream().allMatch(lane -> lane.countTasks() == 0);
+        }
+
+        boolean isMuchLighterThan(Account other) {
+            return other.usageNanos > 2 * usageNanos + SIGNIFICANT_NANOS;
         }
     }
 
     private final class Lane {
         final Account account;
-        final boolean isBulk;
+        final TaskClass taskClass;
         final NavigableSet<Entry> waiting = new TreeSet<>(
                 Comparator.<Entry>comparingLong(entry -> entry.rank).thenComparingLong(entry -> entry.sequenceNumber));
         int runningCount;
 
-        Lane(Account account, boolean isBulk) {
+        Lane(Account account, TaskClass taskClass) {
             this.account = account;
-            this.isBulk = isBulk;
+            this.taskClass = taskClass;
         }
 
         int countTasks() {
@@ -118,13 +122,14 @@ public final class FairQueue<T> {
         }
 
         boolean precedes(Lane other) {
-            return account == other.account ? !isBulk : account.usageNanos < other.account.usageNanos;
+            return account == other.account ? taskClass.compareTo(other.taskClass) < 0 : account.usageNanos < other.account.usageNanos;
         }
 
         boolean overtakes(Lane other) {
             return account == other.account
-                    ? !isBulk && other.isBulk
-                    : other.account.usageNanos > 2 * account.usageNanos + SIGNIFICANT_NANOS;
+                    ? precedes(other)
+                    : account.isMuchLighterThan(other.account)
+                            || (taskClass != TaskClass.BULK && account.share.isUser() && !other.account.share.isUser());
         }
     }
 
@@ -138,8 +143,8 @@ public final class FairQueue<T> {
         return 2 * workerCount + countReservedThreads(workerCount);
     }
 
-    public Entry add(Share share, boolean isBulk, long rank, T task) {
-        Entry entry = new Entry(getLane(share, isBulk), rank, task);
+    public Entry add(Share share, TaskClass taskClass, long rank, T task) {
+        Entry entry = new Entry(getLane(share, taskClass), rank, task);
         entry.lane.waiting.add(entry);
         waitingLanes.add(entry.lane);
         waitingCount++;
@@ -205,7 +210,7 @@ public final class FairQueue<T> {
     /** Adds the usage of work that does not run as a task of this queue. */
     public void charge(Share share, long nanos) {
         updateUsage();
-        getLane(share, false).account.addUsage((double) nanos);
+        getAccount(share).addUsage((double) nanos);
     }
 
     public int getWaitingCount() {
@@ -217,8 +222,8 @@ public final class FairQueue<T> {
     }
 
     /** Returns how many more tasks of a user would start at once, without the reserved threads. */
-    public int countIdleWorkers(Share share, boolean isBulk, int workerCount) {
-        Lane lane = getLane(share, isBulk);
+    public int countIdleWorkers(Share share, TaskClass taskClass, int workerCount) {
+        Lane lane = getLane(share, taskClass);
         int idleCount = countWorkers(lane, workerCount) - countCompetingTasks(lane);
         for (Lane other : waitingLanes) {
             idleCount -= lane.overtakes(other) ? 0 : other.waiting.size();
@@ -255,7 +260,7 @@ public final class FairQueue<T> {
         boolean getsExtraWorkers = extraWorkerCount > 0
                 && accounts.values().stream()
                         .noneMatch(other ->
-                                other != lane.account && other.share.isUser() && other.interactive.overtakes(lane));
+                                other.share.isUser() && other.isMuchLighterThan(lane.account));
         return workerCount + (getsExtraWorkers ? extraWorkerCount : 0);
     }
 
@@ -271,10 +276,15 @@ public final class FairQueue<T> {
         return Math.ceilDiv(workerCount, 4);
     }
 
-    private Lane getLane(Share share, boolean isBulk) {
+    private Lane getLane(Share share, TaskClass taskClass) {
+        Account account = getAccount(share);
+        return account.lanes.computeIfAbsent(taskClass, _ -> new Lane(account, taskClass));
+    }
+
+    private Account getAccount(Share share) {
         Account account = accounts.computeIfAbsent(share.id(), _ -> new Account(share));
         account.share = share;
-        return isBulk ? account.bulk : account.interactive;
+        return account;
     }
 
     private void updateUsage() {

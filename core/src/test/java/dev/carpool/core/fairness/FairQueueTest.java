@@ -20,18 +20,18 @@ class FairQueueTest {
 
     @Test
     void oneUserRunsOneTaskOnEachWorker() {
-        addTasks("heavy", false, 100);
+        addTasks("heavy", TaskClass.INTERACTIVE, 100);
 
         assertThat(startTasks()).hasSize(WORKER_COUNT);
     }
 
     @Test
     void lightUserGetsAllWorkersWhileAHeavyUsersTasksRunOn() {
-        addTasks("heavy", false, 100);
+        addTasks("heavy", TaskClass.INTERACTIVE, 100);
         startTasks();
         advanceClock(Duration.ofMillis(100));
 
-        addTasks("light", true, 100);
+        addTasks("light", TaskClass.BULK, 100);
 
         assertThat(startTasks()).containsExactly("light", "light", "light", "light");
     }
@@ -41,7 +41,7 @@ class FairQueueTest {
         queue.setExtraWorkerCount(8);
         queue.charge(getShare("heavy"), Duration.ofSeconds(10).toNanos());
         queue.charge(Share.MAINTENANCE, Duration.ofMillis(100).toNanos());
-        addTasks("heavy", false, 100);
+        addTasks("heavy", TaskClass.INTERACTIVE, 100);
         assertThat(startTasks()).hasSize(WORKER_COUNT + 8);
         finishTasks();
 
@@ -52,10 +52,10 @@ class FairQueueTest {
 
     @Test
     void overtakenUserKeepsAQuarterOfTheWorkers() {
-        addTasks("heavy", false, 100);
+        addTasks("heavy", TaskClass.INTERACTIVE, 100);
         startTasks();
         advanceClock(Duration.ofSeconds(10));
-        addTasks("light", false, 100);
+        addTasks("light", TaskClass.INTERACTIVE, 100);
         startTasks();
 
         finishTasks();
@@ -66,10 +66,10 @@ class FairQueueTest {
     @Test
     void userWithMoreUsageStartsBesideANewFlood() {
         queue.charge(getShare("dashboards"), Duration.ofMinutes(5).toNanos());
-        addTasks("flood", false, 100);
+        addTasks("flood", TaskClass.INTERACTIVE, 100);
         startTasks();
 
-        addTasks("dashboards", false, 1);
+        addTasks("dashboards", TaskClass.INTERACTIVE, 1);
 
         assertThat(startTasks()).containsExactly("dashboards");
     }
@@ -77,8 +77,8 @@ class FairQueueTest {
     @Test
     void sustainedLoadsGetTheWorkersInTheRatioOfTheirWeights() {
         for (int index = 0; index < 100_000; index++) {
-            queue.add(new Share(1, 20), false, 0, "high");
-            queue.add(new Share(2, 10), false, 0, "low");
+            queue.add(new Share(1, 20), TaskClass.INTERACTIVE, 0, "high");
+            queue.add(new Share(2, 10), TaskClass.INTERACTIVE, 0, "low");
         }
         List<String> started = new ArrayList<>();
         for (int step = 0; step < 10_000; step++) {
@@ -95,11 +95,24 @@ class FairQueueTest {
     void manyUsersStayWithinTheThreadLimit() {
         for (int user = 0; user < 40; user++) {
             queue.charge(getShare("user" + user), 1L << (62 - user));
-            addTasks("user" + user, false, 10);
+            addTasks("user" + user, TaskClass.INTERACTIVE, 10);
             startTasks();
         }
 
         assertThat(running).hasSize(FairQueue.getMaxRunningCount(WORKER_COUNT));
+    }
+
+    @Test
+    void onlyBulkTasksWaitForMaintenance() {
+        for (int index = 0; index < WORKER_COUNT; index++) {
+            queue.add(Share.MAINTENANCE, TaskClass.BULK, 0, "maintenance");
+        }
+        startTasks();
+        addTasks("bulk", TaskClass.BULK, WORKER_COUNT);
+        assertThat(startTasks()).hasSize(WORKER_COUNT / 4);
+
+        addTasks("short", TaskClass.SHORT, WORKER_COUNT / 2);
+        assertThat(startTasks()).hasSize(WORKER_COUNT / 2);
     }
 
     @Test
@@ -108,8 +121,8 @@ class FairQueueTest {
         advanceClock(Duration.ofMinutes(5));
         queue.charge(getShare("recent"), Duration.ofMillis(10).toNanos());
 
-        addTasks("recent", false, 1);
-        addTasks("earlier", false, 1);
+        addTasks("recent", TaskClass.INTERACTIVE, 1);
+        addTasks("earlier", TaskClass.INTERACTIVE, 1);
 
         assertThat(startTasks()).containsExactly("earlier", "recent");
     }
@@ -118,9 +131,9 @@ class FairQueueTest {
         return Share.forUser(userName, Share.DEFAULT_WEIGHT);
     }
 
-    private void addTasks(String userName, boolean isBulk, int count) {
+    private void addTasks(String userName, TaskClass taskClass, int count) {
         for (int index = 0; index < count; index++) {
-            queue.add(getShare(userName), isBulk, 0, userName);
+            queue.add(getShare(userName), taskClass, 0, userName);
         }
     }
 

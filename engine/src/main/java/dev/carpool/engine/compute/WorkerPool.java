@@ -1,5 +1,6 @@
 package dev.carpool.engine.compute;
 
+import dev.carpool.core.fairness.TaskClass;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.carpool.core.fairness.FairExecutor;
 import dev.carpool.core.fairness.Share;
@@ -20,13 +21,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs a node's CPU-bound work for the calling thread's {@link WorkOwner}, fairly by user. A user's tasks are ordered by the
  * arrival of their query plus a bounded delay that grows with their cost, so cheap work goes first and expensive work cannot
- * starve. Each queued task has a blocked caller, so admission bounds the queues.
+ * starve. Plans and small residuals are {@link TaskClass#SHORT}, so a cheap query waits for no scan. Each queued task has a blocked caller, so admission bounds the queues.
  */
 public final class WorkerPool implements AutoCloseable {
     private static final long MAX_DELAY_NANOS = Duration.ofSeconds(20).toNanos();
 
     /** Work on this many rows, which takes about a second, has half of the maximum delay. */
     private static final double HALF_DELAY_ROW_COUNT = 4e6;
+
+    /** SQL on at most this many rows counts as short. */
+    private static final long MAX_SHORT_ROW_COUNT = 20_000;
 
     private static final Duration LONG_TASK_DURATION = Duration.ofSeconds(1);
     private static final int MAX_GROWTH_FACTOR = 4;
@@ -46,8 +50,13 @@ public final class WorkerPool implements AutoCloseable {
      *
      * @param arrivalNanos a value of {@link System#nanoTime}
      * @param baseRowCount a cost that is added to each task's own
+     * @param queryCount the waiting queries, among which the cost is divided
      */
-    public record Priority(boolean isInteractive, long arrivalNanos, long baseRowCount) {}
+    public record Priority(boolean isInteractive, long arrivalNanos, long baseRowCount, int queryCount) {
+        public Priority(boolean isInteractive, long arrivalNanos, long baseRowCount) {
+            this(isInteractive, arrivalNanos, baseRowCount, 1);
+        }
+    }
 
     public WorkerPool(int workerCount) {
         this.workerCount = workerCount;
@@ -66,14 +75,11 @@ public final class WorkerPool implements AutoCloseable {
     }
 
     public <T> CompletableFuture<T> submit(long inputRowCount, Supplier<T> work) {
-        long nowNanos = System.nanoTime();
-        Priority priority = Objects.requireNonNullElse(PRIORITY.get(), new Priority(false, nowNanos, 0));
-        // The age is bounded, because a background thread can keep the priority of the query that started it.
-        long ageNanos = Math.min(nowNanos - priority.arrivalNanos(), MAX_DELAY_NANOS);
-        double rowCount = (double) priority.baseRowCount() + (double) inputRowCount;
+        Priority priority = getPriority();
+        double rowCount = ((double) priority.baseRowCount() + (double) inputRowCount) / Math.max(1, priority.queryCount());
         long delayNanos = (long) ((double) MAX_DELAY_NANOS * rowCount / (rowCount + HALF_DELAY_ROW_COUNT));
         return executor.submit(
-                WorkOwner.getCurrent(), isCallerBulk(), nowNanos - startNanos - ageNanos + delayNanos, work);
+                WorkOwner.getCurrent(), getTaskClass(TaskClass.BULK), getArrivalRank(priority) + delayNanos, work);
     }
 
     /** Blocks the calling thread until the work has run. */
@@ -88,7 +94,7 @@ public final class WorkerPool implements AutoCloseable {
 
     /** Like {@link #callUnbounded}, without blocking. */
     public <T> CompletableFuture<T> submitUnbounded(long inputRowCount, Supplier<T> work) {
-        return submit(inputRowCount, () -> {
+        Supplier<T> timedWork = () -> {
             CompletableFuture<Integer> addedCount = new CompletableFuture<Integer>()
                     .completeOnTimeout(1, LONG_TASK_DURATION.toMillis(), TimeUnit.MILLISECONDS);
             CompletableFuture<Void> resized = addedCount.thenAccept(this::addLongTasks);
@@ -99,7 +105,10 @@ public final class WorkerPool implements AutoCloseable {
                 resized.join();
                 addLongTasks(-addedCount.join());
             }
-        });
+        };
+        return inputRowCount <= MAX_SHORT_ROW_COUNT
+                ? submitShort(WorkOwner.getCurrent(), timedWork)
+                : submit(inputRowCount, timedWork);
     }
 
     /**
@@ -113,8 +122,7 @@ public final class WorkerPool implements AutoCloseable {
         List<CompletableFuture<R>> results = new ArrayList<>();
         for (T input : inputs) {
             permits.acquireUninterruptibly();
-            long rank = Long.MIN_VALUE + (System.nanoTime() - startNanos);
-            results.add(executor.submit(owner, isCallerBulk(), rank, () -> work.apply(input))
+            results.add(submitShort(owner, () -> work.apply(input))
                     .whenComplete((_, _) -> permits.release()));
         }
         await(CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new)));
@@ -127,7 +135,7 @@ public final class WorkerPool implements AutoCloseable {
 
     /** Returns how many more tasks of the calling thread would start at once. */
     public int getIdleCount() {
-        return executor.countIdleWorkers(WorkOwner.getCurrent().share(), isCallerBulk());
+        return executor.countIdleWorkers(WorkOwner.getCurrent().share(), getTaskClass(TaskClass.BULK));
     }
 
     /** Waits for a future, and rethrows its failure without the wrapper. */
@@ -149,8 +157,21 @@ public final class WorkerPool implements AutoCloseable {
         executor.setExtraWorkerCount(Math.min(longTaskCount, (MAX_GROWTH_FACTOR - 1) * workerCount));
     }
 
-    private static boolean isCallerBulk() {
-        Priority priority = PRIORITY.get();
-        return priority == null || !priority.isInteractive();
+    /** Short tasks go by the arrival of their query, so the last step of one query precedes the first step of a later one. */
+    private <T> CompletableFuture<T> submitShort(WorkOwner owner, Supplier<T> work) {
+        return executor.submit(owner, getTaskClass(TaskClass.SHORT), Long.MIN_VALUE / 2 + getArrivalRank(getPriority()), work);
+    }
+
+    /** The age is bounded, because a background thread can keep the priority of the query that started it. */
+    private long getArrivalRank(Priority priority) {
+        return Math.max(priority.arrivalNanos() - startNanos, System.nanoTime() - startNanos - MAX_DELAY_NANOS);
+    }
+
+    private static Priority getPriority() {
+        return Objects.requireNonNullElseGet(PRIORITY.get(), () -> new Priority(false, System.nanoTime(), 0));
+    }
+
+    private static TaskClass getTaskClass(TaskClass classInBurst) {
+        return getPriority().isInteractive() ? TaskClass.INTERACTIVE : classInBurst;
     }
 }

@@ -1,5 +1,6 @@
 package dev.carpool.engine.memory;
 
+import dev.carpool.core.fairness.TaskClass;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
@@ -131,7 +132,7 @@ public final class MemoryPool {
     public CompletableFuture<Reservation> reserveAsync(Purpose purpose, long byteCount) {
         PendingReservation request = new PendingReservation(byteCount, new CompletableFuture<>());
         synchronized (this) {
-            getUsage(purpose).queue.add(WorkOwner.getCurrent().share(), false, 0, request);
+            getUsage(purpose).queue.add(WorkOwner.getCurrent().share(), TaskClass.INTERACTIVE, 0, request);
         }
         var _ = request.result().whenComplete((_, error) -> {
             if (error != null) {

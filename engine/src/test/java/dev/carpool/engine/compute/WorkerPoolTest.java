@@ -67,6 +67,14 @@ class WorkerPoolTest {
         assertThat(queued.join()).isTrue();
     }
 
+    @Test
+    void planAndSmallResidualOfABurstDoNotWaitForItsScans() {
+        var _ = workers.submit(0, gate::join);
+
+        assertThat(workers.callEach(List.of("plan"), 1, String::length)).containsExactly(4);
+        assertThat(workers.callUnbounded(100, () -> "residual")).isEqualTo("residual");
+    }
+
     private CompletableFuture<Boolean> submitTask(
             boolean isInteractive, long ageSeconds, long rowCount, Supplier<Boolean> work) {
         return WorkerPool.callWithPriority(

@@ -1,5 +1,6 @@
 package dev.carpool.site.transfer;
 
+import dev.carpool.core.fairness.TaskClass;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import dev.carpool.core.CarpoolException;
@@ -430,7 +431,7 @@ final class ScanQueue {
         }
 
         void enqueue(Share share) {
-            entries.computeIfAbsent(share, _ -> queue.add(share, false, deadlineNanos, this));
+            entries.computeIfAbsent(share, _ -> queue.add(share, TaskClass.INTERACTIVE, deadlineNanos, this));
         }
 
         void dequeue() {

@@ -1,5 +1,6 @@
 package dev.carpool.site.transfer;
 
+import dev.carpool.core.fairness.CostMeter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.carpool.core.CarpoolException;
@@ -158,6 +159,29 @@ class ScanQueueTest implements TaskScanner {
         workers.remove().run();
 
         assertThat(runs).containsExactly(List.of(1, 3), List.of(0, 2));
+    }
+
+    @Test
+    void orderWithinAVersionDoesNotDependOnTheArrivals() {
+        var _ = submit(0, new ScanRoute(null, TimeUnit.MILLISECONDS.toNanos(2)));
+        nowNanos += TimeUnit.SECONDS.toNanos(10);
+        var _ = submit(1, LIGHT);
+        var _ = new WorkOwner(Share.BACKGROUND, new CostMeter(), 16).call(() -> submit(2, LIGHT));
+
+        workers.remove().run();
+
+        assertThat(runs).containsExactly(List.of(2), List.of(1), List.of(0));
+    }
+
+    @Test
+    void passesOfCheapTasksAreShort() {
+        for (int id = 0; id < 20; id++) {
+            var _ = submit(id, SHARED);
+        }
+
+        workers.remove().run();
+
+        assertThat(runs).extracting(List::size).containsExactly(8, 8, 4);
     }
 
     @Test
