@@ -1,5 +1,7 @@
 package dev.carpool.coordinator.access;
 
+import dev.carpool.core.CpuStarvation;
+import java.util.function.Predicate;
 import dev.carpool.coordinator.log.Command;
 import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.coordinator.log.SessionState;
@@ -39,7 +41,19 @@ public final class ConsoleSessions {
 
     /** Starts a session. Without a majority, it is valid only in this process. */
     public Token startSession(String userName, String userTokenSha256) {
-        boolean hasMajority = tryCommit(new Command.Barrier());
+        return startSession(userName, userTokenSha256, this::tryCommit);
+    }
+
+    /** Starts a session that every coordinator accepts, however slow the log is, or throws CANNOT_CONNECT_NOW. */
+    public Token startReplicatedSession(String userName, String userTokenSha256) {
+        return startSession(userName, userTokenSha256, command -> {
+            log.commit(command);
+            return true;
+        });
+    }
+
+    private Token startSession(String userName, String userTokenSha256, Predicate<Command> tryCommit) {
+        boolean hasMajority = tryCommit.test(new Command.Barrier());
         String secret = Credentials.generateSecret();
         long nowMs = System.currentTimeMillis();
         SessionState.Session session = new SessionState.Session(
@@ -49,7 +63,7 @@ public final class ConsoleSessions {
                 log.getTable().getSessions().getGeneration(userName),
                 nowMs + LIFETIME.toMillis());
         long logIndex = 0;
-        if (hasMajority && tryCommit(new Command.StartSession(session, nowMs))) {
+        if (hasMajority && tryCommit.test(new Command.StartSession(session, nowMs))) {
             logIndex = getAppliedIndex();
             announceCommit();
         } else {
@@ -120,7 +134,7 @@ public final class ConsoleSessions {
     private boolean tryCommit(Command command) {
         return log.append(command)
                 .handle((_, error) -> error == null)
-                .completeOnTimeout(false, COMMIT_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+                .completeOnTimeout(false, COMMIT_TIMEOUT_MS * CpuStarvation.getFactor(), TimeUnit.MILLISECONDS)
                 .join();
     }
 }

@@ -177,7 +177,10 @@ final class RaftNode implements AutoCloseable {
                 .setGroup(RaftGroup.valueOf(GROUP_ID, toRaftPeers(topology.get().coordinators())))
                 .setParameters(transport.install(properties))
                 .setProperties(properties)
-                .setStateMachine(stateMachine)
+                .setStateMachineRegistry(_ -> {
+                    RatisProperties.setCandidacyDelay(properties);
+                    return stateMachine;
+                })
                 .setOption(RaftStorage.StartupOption.RECOVER)
                 .build();
         try {

@@ -28,9 +28,10 @@ final class RatisProperties {
         long firstTimeoutMs = Math.min(timeoutMs, MAX_FIRST_ELECTION_TIMEOUT_MS);
         RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, toDuration(firstTimeoutMs));
         RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, toDuration(firstTimeoutMs * 3 / 2));
-        // By default a deposed leader starts no election for 10 s, and a pause of 60 s closes the server for good.
-        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, toDuration(timeoutMs * 3));
-        RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(3650, TimeUnit.DAYS));
+        // By default a pause ends a term after 10 s, and closes the server for good after 60 s. A shortage of CPU time looks like one.
+        TimeDuration never = TimeDuration.valueOf(3650, TimeUnit.DAYS);
+        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, never);
+        RaftServerConfigKeys.setCloseThreshold(properties, never);
         // Metadata entries cost a second fsync per commit. A restarted node learns the commit index from the leader.
         RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
         RaftServerConfigKeys.Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("8MB"));
@@ -44,6 +45,14 @@ final class RatisProperties {
         RaftServerConfigKeys.Snapshot.setTriggerWhenStopEnabled(properties, false);
         RaftServerConfigKeys.Snapshot.setRetentionFileNum(properties, 2);
         return properties;
+    }
+
+    /**
+     * Sets the time for which a deposed leader starts no election. Ratis's pause monitor reads the same property, so call it after
+     * the server has created that monitor, and before it creates its division.
+     */
+    static void setCandidacyDelay(RaftProperties properties) {
+        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, RaftServerConfigKeys.Rpc.timeoutMin(properties).multiply(3));
     }
 
     private static TimeDuration toDuration(long milliseconds) {

@@ -1,5 +1,6 @@
 package dev.carpool.transport.rpc;
 
+import dev.carpool.core.CpuStarvation;
 import dev.carpool.transport.security.TlsContexts;
 import dev.carpool.transport.security.TrustMonitor;
 import io.netty.channel.Channel;
@@ -66,6 +67,7 @@ final class ConnectionInitializer extends ChannelInboundHandlerAdapter {
         } catch (ChannelException e) {
             LOG.debug("The kernel refuses BBR; the default congestion control applies", e);
         }
+        tls.setHandshakeTimeoutMillis(tls.getHandshakeTimeoutMillis() * CpuStarvation.getFactor());
         tls.setCloseNotifyFlushTimeoutMillis(200);
         channel.pipeline().addLast(socketMeter, tls).addLast(LAST_HANDLER, this);
     }
