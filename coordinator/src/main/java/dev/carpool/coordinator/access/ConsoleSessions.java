@@ -1,10 +1,9 @@
 package dev.carpool.coordinator.access;
 
-import dev.carpool.core.CpuStarvation;
-import java.util.function.Predicate;
 import dev.carpool.coordinator.log.Command;
 import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.coordinator.log.SessionState;
+import dev.carpool.core.CpuStarvation;
 import dev.carpool.core.config.User;
 import dev.carpool.transport.http.Routes;
 import dev.carpool.transport.security.Credentials;
@@ -14,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;

@@ -28,7 +28,8 @@ final class RatisProperties {
         long firstTimeoutMs = Math.min(timeoutMs, MAX_FIRST_ELECTION_TIMEOUT_MS);
         RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, toDuration(firstTimeoutMs));
         RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, toDuration(firstTimeoutMs * 3 / 2));
-        // By default a pause ends a term after 10 s, and closes the server for good after 60 s. A shortage of CPU time looks like one.
+        // By default a pause ends a term after 10 s, and closes the server for good after 60 s. A shortage of CPU time
+        // looks like one.
         TimeDuration never = TimeDuration.valueOf(3650, TimeUnit.DAYS);
         RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, never);
         RaftServerConfigKeys.setCloseThreshold(properties, never);
@@ -52,7 +53,8 @@ final class RatisProperties {
      * the server has created that monitor, and before it creates its division.
      */
     static void setCandidacyDelay(RaftProperties properties) {
-        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, RaftServerConfigKeys.Rpc.timeoutMin(properties).multiply(3));
+        RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(
+                properties, RaftServerConfigKeys.Rpc.timeoutMin(properties).multiply(3));
     }
 
     private static TimeDuration toDuration(long milliseconds) {

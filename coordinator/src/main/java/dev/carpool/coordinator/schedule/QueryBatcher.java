@@ -1,10 +1,10 @@
 package dev.carpool.coordinator.schedule;
 
-import dev.carpool.core.fairness.TaskClass;
 import dev.carpool.coordinator.loop.EventLoop;
 import dev.carpool.core.SharingMode;
 import dev.carpool.core.fairness.FairQueue;
 import dev.carpool.core.fairness.Share;
+import dev.carpool.core.fairness.TaskClass;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -36,7 +36,8 @@ public final class FairExecutor implements AutoCloseable {
         return submit(owner, TaskClass.INTERACTIVE, 0, work);
     }
 
-    public synchronized <T> CompletableFuture<T> submit(WorkOwner owner, TaskClass taskClass, long rank, Supplier<T> work) {
+    public synchronized <T> CompletableFuture<T> submit(
+            WorkOwner owner, TaskClass taskClass, long rank, Supplier<T> work) {
         if (threads.isShutdown()) {
             throw new RejectedExecutionException("The executor is closed");
         }

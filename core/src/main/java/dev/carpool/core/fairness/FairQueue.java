@@ -1,10 +1,10 @@
 package dev.carpool.core.fairness;
 
-import java.util.EnumMap;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -97,7 +97,8 @@ public final class FairQueue<T> {
         }
 
         boolean isNegligible() {
-            return usageNanos < SIGNIFICANT_NANOS / 100 && lanes.values().stream().allMatch(lane -> lane.countTasks() == 0);
+            return usageNanos < SIGNIFICANT_NANOS / 100
+                    && lanes.values().stream().allMatch(lane -> lane.countTasks() == 0);
         }
 
         boolean isMuchLighterThan(Account other) {
@@ -122,7 +123,9 @@ public final class FairQueue<T> {
         }
 
         boolean precedes(Lane other) {
-            return account == other.account ? taskClass.compareTo(other.taskClass) < 0 : account.usageNanos < other.account.usageNanos;
+            return account == other.account
+                    ? taskClass.compareTo(other.taskClass) < 0
+                    : account.usageNanos < other.account.usageNanos;
         }
 
         boolean overtakes(Lane other) {
@@ -259,8 +262,7 @@ public final class FairQueue<T> {
     private int countWorkers(Lane lane, int workerCount) {
         boolean getsExtraWorkers = extraWorkerCount > 0
                 && accounts.values().stream()
-                        .noneMatch(other ->
-                                other.share.isUser() && other.isMuchLighterThan(lane.account));
+                        .noneMatch(other -> other.share.isUser() && other.isMuchLighterThan(lane.account));
         return workerCount + (getsExtraWorkers ? extraWorkerCount : 0);
     }
 

@@ -1,9 +1,9 @@
 package dev.carpool.engine.compute;
 
-import dev.carpool.core.fairness.TaskClass;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.carpool.core.fairness.FairExecutor;
 import dev.carpool.core.fairness.Share;
+import dev.carpool.core.fairness.TaskClass;
 import dev.carpool.core.fairness.WorkOwner;
 import dev.carpool.storage.DuckDbThreads;
 import java.time.Duration;
@@ -76,7 +76,8 @@ public final class WorkerPool implements AutoCloseable {
 
     public <T> CompletableFuture<T> submit(long inputRowCount, Supplier<T> work) {
         Priority priority = getPriority();
-        double rowCount = ((double) priority.baseRowCount() + (double) inputRowCount) / Math.max(1, priority.queryCount());
+        double rowCount =
+                ((double) priority.baseRowCount() + (double) inputRowCount) / Math.max(1, priority.queryCount());
         long delayNanos = (long) ((double) MAX_DELAY_NANOS * rowCount / (rowCount + HALF_DELAY_ROW_COUNT));
         return executor.submit(
                 WorkOwner.getCurrent(), getTaskClass(TaskClass.BULK), getArrivalRank(priority) + delayNanos, work);
@@ -122,8 +123,7 @@ public final class WorkerPool implements AutoCloseable {
         List<CompletableFuture<R>> results = new ArrayList<>();
         for (T input : inputs) {
             permits.acquireUninterruptibly();
-            results.add(submitShort(owner, () -> work.apply(input))
-                    .whenComplete((_, _) -> permits.release()));
+            results.add(submitShort(owner, () -> work.apply(input)).whenComplete((_, _) -> permits.release()));
         }
         await(CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new)));
         return results.stream().map(CompletableFuture::join).toList();
@@ -159,7 +159,8 @@ public final class WorkerPool implements AutoCloseable {
 
     /** Short tasks go by the arrival of their query, so the last step of one query precedes the first step of a later one. */
     private <T> CompletableFuture<T> submitShort(WorkOwner owner, Supplier<T> work) {
-        return executor.submit(owner, getTaskClass(TaskClass.SHORT), Long.MIN_VALUE / 2 + getArrivalRank(getPriority()), work);
+        return executor.submit(
+                owner, getTaskClass(TaskClass.SHORT), Long.MIN_VALUE / 2 + getArrivalRank(getPriority()), work);
     }
 
     /** The age is bounded, because a background thread can keep the priority of the query that started it. */

@@ -1,12 +1,12 @@
 package dev.carpool.engine.memory;
 
-import dev.carpool.core.fairness.TaskClass;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.carpool.core.config.HubComputeSettings;
 import dev.carpool.core.config.Settings;
 import dev.carpool.core.fairness.FairQueue;
+import dev.carpool.core.fairness.TaskClass;
 import dev.carpool.core.fairness.WorkOwner;
 import java.util.ArrayList;
 import java.util.EnumMap;

@@ -68,7 +68,8 @@ public final class SessionRoutes {
             audit.recordRefusal(actor, "authentication_failed", "wrong password");
             return HttpResponse.error(401, e);
         }
-        ConsoleSessions.Token session = sessions.startReplicatedSession(role.name(), LoginService.formatCredential(role));
+        ConsoleSessions.Token session =
+                sessions.startReplicatedSession(role.name(), LoginService.formatCredential(role));
         audit.recordEvent(actor, "signed_in", "expires_at_ms=" + session.expiresAtMs());
         return HttpResponse.json(200, session);
     }

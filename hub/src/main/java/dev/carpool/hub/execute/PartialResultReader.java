@@ -209,9 +209,13 @@ final class PartialResultReader {
 
         ShardReader.SharedAggregateLease lease = getLease(fragment.sharedAggregateIndex(), partialResult.sites());
         return WorkerPool.callWithPriority(
-                        new WorkerPool.Priority(!window.isBurst(), arrivalNanos, fragment.unsharedBytesPerSite()
-                                / TRANSFER_BYTES_PER_AGGREGATE_ROW
-                                * partialResult.sites().getSize(), fragment.queryCount()),
+                        new WorkerPool.Priority(
+                                !window.isBurst(),
+                                arrivalNanos,
+                                fragment.unsharedBytesPerSite()
+                                        / TRANSFER_BYTES_PER_AGGREGATE_ROW
+                                        * partialResult.sites().getSize(),
+                                fragment.queryCount()),
                         () -> lease.read(fragment.withSlice(restrictSites(fragment.slice(), partialResult.sites()))))
                 .handle((aggregateRows, error) -> {
                     if (error != null) {

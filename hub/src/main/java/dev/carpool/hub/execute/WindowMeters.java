@@ -1,10 +1,10 @@
 package dev.carpool.hub.execute;
 
-import dev.carpool.core.query.WindowPlan.FragmentPlan;
 import dev.carpool.core.fairness.Cost;
 import dev.carpool.core.fairness.CostMeter;
 import dev.carpool.core.fairness.Share;
 import dev.carpool.core.fairness.WorkOwner;
+import dev.carpool.core.query.WindowPlan.FragmentPlan;
 import dev.carpool.protocol.CostReport;
 import dev.carpool.protocol.FragmentGroup;
 import dev.carpool.protocol.RunQuery.InputProfile;

@@ -88,7 +88,8 @@ final class SiteSession {
         }
         List<SiteRequest> encoded = new ArrayList<>();
         for (PendingRequest pending : requests) {
-            SiteRequest.SetShare required = new SiteRequest.SetShare(pending.getOwner().share(), pending.getOwner().urgency());
+            SiteRequest.SetShare required = new SiteRequest.SetShare(
+                    pending.getOwner().share(), pending.getOwner().urgency());
             if (pending.isScheduledByUser() && !required.equals(share)) {
                 share = required;
                 encoded.add(share);

@@ -1,8 +1,8 @@
 package dev.carpool.site.transfer;
 
-import dev.carpool.core.fairness.CostMeter;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.fairness.CostMeter;
 import dev.carpool.core.fairness.WorkOwner;
 import dev.carpool.site.ledger.ByteLedger;
 import dev.carpool.transport.protocol.ChangeStream;
@@ -87,7 +87,8 @@ final class HubSession {
                     if (request instanceof Advance advance && advance.transfersRows() && !advance.continuesStream()) {
                         changeStream = ChangeStream.createEncoder();
                     }
-                    SessionRequester requester = new SessionRequester(requestId, changeStream, new WorkOwner(share.share(), new CostMeter(), share.urgency()));
+                    SessionRequester requester = new SessionRequester(
+                            requestId, changeStream, new WorkOwner(share.share(), new CostMeter(), share.urgency()));
                     pendingRequests.put(requestId, requester);
                     requests.put(requester, request);
                 }

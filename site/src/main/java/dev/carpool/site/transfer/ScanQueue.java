@@ -1,8 +1,5 @@
 package dev.carpool.site.transfer;
 
-import dev.carpool.core.fairness.TaskClass;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.Checksums;
 import dev.carpool.core.ErrorCode;
@@ -10,6 +7,7 @@ import dev.carpool.core.Json;
 import dev.carpool.core.fairness.CostMeter;
 import dev.carpool.core.fairness.FairQueue;
 import dev.carpool.core.fairness.Share;
+import dev.carpool.core.fairness.TaskClass;
 import dev.carpool.core.fairness.WorkOwner;
 import dev.carpool.site.reference.ReferenceView;
 import dev.carpool.site.scan.ScanRoute;
@@ -28,8 +26,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -192,7 +192,8 @@ final class ScanQueue {
         ScanRoute cheapest = scanner.findRoute(key.incarnation(), key.transfer());
         ScanRoute route = journal.isSuspect(definitionId) ? new ScanRoute(null, cheapest.estimatedNanos()) : cheapest;
         WorkOwner owner = WorkOwner.getCurrent();
-        double weight = Math.sqrt(estimateNanos(route) / HALF_DELAY_CPU_NANOS / Math.max(1, queryCount) / Math.max(1, owner.urgency()));
+        double weight = Math.sqrt(
+                estimateNanos(route) / HALF_DELAY_CPU_NANOS / Math.max(1, queryCount) / Math.max(1, owner.urgency()));
         // The definition breaks ties in the same way at every site.
         long delayNanos = (long) (MAX_DELAY_NANOS * weight / (1 + weight)) + (definitionId & 0xFFFF);
         synchronized (this) {
@@ -231,7 +232,8 @@ final class ScanQueue {
     /** Returns the arrival of the version's first task, since the queue's creation. It expires, so that no task starves. */
     private long recordArrival(long version) {
         long nowNanos = nanoClock.getAsLong() - createdAtNanos;
-        while (!arrivalNanosByVersion.isEmpty() && nowNanos - arrivalNanosByVersion.firstEntry().getValue() >= MAX_DELAY_NANOS) {
+        while (!arrivalNanosByVersion.isEmpty()
+                && nowNanos - arrivalNanosByVersion.firstEntry().getValue() >= MAX_DELAY_NANOS) {
             arrivalNanosByVersion.pollFirstEntry();
         }
         return arrivalNanosByVersion.computeIfAbsent(version, _ -> nowNanos);

@@ -1,6 +1,5 @@
 package dev.carpool.site.transfer;
 
-import dev.carpool.core.fairness.CostMeter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.carpool.core.CarpoolException;
@@ -9,6 +8,7 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.fairness.CostMeter;
 import dev.carpool.core.fairness.Share;
 import dev.carpool.core.fairness.WorkOwner;
 import dev.carpool.site.reference.ReferenceView;

@@ -210,6 +210,8 @@ public final class RequestCodec {
     }
 
     private static SiteRequest.SetShare readShare(WireReader input) {
-        return new SiteRequest.SetShare(new Share(Math.toIntExact(input.readSigned()), input.readIndex(Integer.MAX_VALUE)), input.readIndex(Integer.MAX_VALUE));
+        return new SiteRequest.SetShare(
+                new Share(Math.toIntExact(input.readSigned()), input.readIndex(Integer.MAX_VALUE)),
+                input.readIndex(Integer.MAX_VALUE));
     }
 }

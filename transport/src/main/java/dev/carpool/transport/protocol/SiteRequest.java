@@ -1,7 +1,7 @@
 package dev.carpool.transport.protocol;
 
-import dev.carpool.core.fairness.WorkOwner;
 import dev.carpool.core.fairness.Share;
+import dev.carpool.core.fairness.WorkOwner;
 import java.util.List;
 import java.util.Map;
 

@@ -27,6 +27,9 @@ final class BatchWriter implements AutoCloseable {
     private static final int MAX_BATCHES_PER_TASK = 32;
     private static final int SITE_LINK_COALESCING_MS = 2;
 
+    /** On the backbone, a bulk message of this size, such as a small result, does not wait behind other users' large ones. */
+    private static final int MAX_OVERTAKING_BYTES = 8 << 10;
+
     /** A paced writer looks this often for a more urgent message, or a new limit. */
     private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
@@ -74,7 +77,9 @@ final class BatchWriter implements AutoCloseable {
     }
 
     void enqueueMessage(OutboundMessage message) {
-        queues.computeIfAbsent(message.priority, _ -> new ArrayDeque<>()).add(message);
+        boolean overtakesBulk = !siteLink && message.priority == Priority.BULK && message.size <= MAX_OVERTAKING_BYTES;
+        queues.computeIfAbsent(overtakesBulk ? Priority.DELTA : message.priority, _ -> new ArrayDeque<>())
+                .add(message);
         messagesByKey.put(message.key, message);
         queuedBytes += message.size;
         scheduleFlush();
