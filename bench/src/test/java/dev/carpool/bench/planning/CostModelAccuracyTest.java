@@ -16,7 +16,9 @@ import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.query.QueryContext;
 import dev.carpool.core.query.WindowPlan;
 import dev.carpool.planner.Planner;
@@ -40,6 +42,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Compares the planner's uncalibrated estimates with the bytes that a site encodes for a generated workload. */
 class CostModelAccuracyTest {
     private static final IntRanges STORE = IntRanges.of(1);
+    private static final Column CUSTOMER = new Column("customer_id", SqlType.BIGINT);
     private static final int MIN_COMPARED_BYTES = 500;
 
     @Test
@@ -51,6 +54,8 @@ class CostModelAccuracyTest {
         List<Double> ratios = new ArrayList<>();
         double totalEstimate = 0;
         long totalBytes = 0;
+        long customerEstimate = 0;
+        long customerBytes = 0;
 
         try (SimulatedChain chain = new SimulatedChain(directory, 0, 100);
                 Database database = Database.openInMemory()) {
@@ -75,6 +80,10 @@ class CostModelAccuracyTest {
                 long byteCount = countEncodedBytes(database, catalog, sharedAggregate.slice());
                 totalEstimate += (double) sharedAggregate.estimatedBytes();
                 totalBytes += byteCount;
+                if (sharedAggregate.slice().definition().keys().contains(CUSTOMER)) {
+                    customerEstimate += sharedAggregate.estimatedBytes();
+                    customerBytes += byteCount;
+                }
                 if (byteCount >= MIN_COMPARED_BYTES) {
                     ratios.add((double) sharedAggregate.estimatedBytes() / (double) byteCount);
                 }
@@ -84,6 +93,9 @@ class CostModelAccuracyTest {
         Collections.sort(ratios);
         assertThat(ratios).hasSizeGreaterThan(20);
         assertThat(totalEstimate / (double) totalBytes).isBetween(0.5, 2.0);
+        assertThat((double) customerEstimate / (double) customerBytes)
+                .as("sets of customers, which are most of the unshared bytes")
+                .isBetween(0.85, 1.25);
         assertThat(ratios.get(ratios.size() / 2)).isBetween(0.67, 1.5);
         assertThat(ratios.subList(ratios.size() / 10, ratios.size() * 9 / 10))
                 .allMatch(ratio -> ratio > 0.25 && ratio < 4);

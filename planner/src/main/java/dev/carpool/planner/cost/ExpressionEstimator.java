@@ -46,6 +46,10 @@ final class ExpressionEstimator {
     KeyModel getKeyModel(List<Expression> keys) {
         return keyModels.computeIfAbsent(keys, _ -> {
             Distribution joint = getJointDistribution(keys);
+            Optional<KeyModel> transactionModel = findTransactionModel(keys, joint);
+            if (transactionModel.isPresent()) {
+                return transactionModel.get();
+            }
             Optional<Expression> finest = keys.stream()
                     .max(Comparator.comparingDouble(key -> getDistribution(key).getEntropyBits()));
             double logClustering = getLogDailyCorrection(finest.stream().toList());
@@ -71,15 +75,65 @@ final class ExpressionEstimator {
                     profile.getSpanDays(),
                     finest.filter(Column.class::isInstance)
                             .map(this::getDistribution)
-                            .orElse(null));
+                            .orElse(null),
+                    null);
         });
+    }
+
+    /** Returns the model of keys of which the one with the most values is a column that each transaction determines. */
+    private Optional<KeyModel> findTransactionModel(List<Expression> keys, Distribution joint) {
+        List<String> determinant =
+                profile.findStatistics().map(TableStatistics::determinant).orElse(List.of());
+        Expression finest = keys.stream()
+                .max(Comparator.comparingLong(key ->
+                        findStatistics(key).map(ColumnStatistics::distinctCount).orElse(0L)))
+                .orElse(null);
+        ColumnStatistics statistics =
+                finest instanceof Column ? findStatistics(finest).orElse(null) : null;
+        PairCounts pairs = getPairCounts();
+        if (finest == null
+                || statistics == null
+                || !isDetermined(finest)
+                || determinant.size() != 1
+                || !pairs.columns().containsAll(determinant)) {
+            return Optional.empty();
+        }
+        Distribution values = getDistribution(finest);
+        double nonNullBits = getNonNullDistribution(statistics).getEntropyBits();
+        return Optional.of(new KeyModel(
+                joint,
+                Distribution.CONSTANT,
+                joint.getEntropyBits() - values.getEntropyBits() + nonNullBits,
+                statistics.gapBits(),
+                0,
+                0,
+                profile.getSpanDays(),
+                values,
+                new KeyModel.Transactions(
+                        (double) pairs.rowCount() / pairs.getCount(determinant.getFirst(), determinant.getFirst()),
+                        getJointDistribution(
+                                keys.stream().filter(key -> !isDetermined(key)).toList()))));
+    }
+
+    /** Returns whether the statistics show that an expression is constant in each transaction. */
+    private boolean isDetermined(Expression expression) {
+        List<String> names =
+                profile.findStatistics().map(TableStatistics::determinedColumns).orElse(List.of());
+        return Expressions.streamColumns(expression).allMatch(column -> names.contains(column.name()));
     }
 
     /** Returns the share of aggregate rows, and of each aggregate row's rows, that a predicate keeps. */
     Selectivity getSelection(List<Expression> predicate, List<Expression> keys, Catalog catalog) {
         double rowFraction = 1;
+        double lineFraction = 1;
         double aggregateRowFraction = 1;
         for (Expression conjunct : predicate) {
+            if (conjunct instanceof Call call
+                    && call.name().equals("is_not_null")
+                    && keys.containsAll(call.arguments())) {
+                // NULL is one value of the key, however many rows have it.
+                continue;
+            }
             double selectivity = getSelectivity(conjunct);
             double valuesPerAggregateRow = Rollup.isComputable(conjunct, keys, catalog)
                     ? 1
@@ -95,8 +149,9 @@ final class ExpressionEstimator {
             double keptAggregateRowFraction = Math.min(1, selectivity * valuesPerAggregateRow);
             aggregateRowFraction *= Math.min(keptAggregateRowFraction, getListedShare(conjunct, keys));
             rowFraction *= selectivity / keptAggregateRowFraction;
+            lineFraction *= isDetermined(conjunct) ? 1 : selectivity / keptAggregateRowFraction;
         }
-        return new Selectivity(rowFraction, aggregateRowFraction);
+        return new Selectivity(rowFraction, lineFraction, aggregateRowFraction);
     }
 
     /** Returns the share of a key's values that an equality or a list names, however many rows those have; else 1. */

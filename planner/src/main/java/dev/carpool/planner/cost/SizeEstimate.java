@@ -37,9 +37,10 @@ public final class SizeEstimate {
      * The effect of a predicate.
      *
      * @param rowFraction the share of each aggregate row's rows that it keeps
+     * @param lineFraction the part of rowFraction that is due to conjuncts which divide a transaction's rows
      * @param aggregateRowFraction the share of the aggregate rows that it keeps
      */
-    record Selectivity(double rowFraction, double aggregateRowFraction) {}
+    record Selectivity(double rowFraction, double lineFraction, double aggregateRowFraction) {}
 
     private record Memo(double siteRowCount, int dayCount, double siteBytes) {}
 
@@ -105,9 +106,10 @@ public final class SizeEstimate {
         double rowCount = siteRowCount * selection.rowFraction * dayCount / keys.spanDays();
         double groupCount = Math.max(1, dayCount / daysPerGroup);
         double groupRows = rowCount / groupCount;
-        double regroupRows = keys.estimateAggregateRowCount(groupRows, dayCount / groupCount);
+        double regroupRows = keys.estimateAggregateRowCount(groupRows, dayCount / groupCount, selection.lineFraction);
         double aggregateRowCount = groupCount * regroupRows;
-        double unpredictedShare = Math.min(1, keys.estimateUnpredictedCount(rowCount, dayCount) / aggregateRowCount);
+        double unpredictedShare = Math.min(
+                1, keys.estimateUnpredictedCount(rowCount, dayCount, selection.lineFraction) / aggregateRowCount);
         double magnitudeBits = Distribution.log2(Math.max(1, groupRows / regroupRows));
         double keyBits =
                 keys.valueBits() - Distribution.log2(Math.max(1, regroupRows * selection.aggregateRowFraction)) + 1;
