@@ -29,6 +29,9 @@ public final class ColumnCostSampler {
     /** The number of distinct keys grows ever more slowly, so its exponent in the sample is raised to this power. */
     private static final int SATURATION_POWER = 2;
 
+    /** A column may travel without its key if it has under this share of the key's order bits. */
+    private static final double MAX_STANDALONE_ORDER_SHARE = 0.8;
+
     /** The costs of a table's columns under a plan. */
     public record Sample(TablePlan plan, ColumnCosts costs) {}
 
@@ -90,6 +93,7 @@ public final class ColumnCostSampler {
                             bitsPerRow,
                             second.inputs().stream().map(names::get).toList(),
                             second.orderBits() / (rowCount - middle),
+                            costs.containsKey(names.get(second.column())) ? second.modeShare() : 0,
                             totalBits / Math.pow(rowCount, exponent),
                             exponent,
                             null),
@@ -107,7 +111,7 @@ public final class ColumnCostSampler {
                 .filter(parent -> !standalone.parents().contains(parent))
                 .mapToDouble(parent -> Objects.requireNonNull(costs.get(parent)).orderBits())
                 .sum();
-        if (2 * standalone.orderBits() >= keyOrderBits) {
+        if (standalone.orderBits() >= MAX_STANDALONE_ORDER_SHARE * keyOrderBits) {
             return keyed;
         }
 
@@ -115,6 +119,7 @@ public final class ColumnCostSampler {
                 keyed.bitsPerRow(),
                 keyed.parents(),
                 keyed.orderBits(),
+                keyed.modeShare(),
                 keyed.firstOccurrenceBits(),
                 keyed.growthExponent(),
                 standalone);

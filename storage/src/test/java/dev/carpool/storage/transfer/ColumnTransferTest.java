@@ -161,26 +161,50 @@ class ColumnTransferTest {
         addColumn("quantity", SqlType.numeric(9, 3), "1 + h // 2000 % 4");
         addColumn("amount", SqlType.numeric(10, 2), "(1 + h // 2000 % 4) * (hash(h % 2000) % 999) / 100");
         TableSchema table = createTable(80_000);
-        database.execute("CREATE OR REPLACE TABLE t AS FROM t ORDER BY day, receipt");
-        ColumnCosts costs = ColumnCosts.decode(ColumnCostSampler.measureSample(
-                        database,
-                        table,
-                        "t",
-                        new TableStatistics(80_000, IntRanges.range(0, 8), Map.of(), List.of(), List.of()))
-                .costs()
-                .encode());
+        ColumnCosts costs = measureCosts(table);
 
         assertThat(costs.addParents(List.of("channel", "amount")))
                 .containsExactlyInAnyOrder("day", "channel", "product", "quantity", "amount");
         for (List<String> names :
                 List.of(List.of("amount"), List.of("amount", "channel"), List.of("amount", "channel", "receipt"))) {
-            List<byte[]> chunks = new ArrayList<>();
-            ColumnRequest request =
-                    new ColumnRequest("t", 1, List.of(), List.copyOf(costs.addParents(names)), List.of(IntRanges.ALL));
-            new ColumnTransferEncoder(database, table, request, chunks::add).encodeRange("t", IntRanges.ALL);
-            assertThat(costs.estimateBits(names, 80_000) / 8 / (double) ChunkCodec.getByteCount(chunks))
-                    .isBetween(0.75, 1.25);
+            assertThat(computeEstimateRatio(table, costs, names)).isBetween(0.75, 1.25);
         }
+    }
+
+    @Test
+    void nullableColumnOfAReceiptIsEstimatedWithoutTheReceipt() {
+        String receiptSql = "i % 8 * 100000 + i // 80";
+        addColumn("receipt", SqlType.BIGINT, receiptSql);
+        addColumn(
+                "customer",
+                SqlType.BIGINT,
+                "CASE WHEN hash(%s) %% 5 < 3 THEN hash(%1$s, 1) %% 3000 END".formatted(receiptSql));
+        addColumn("product", SqlType.INTEGER, "h % 2000");
+        TableSchema table = createTable(80_000);
+        ColumnCosts costs = measureCosts(table);
+
+        assertThat(costs.addParents(List.of("customer", "product")))
+                .containsExactlyInAnyOrder("day", "customer", "product");
+        assertThat(computeEstimateRatio(table, costs, List.of("customer", "product")))
+                .isBetween(0.85, 1.15);
+    }
+
+    /** Orders the table of 80,000 rows as a source would, and passes its costs through their encoding. */
+    private ColumnCosts measureCosts(TableSchema table) {
+        database.execute("CREATE OR REPLACE TABLE t AS FROM t ORDER BY day, receipt");
+        TableStatistics statistics = new TableStatistics(80_000, IntRanges.range(0, 8), Map.of(), List.of(), List.of());
+        return ColumnCosts.decode(ColumnCostSampler.measureSample(database, table, "t", statistics)
+                .costs()
+                .encode());
+    }
+
+    /** Returns the estimated size of some columns and their parents, divided by the encoded size. */
+    private double computeEstimateRatio(TableSchema table, ColumnCosts costs, List<String> names) {
+        List<byte[]> chunks = new ArrayList<>();
+        ColumnRequest request =
+                new ColumnRequest("t", 1, List.of(), List.copyOf(costs.addParents(names)), List.of(IntRanges.ALL));
+        new ColumnTransferEncoder(database, table, request, chunks::add).encodeRange("t", IntRanges.ALL);
+        return costs.estimateBits(names, 80_000) / 8 / (double) ChunkCodec.getByteCount(chunks);
     }
 
     /** The site continues with its models if the hub has the same. */

@@ -2,6 +2,8 @@ package dev.carpool.transport.protocol;
 
 import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -26,6 +28,7 @@ public record ColumnCosts(Map<String, ColumnCost> columns, double maxOrderBits) 
      *
      * @param bitsPerRow the recurring cost of the multisets of its values among rows with equal parents
      * @param orderBits the further bits per row that would assign these values to distinguishable rows
+     * @param modeShare the share of the rows that have its most frequent value, if it is a standalone cost; otherwise 0
      * @param firstOccurrenceBits times {@code rowCount ^ growthExponent}, the cost of the keys that a transfer meets for the first time
      * @param standalone for a column that is far cheaper without a parent than with it, its size without that parent
      */
@@ -33,11 +36,12 @@ public record ColumnCosts(Map<String, ColumnCost> columns, double maxOrderBits) 
             double bitsPerRow,
             List<String> parents,
             double orderBits,
+            double modeShare,
             double firstOccurrenceBits,
             double growthExponent,
             @Nullable ColumnCost standalone) {
         public ColumnCost(double bitsPerRow, List<String> parents) {
-            this(bitsPerRow, parents, 0, 0, 0, null);
+            this(bitsPerRow, parents, 0, 0, 0, 0, null);
         }
     }
 
@@ -83,10 +87,29 @@ public record ColumnCosts(Map<String, ColumnCost> columns, double maxOrderBits) 
                                         .filter(distinguishing::containsKey)
                                         .count()
                                 == distinguishing.size() - 1);
-        // Independent columns cost some pairing before they distinguish all rows. This curve fits Poisson counts of
-        // their pairs.
-        double earlyPairingBits = isExact ? 0 : 0.8 * Math.log1p(Math.pow(2, Math.min(excessBits, 8))) / Math.log(2);
-        return bits + (distinguishing.isEmpty() ? 0 : Math.max(earlyPairingBits, excessBits)) * rowCount;
+        if (distinguishing.isEmpty() || isExact) {
+            return bits + (distinguishing.isEmpty() ? 0 : Math.max(0, excessBits)) * rowCount;
+        }
+        ColumnCost skewed = Collections.max(
+                distinguishing.values(), Comparator.comparingDouble(cost -> cost.modeShare() * cost.orderBits()));
+        return bits + estimateSkewedPairingBits(excessBits, skewed) * rowCount;
+    }
+
+    /** Rows with a column's most frequent value, such as NULL, stay interchangeable, so they are estimated apart. */
+    private static double estimateSkewedPairingBits(double excessBits, ColumnCost column) {
+        double share = column.modeShare();
+        if (share == 0 || share == 1) {
+            return estimatePairingBits(excessBits);
+        }
+        double modeBits = -Math.log(share) / Math.log(2);
+        double otherBits = (column.orderBits() - share * modeBits) / (1 - share);
+        return share * estimatePairingBits(excessBits - column.orderBits() + modeBits)
+                + (1 - share) * estimatePairingBits(excessBits - column.orderBits() + otherBits);
+    }
+
+    /** Independent columns cost some pairing before they distinguish all rows. The curve fits Poisson counts of their pairs. */
+    private static double estimatePairingBits(double excessBits) {
+        return Math.max(excessBits, 0.8 * Math.log1p(Math.pow(2, Math.min(excessBits, 8))) / Math.log(2));
     }
 
     public byte[] encode() {
@@ -112,6 +135,7 @@ public record ColumnCosts(Map<String, ColumnCost> columns, double maxOrderBits) 
         writeThousandths(output, cost.bitsPerRow());
         output.writeList(cost.parents(), (out, parent) -> out.writeElement(names, parent));
         writeThousandths(output, cost.orderBits());
+        writeThousandths(output, cost.modeShare());
         writeThousandths(output, cost.firstOccurrenceBits());
         writeThousandths(output, cost.growthExponent());
         output.writeBoolean(cost.standalone() != null);
@@ -124,6 +148,7 @@ public record ColumnCosts(Map<String, ColumnCost> columns, double maxOrderBits) 
         return new ColumnCost(
                 readThousandths(input),
                 input.readList(in -> in.readElement(names)),
+                readThousandths(input),
                 readThousandths(input),
                 readThousandths(input),
                 readThousandths(input),

@@ -51,9 +51,15 @@ public final class MultisetCodec {
      *
      * @param firstOccurrenceBits the part of {@code bits} that was spent on new keys and values
      * @param orderBits the cost of that assignment if all rows were distinguishable
+     * @param modeShare the share of the rows that have the most frequent value of their partition
      */
     public record ColumnSize(
-            int column, List<Integer> inputs, double bits, double firstOccurrenceBits, double orderBits) {}
+            int column,
+            List<Integer> inputs,
+            double bits,
+            double firstOccurrenceBits,
+            double orderBits,
+            double modeShare) {}
 
     /** The sizes of a chunk's added columns, and the bits that the free row order saves. */
     public record ChunkSize(List<ColumnSize> columns, double rowOrderBits) {}
@@ -180,7 +186,8 @@ public final class MultisetCodec {
                     stage.getInputs(),
                     coder.getBitCount() - startBits,
                     model.firstOccurrenceBits,
-                    stages.getOrderBits()));
+                    stages.getOrderBits(),
+                    stages.getModeShare()));
         }
         return new ChunkSize(
                 sizes,

@@ -82,6 +82,20 @@ final class StageCoder {
         return sumLogFactorials(partitionStarts) - sumLogFactorials(runStarts);
     }
 
+    /** Returns the share of the rows that have the most frequent value of their partition in the last stage. */
+    double getModeShare() {
+        long modeRowCount = 0;
+        int run = 0;
+        for (int partition = 1; partition < partitionStarts.length; partition++) {
+            int maxCount = 0;
+            for (; runStarts[run] < partitionStarts[partition]; run++) {
+                maxCount = Math.max(maxCount, runStarts[run + 1] - runStarts[run]);
+            }
+            modeRowCount += maxCount;
+        }
+        return (double) modeRowCount / rowCount;
+    }
+
     /** Returns the bits of an order of the rows, in which those that are equal on all columns are interchangeable. */
     double getRowOrderBits(List<Integer> columns) {
         return Logarithms.log2Factorial(rowCount) - sumLogFactorials(layout.partitionBy(columns));
