@@ -30,6 +30,9 @@ final class ColumnRanking {
     private static final double MAX_CHEAP_COLUMN_SHARE = 0.4;
     private static final double MIN_TIER_BITS = 2;
 
+    /** A further tier rewrites its segments, which is worth postponing columns of this many bits for each row. */
+    private static final double REWRITE_BITS = 2;
+
     /** A range has at least this share of the newer rows, so that a long history has few ranges. */
     private static final int NEWER_ROWS_PER_ROW = 8;
 
@@ -189,7 +192,8 @@ final class ColumnRanking {
                     .max(Map.Entry.comparingByValue())
                     .orElseThrow()
                     .getKey();
-            if (bits >= MIN_TIER_BITS && estimateRowBits(tier) > (1 + MIN_TIER_GROWTH) * bits) {
+            if (bits >= MIN_TIER_BITS
+                    && estimateRowBits(tier) > bits + Math.min(REWRITE_BITS, MIN_TIER_GROWTH * bits)) {
                 tiers.add(addCheapColumns(current));
                 tier = unite(tier, tiers.getLast());
             }
@@ -201,11 +205,12 @@ final class ColumnRanking {
 
     /** Adding a column later rewrites its segments, so a tier includes the missed columns that cost little beside it. */
     private Set<String> addCheapColumns(Set<String> tier) {
+        double bits = estimateRowBits(tier);
         return unite(
                 tier,
                 missedRange.columnNames().stream()
                         .filter(name -> estimateRowBits(unite(tier, Set.of(name)))
-                                <= (1 + MAX_CHEAP_COLUMN_SHARE) * estimateRowBits(tier))
+                                <= bits + Math.min(REWRITE_BITS, MAX_CHEAP_COLUMN_SHARE * bits))
                         .collect(Collectors.toSet()));
     }
 

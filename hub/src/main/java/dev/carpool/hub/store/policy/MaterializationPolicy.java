@@ -33,7 +33,7 @@ public final class MaterializationPolicy {
     private static final int MIN_VERSION_COUNT = 3;
 
     /** Queries overlap if there are this many reads for each aggregate that was fetched. */
-    private static final double MIN_READS_PER_FETCH = 1.5;
+    private static final double MIN_READS_PER_FETCH = 1.25;
 
     /** The limits on A + M, as multiples of N: for broad and overlapping demand, and for any other. */
     private static final double BROAD_LIMIT = 2;
@@ -56,7 +56,7 @@ public final class MaterializationPolicy {
     private static final double JOINING_SHARE = 0.5;
 
     /** While the limit holds steps back, a batch has this share of the table's earlier copies, so there are few. */
-    private static final double MIN_BATCH_SHARE = 0.2;
+    private static final double MIN_BATCH_SHARE = 0.1;
 
     /** A site takes part in a table's copies if its misses cost this share of those of the most missed site. */
     private static final double MIN_SITE_SHARE = 0.125;
@@ -118,6 +118,10 @@ public final class MaterializationPolicy {
         long missedBytes = sum(sites, LinkAccount::missedBytes) + aggregateBytes;
         long copiedBytes = sumCopiedBytes(sites) + columnBytes;
         if (columnBytes <= MAX_FOREGROUND_RATIO * aggregateBytes && missedBytes >= Math.max(copyBytes, copiedBytes)) {
+            return true;
+        }
+        // The aggregate would count towards N, so these columns pay for themselves under the limit of 2N.
+        if (waitBytes == 0 && (double) columnBytes <= BROAD_LIMIT * (double) aggregateBytes && isDemandBroad(sites)) {
             return true;
         }
         // These columns will cross the link anyway, so the aggregate saves only the wait for them.

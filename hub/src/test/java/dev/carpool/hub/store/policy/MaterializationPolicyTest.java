@@ -109,6 +109,33 @@ class MaterializationPolicyTest {
     }
 
     @Test
+    void largeSiteLeavesOutAColumnThatAddsAThirdAndIsRarelyMissed() {
+        sites = createSites(3_000_000);
+        TestingSite site = sites.getFirst();
+        Set<String> customers = Set.of("product", "amount", "customer");
+        IntRanges latestDate = IntRanges.of(399);
+        for (int step = 0; step < 10; step++) {
+            site.readRange(new ColumnRange(TABLE, Set.of("product", "time"), latestDate), 100, 1, version);
+            site.readRange(new ColumnRange(TABLE, customers, latestDate), 1_000_000, 4, version);
+            readVersion(sites, 40, 100, 4);
+        }
+        assertThat(site.getHeldDates(TABLE, customers).containsAll(latestDate)).isTrue();
+        assertThat(site.heldDates).doesNotContainKey("time");
+    }
+
+    @Test
+    void broadDemandReplacesAnAggregateWithFewRowsOfTwiceItsSize() {
+        readVersion(sites, 100, 1_000, 4);
+        assertThat(shouldReplace(400_000, 800_000, 900_000)).as("narrow demand").isFalse();
+        readVersion(sites, 100, 1_000, 4);
+        assertThat(shouldReplace(400_000, 800_000, 900_000)).isTrue();
+        assertThat(shouldReplace(400_000, 800_001, 900_000))
+                .as("beyond the bound")
+                .isFalse();
+        assertThat(shouldReplace(400_000, 800_000, 2_000_000)).as("with a wait").isFalse();
+    }
+
+    @Test
     void queryWaitsForManyRowsOnlyIfTheyAreFarSmallerThanItsAggregate() {
         sites = createSites(300_000);
         readVersion(sites, 40, 100, 1);

@@ -13,7 +13,8 @@ import java.util.stream.Stream;
 final class TestingSite implements PolicySite {
     static final String TABLE = "sales";
     static final IntRanges DATES = IntRanges.range(0, 400);
-    private static final Map<String, Integer> BITS = Map.of("product", 3, "amount", 1, "receipt", 12);
+    private static final Map<String, Integer> BITS =
+            Map.of("product", 3, "amount", 1, "customer", 8, "time", 4, "receipt", 12);
 
     final Map<String, IntRanges> heldDates = new HashMap<>();
     LinkAccount account = LinkAccount.EMPTY;
@@ -45,7 +46,7 @@ final class TestingSite implements PolicySite {
     }
 
     long getCopyBytes() {
-        return estimateBytes(BITS.keySet(), DATES);
+        return estimateBytes(Set.of("product", "amount", "receipt"), DATES);
     }
 
     @Override
