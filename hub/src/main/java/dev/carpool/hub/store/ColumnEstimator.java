@@ -19,6 +19,7 @@ import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.ColumnVector;
 import dev.carpool.transport.protocol.ColumnCosts;
 import dev.carpool.transport.protocol.ColumnCosts.ColumnCost;
+import dev.carpool.transport.protocol.ColumnRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +28,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
 /**
@@ -45,13 +45,11 @@ final class ColumnEstimator {
     private final Cache<SiteTable, CompletableFuture<DateHistogram>> histograms;
     private final Cache<SizeClass, CompletableFuture<ColumnCosts>> costs =
             Caffeine.newBuilder().maximumSize(10_000).build();
-    private final Map<String, ByteTotals> totalsByTable = new ConcurrentHashMap<>();
+    private final SizeCorrections corrections = new SizeCorrections();
 
     private record SiteTable(int siteId, long incarnation, String table) {}
 
     private record SizeClass(String table, int rowCountBits) {}
-
-    private record ByteTotals(double modelledBytes, double actualBytes) {}
 
     ColumnEstimator(
             Catalog catalog, StoreSettings settings, SiteGateway gateway, StoreClock clock, long maxChangeBytes) {
@@ -72,7 +70,7 @@ final class ColumnEstimator {
                 table,
                 histogram,
                 getCosts(siteId, table, histogram.countRows(IntRanges.ALL), columnNames),
-                getCorrectionFactor(table),
+                corrections,
                 settings.segmentRowCount(),
                 MAX_SEGMENT_FACTOR * maxChangeBytes);
     }
@@ -86,18 +84,12 @@ final class ColumnEstimator {
     }
 
     /** Corrects later estimates by the outcome of a transfer. */
-    void recordTransfer(String table, long estimatedBytes, long actualBytes) {
-        totalsByTable.merge(
-                table,
-                new ByteTotals((double) estimatedBytes / getCorrectionFactor(table), (double) actualBytes),
-                (left, right) -> new ByteTotals(
-                        left.modelledBytes() + right.modelledBytes(), left.actualBytes() + right.actualBytes()));
-    }
-
-    /** Small transfers are mostly overhead, so they move the factor little. */
-    private double getCorrectionFactor(String table) {
-        ByteTotals totals = totalsByTable.getOrDefault(table, new ByteTotals(0, 0));
-        return (totals.actualBytes() + (256 << 10)) / (totals.modelledBytes() + (256 << 10));
+    void recordTransfer(ColumnRequest request, long estimatedBytes, long actualBytes) {
+        corrections.recordTransfer(
+                new SizeCorrections.Step(
+                        request.table(), Set.copyOf(request.givenColumns()), Set.copyOf(request.addedColumns())),
+                estimatedBytes,
+                actualBytes);
     }
 
     private ColumnCosts getCosts(int siteId, String table, long rowCount, Set<String> columnNames) {

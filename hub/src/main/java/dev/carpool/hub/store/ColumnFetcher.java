@@ -297,7 +297,7 @@ final class ColumnFetcher {
                 ranges.stream().mapToLong(RequestedDates::estimatedBytes).sum();
         context.recordTransfer(site.siteId, byteCount);
         site.updateAccount(account -> account.addCopy(request.table(), byteCount + Materializer.REQUEST_BYTES));
-        estimator.recordTransfer(request.table(), estimatedBytes, byteCount);
+        estimator.recordTransfer(request, estimatedBytes, byteCount);
         Metrics.counter("carpool.store.updates", "route", "Columns").increment();
         site.observeIncarnation(transfer.incarnation());
         if (transfer.incarnation() == state.incarnation()) {

@@ -39,7 +39,7 @@ final class TableSizes {
     private final String table;
     private final DateHistogram histogram;
     private final ColumnCosts costs;
-    private final double correctionFactor;
+    private final SizeCorrections corrections;
     private final int segmentRowCount;
     private final long maxSegmentBytes;
     private final double transferRowCount;
@@ -49,13 +49,13 @@ final class TableSizes {
             String table,
             DateHistogram histogram,
             ColumnCosts costs,
-            double correctionFactor,
+            SizeCorrections corrections,
             int segmentRowCount,
             long maxSegmentBytes) {
         this.table = table;
         this.histogram = histogram;
         this.costs = costs;
-        this.correctionFactor = correctionFactor;
+        this.corrections = corrections;
         this.segmentRowCount = segmentRowCount;
         this.maxSegmentBytes = maxSegmentBytes;
         this.transferRowCount = 1 + (double) histogram.countRows(IntRanges.ALL) / TYPICAL_TRANSFER_COUNT;
@@ -125,7 +125,9 @@ final class TableSizes {
                 segment == null ? 0 : segment.getRows().getRowCount());
         Map<String, Double> addedBits = addedBitsByNames.computeIfAbsent(
                 List.of(heldNames, columnNames), _ -> estimateAddedBits(heldNames, columnNames));
-        double bytesPerBit = correctionFactor * (double) rowCount / Byte.SIZE;
+        double bytesPerBit = corrections.getFactor(new SizeCorrections.Step(table, heldNames, addedBits.keySet()))
+                * (double) rowCount
+                / Byte.SIZE;
         double segmentBytes =
                 (segment == null ? 0 : (double) segment.getRows().getBytes().byteSize())
                         + bytesPerBit * addedBits.values().stream().reduce(0.0, Double::sum);
