@@ -202,7 +202,7 @@ public final class AggregateFormat {
         return merge.finishBlock(1).toBatch();
     }
 
-    private Aggregation startMerge() {
+    Aggregation startMerge() {
         return aggregator
                 .plan(Rollup.fromOwnAggregateRows(definition), layout, null)
                 .start();

@@ -61,8 +61,7 @@ public final class GroupEstimator {
             hashesByDimension.clear();
             frequenciesByDimensions.clear();
         }
-        Frequencies frequencies = frequenciesByDimensions.computeIfAbsent(
-                new Sampled<>(grain, dimensions), _ -> countFrequencies(table, dimensions, grain));
+        Frequencies frequencies = getFrequencies(table, dimensions, grain);
         double groupCount = frequencies.groupCount();
         double singletonCount = frequencies.singletonCount();
         double scale = rowCount / getSample(grain).getRowCount();
@@ -73,6 +72,18 @@ public final class GroupEstimator {
                     estimate * (groupCount - unseenCount * Math.expm1(-singletonCount * (scale - 1) / unseenCount)));
         }
         return Math.min(1, estimate / rowCount);
+    }
+
+    /** Returns the product of the numbers of values that the dimensions have in the sample. */
+    public double multiplyValueCounts(ScanSource.StoredRows table, Set<Expression> dimensions, Grain grain) {
+        return dimensions.stream()
+                .mapToDouble(dimension -> getFrequencies(table, Set.of(dimension), grain).groupCount())
+                .reduce(1, (product, count) -> product * count);
+    }
+
+    private Frequencies getFrequencies(ScanSource.StoredRows table, Set<Expression> dimensions, Grain grain) {
+        return frequenciesByDimensions.computeIfAbsent(
+                new Sampled<>(grain, dimensions), _ -> countFrequencies(table, dimensions, grain));
     }
 
     private GatheredBlock getSample(Grain grain) {

@@ -1,5 +1,6 @@
 package dev.carpool.engine.aggregate;
 
+import dev.carpool.engine.scan.Split;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.AggregateRows;
@@ -61,9 +62,10 @@ public record ReadPlan(List<AggregateRead> reads, List<Region> remainder) {
                     Math.max(0, (double) rowCount * siteShare / aggregate.getRowsPerSourceRow() - (double) getCost()));
         }
 
-        private List<Scan> createScans(ComputeContext context, AggregateDefinition target, long maxScanCost) {
+        /** Compiles the computation of a definition from the pieces. */
+        public AggregationPlan createPlan(ComputeContext context, AggregateDefinition target) {
             AggregateDefinition definition = aggregate.format.definition;
-            AggregationPlan plan = planRollup(
+            return planRollup(
                     context,
                     aggregate.format,
                     target,
@@ -73,6 +75,15 @@ public record ReadPlan(List<AggregateRead> reads, List<Region> remainder) {
                                     AggregateRows.getKeyColumn(
                                             definition, definition.keys().indexOf(AggregateRows.SITE)),
                                     siteIds.stream().boxed().toList())));
+        }
+
+        /** Returns the {@link PositiveRows} of the pieces. {@code key} is one of their columns of numbers. */
+        public List<Split> listPositiveRows(ComputeContext context, Column key) {
+            return PositiveRows.of(context.caches(), aggregate.format, pieces, key.name()).splits();
+        }
+
+        private List<Scan> createScans(ComputeContext context, AggregateDefinition target, long maxScanCost) {
+            AggregationPlan plan = createPlan(context, target);
             boolean isSigned = pieces.stream().anyMatch(Revision.Piece::isSigned);
             List<List<Revision.Piece>> groups = pieces.stream()
                     .gather(Gatherers.windowFixed(

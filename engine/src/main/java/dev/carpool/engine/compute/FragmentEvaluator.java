@@ -241,15 +241,15 @@ public final class FragmentEvaluator implements AutoCloseable {
     }
 
     private @Nullable List<byte[]> findDistinctValues(Request request, FragmentUse use, RequestTasks tasks) {
-        try {
-            return new GroupedValueScan(
-                            new ComputeContext(catalog, aggregator, caches, request.references()),
-                            request,
-                            use.countedKey(),
-                            tasks,
-                            sizes,
-                            maxAggregationBytes)
-                    .findChunks(use.isSoleInput());
+        ComputeContext context = new ComputeContext(catalog, aggregator, caches, request.references());
+        try (TablePlanner planner = caches.isRetaining() && request.fragment().source() instanceof Source.Table table
+                ? materialization.findPlanner(new ScanSource.StoredRows(context, table), request, tasks)
+ : null) {
+            if (caches.isRetaining() && !request.aggregateRows().isEmpty()) {
+                materialization.deferRead(context, request);
+            }
+            return new GroupedValueScan(context, request, use.countedKey(), tasks, sizes, maxAggregationBytes)
+                    .findChunks(use.isSoleInput(), planner);
         } catch (UnsupportedAggregationException e) {
             LOG.debug("A distinct count reads aggregate rows: {}", e.getMessage());
             tasks.restart();
@@ -413,7 +413,7 @@ public final class FragmentEvaluator implements AutoCloseable {
     private List<byte[]> evaluateTable(Request request, ScanSource.StoredRows table, RequestTasks tasks) {
         AggregateDefinition fragment = request.fragment();
         ColumnarEvaluation evaluation = createEvaluation(table.context(), tasks, tasks::encodeChunk);
-        try (TablePlanner planner = caches.isRetaining() ? materialization.findPlanner(table, request) : null) {
+        try (TablePlanner planner = caches.isRetaining() ? materialization.findPlanner(table, request, tasks) : null) {
             return evaluation.run(planner != null ? planner : () -> planRows(table, fragment, request));
         } catch (UnsupportedAggregationException e) {
             if (!evaluation.hasExceededMemory()

@@ -1,5 +1,9 @@
 package dev.carpool.engine.compute;
 
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.engine.aggregate.ReadPlan;
+import io.micrometer.core.instrument.Counter;
+import java.util.function.Supplier;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
@@ -47,10 +51,15 @@ final class GroupedValueScan {
     private final TaskSizes sizes;
     private final long maxAggregationBytes;
     private final AtomicLong collectedBytes = new AtomicLong();
-    private final List<SiteScan> sites = new ArrayList<>();
+    private final List<Input> inputs = new ArrayList<>();
 
-    /** {@code rowPlan} yields the fragment's aggregate rows. */
-    private record SiteScan(AggregationPlan rowPlan, ScanSource source, SiteBlocks blocks) {}
+    /**
+     * Rows that one task reads: those of a site, or of a materialized aggregate.
+     *
+     * @param rowPlan yields the fragment's aggregate rows
+     * @param scannedRows counts the rows
+     */
+    private record Input(AggregationPlan rowPlan, Supplier<List<Split>> splits, long rowCount, Counter scannedRows) {}
 
     GroupedValueScan(
             ComputeContext context,
@@ -72,21 +81,21 @@ final class GroupedValueScan {
      * rows are cheaper. Throws {@link UnsupportedAggregationException} if only DuckDB can compute the fragment.
      *
      * @param isSoleInput whether the reader has no other values, so that their counts may replace them
+     * @param planner null to read no materialized aggregate
      */
     @Nullable
-    List<byte[]> findChunks(boolean isSoleInput) {
-        if (!tasks.runStageFirst(List.of(request), _ -> planSites()).getFirst() || sites.isEmpty()) {
+    List<byte[]> findChunks(boolean isSoleInput, @Nullable TablePlanner planner) {
+        if (!tasks.runStageFirst(List.of(request), _ -> planInputs(planner)).getFirst() || inputs.isEmpty()) {
             return null;
         }
-        long rowCount =
-                sites.stream().mapToLong(site -> site.blocks().countRows()).sum();
+        long rowCount = inputs.stream().mapToLong(Input::rowCount).sum();
         try {
             long cost = context.aggregator()
-                            .planValueSets(sites.getFirst().rowPlan(), valueIndex)
+                            .planValueSets(inputs.getLast().rowPlan(), valueIndex)
                             .hasVariableKeys()
                     ? rowCount
                     : rowCount / ROWS_PER_RUN;
-            List<ValueSets> parts = tasks.runStage(divideSites(cost), cost / 8, this::collectCodes).stream()
+            List<ValueSets> parts = tasks.runStage(divideInputs(cost), cost / 8, this::collectCodes).stream()
                     .flatMap(List::stream)
                     .toList();
             return parts.isEmpty()
@@ -96,25 +105,25 @@ final class GroupedValueScan {
             LOG.debug("A distinct count hashes its values: {}", e.getMessage());
             tasks.restart();
         }
-        return tasks.runStage(divideSites(rowCount * ROWS_PER_RUN), rowCount / 8, this::hashValues).stream()
+        return tasks.runStage(divideInputs(rowCount * ROWS_PER_RUN), rowCount / 8, this::hashValues).stream()
                 .flatMap(List::stream)
                 .toList();
     }
 
-    private List<List<SiteScan>> divideSites(long cost) {
-        int taskCount = sizes.countTasks(cost, sites.size(), tasks.getIdleWorkerCount());
-        return sites.stream()
-                .gather(Gatherers.windowFixed(Math.ceilDiv(sites.size(), taskCount)))
+    private List<List<Input>> divideInputs(long cost) {
+        int taskCount = sizes.countTasks(cost, inputs.size(), tasks.getIdleWorkerCount());
+        return inputs.stream()
+                .gather(Gatherers.windowFixed(Math.ceilDiv(inputs.size(), taskCount)))
                 .toList();
     }
 
-    private List<ValueSets> collectCodes(List<SiteScan> group) {
+    private List<ValueSets> collectCodes(List<Input> group) {
         Map<AggregationPlan, Aggregation> aggregations = new LinkedHashMap<>();
-        for (SiteScan site : group) {
+        for (Input input : group) {
             Aggregation aggregation = aggregations.computeIfAbsent(
-                    site.rowPlan(),
+                    input.rowPlan(),
                     plan -> context.aggregator().planValueSets(plan, valueIndex).startValueSets());
-            listSplits(site).forEach(split -> addSplit(aggregation, split));
+            input.splits().get().forEach(split -> addSplit(aggregation, input, split));
         }
         List<ValueSets> parts =
                 aggregations.values().stream().map(Aggregation::finishValueSets).toList();
@@ -138,59 +147,81 @@ final class GroupedValueScan {
                         : union.toValues().encodeChunk());
     }
 
-    private static List<Split> listSplits(SiteScan site) {
-        return Objects.requireNonNull(site.source().findPatchedSplits(site.blocks()));
-    }
-
-    private void addSplit(Aggregation aggregation, Split split) {
+    private void addSplit(Aggregation aggregation, Input input, Split split) {
         tasks.throwIfStopped();
         Block block = split.block().get();
-        ComputeMetrics.SCANNED_ROWS.increment(block.getDateRuns().countRows(split.dates()));
+        input.scannedRows().increment(block.getDateRuns().countRows(split.dates()));
         aggregation.add(block, split.dates());
     }
 
-    private boolean planSites() {
-        Map<ScanSource, List<SiteBlocks>> sitesBySource = new LinkedHashMap<>();
+    /** Returns false unless all inputs hash the counted key. */
+    private boolean planInputs(@Nullable TablePlanner planner) {
         if (!request.aggregateRows().isEmpty()) {
             ScanSource source = new ScanSource.SharedAggregateRows(context, request.sharedAggregate());
-            sitesBySource.put(
-                    source,
-                    request.aggregateRows().stream()
-                            .map(input -> source.listBlocks(input.siteId(), input.aggregateRows()))
-                            .toList());
-        }
-        if (!request.rows().isEmpty()) {
-            if (!(request.fragment().source() instanceof Source.Table table)) {
+            if (!addSites(source, request.aggregateRows().stream()
+                    .map(input -> source.listBlocks(input.siteId(), input.aggregateRows()))
+                    .toList())) {
                 return false;
             }
-            ScanSource source = new ScanSource.StoredRows(context, table);
-            sitesBySource.put(
-                    source,
-                    request.rows().stream()
-                            .map(input -> source.listBlocks(input.siteId(), input.getRows(table.name())))
-                            .toList());
         }
-        for (Map.Entry<ScanSource, List<SiteBlocks>> entry : sitesBySource.entrySet()) {
-            AggregationPlan rowPlan = entry.getKey().plan(request.fragment(), context.references());
-            if (!rowPlan.hashesKey(valueIndex)) {
-                return false;
-            }
-            entry.getValue().forEach(blocks -> sites.add(new SiteScan(rowPlan, entry.getKey(), blocks)));
+        if (request.rows().isEmpty()) {
+            return true;
+        }
+        if (!(request.fragment().source() instanceof Source.Table table)) {
+            return false;
+        }
+        ScanSource source = new ScanSource.StoredRows(context, table);
+        if (planner == null) {
+            return addSites(source, request.rows().stream()
+                    .map(input -> source.listBlocks(input.siteId(), input.getRows(table.name())))
+                    .toList());
+        }
+        TablePlanner.Sources sources = planner.findSources();
+        if (!sources.plan().reads().stream().allMatch(read -> addAggregate(read, planner.getContext()))
+                || !addSites(source, sources.sites())) {
+            return false;
+        }
+        planner.recordRead(sources);
+        return true;
+    }
+
+    private boolean addSites(ScanSource source, List<SiteBlocks> sites) {
+        AggregationPlan rowPlan = source.plan(request.fragment(), context.references());
+        if (!rowPlan.hashesKey(valueIndex)) {
+            return false;
+        }
+        for (SiteBlocks site : sites) {
+            inputs.add(new Input(
+                    rowPlan,
+                    () -> Objects.requireNonNull(source.findPatchedSplits(site)),
+                    site.countRows(),
+                    ComputeMetrics.SCANNED_ROWS));
         }
         return true;
     }
 
-    private List<byte[]> hashValues(List<SiteScan> group) {
+    private boolean addAggregate(ReadPlan.AggregateRead read, ComputeContext aggregateContext) {
+        AggregationPlan rowPlan = read.createPlan(aggregateContext, request.fragment());
+        if (!rowPlan.hashesKey(valueIndex) || !(rowPlan.getRollup().keys().get(valueIndex) instanceof Column key)) {
+            return false;
+        }
+        inputs.add(new Input(
+                rowPlan, () -> read.listPositiveRows(context, key), read.getCost(), ComputeMetrics.MATERIALIZED_ROWS));
+        return true;
+    }
+
+    private List<byte[]> hashValues(List<Input> group) {
         List<byte[]> chunks = new ArrayList<>();
         Map<AggregationPlan, Aggregation> aggregations = new LinkedHashMap<>();
-        for (SiteScan site : group) {
-            for (Split split : listSplits(site)) {
+        for (Input input : group) {
+            for (Split split : input.splits().get()) {
                 addSplit(
                         aggregations.computeIfAbsent(
-                                site.rowPlan(),
+                                input.rowPlan(),
                                 plan -> context.aggregator()
                                         .planGroupedValues(plan, valueIndex)
                                         .startGroupedValues()),
+                        input,
                         split);
                 flushValues(aggregations, Math.min(maxAggregationBytes / 4, sizes.maxFlushBytes()), chunks);
             }

@@ -52,9 +52,9 @@ final class Materialization {
 
     /** Returns null if no aggregate can serve the request's rows of a table. */
     @Nullable
-    TablePlanner findPlanner(ScanSource.StoredRows table, FragmentEvaluator.Request request) {
-        AggregateDefinition fragment = request.fragment();
-        ReplicaSource replicas = request.replicas();
+    TablePlanner findPlanner(ScanSource.StoredRows table, FragmentEvaluator.Request request, RequestTasks tasks) {
+ AggregateDefinition fragment = request.fragment();
+ ReplicaSource replicas = request.replicas();
         if (replicas == null
                 || table.hasUniqueKeys(fragment)
                 || !AggregateFormat.isMaintainable(table, fragment.measures())) {
@@ -83,8 +83,9 @@ final class Materialization {
                 builder.sizes(),
                 new Inputs(withReferences, database, version, snapshots, replicas),
                 fragment,
-                rowsBySite);
-    }
+                rowsBySite,
+ tasks);
+ }
 
     /** Records the dates on which a request has read aggregate rows, because some columns are not held. */
     void deferRead(ComputeContext context, FragmentEvaluator.Request request) {

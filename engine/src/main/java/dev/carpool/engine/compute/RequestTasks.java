@@ -1,5 +1,7 @@
 package dev.carpool.engine.compute;
 
+import java.lang.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.storage.CancellationScope;
@@ -17,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the stages of one request on the workers, and collects its chunks. It is thread-safe. */
 public final class RequestTasks {
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
     private final WorkerPool workers;
     private final BooleanSupplier isCancelled;
     private final long maxResultMib;
@@ -48,6 +52,7 @@ public final class RequestTasks {
         return workers.callEach(inputs, workers.getWorkerCount(), input -> runTask(input, work));
     }
 
+    /** Returns the CPU time of the tasks that have ended. */
     long getWorkerNanos() {
         return workerNanos.get();
     }
@@ -89,7 +94,7 @@ public final class RequestTasks {
     }
 
     private <T, R> R runTask(T input, Function<T, R> work) {
-        long startNanos = System.nanoTime();
+        long startNanos = THREADS.getCurrentThreadCpuTime();
         try {
             throwIfStopped();
             return CancellationScope.call(
@@ -100,7 +105,7 @@ public final class RequestTasks {
             failure.compareAndSet(null, e);
             throw e;
         } finally {
-            workerNanos.addAndGet(System.nanoTime() - startNanos);
+            workerNanos.addAndGet(THREADS.getCurrentThreadCpuTime() - startNanos);
         }
     }
 }

@@ -1,5 +1,7 @@
 package dev.carpool.engine.compute;
 
+import java.util.Optional;
+import dev.carpool.engine.scan.ComputeContext;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.expression.Expression.Column;
@@ -42,9 +44,26 @@ final class TablePlanner implements ScanPlan.Planner, AutoCloseable {
     private final AggregateDefinition fragment;
     private final Map<Integer, SiteRows> rowsBySite;
 
-    private volatile long generation;
+    private final RequestTasks tasks;
+ private volatile long plannedCost;
+ private volatile long generation;
     private volatile boolean hasDeferredCatchUp;
     private volatile @Nullable ObservedRead observed;
+
+    /**
+     * Where the rows of the read come from.
+     *
+     * @param sites the blocks that no aggregate of the plan replaces
+     * @param onlyRegion null unless one region has the whole read
+     */
+    record Sources(
+            ReadPlan plan,
+            List<SiteBlocks> sites,
+            long cost,
+            ReadPlan.@Nullable Region onlyRegion,
+            Shape shape,
+            DateGroups dateGroups,
+            List<ReadPlan.Region> regions) {}
 
     /** The inputs have a snapshot of each site that has rows. */
     TablePlanner(
@@ -54,7 +73,8 @@ final class TablePlanner implements ScanPlan.Planner, AutoCloseable {
             TaskSizes sizes,
             Inputs inputs,
             AggregateDefinition fragment,
-            Map<Integer, SiteRows> rowsBySite) {
+            Map<Integer, SiteRows> rowsBySite,
+ RequestTasks tasks) {
         this.aggregates = aggregates;
         this.selector = selector;
         this.limits = limits;
@@ -63,6 +83,12 @@ final class TablePlanner implements ScanPlan.Planner, AutoCloseable {
         this.table = inputs.table();
         this.fragment = fragment;
         this.rowsBySite = rowsBySite;
+ this.tasks = tasks;
+    }
+
+    /** Returns the context in which to compute the fragment from aggregates. */
+    ComputeContext getContext() {
+        return table.context();
     }
 
     @Override
@@ -72,23 +98,12 @@ final class TablePlanner implements ScanPlan.Planner, AutoCloseable {
 
     /** A kept result whose catch-up would cost more than maxCatchUpCost is tried again by {@link #revisePlan}. */
     private ScanPlan createPlan(long maxCatchUpCost) {
-        table.verifyLookups(fragment);
         generation = aggregates.getGeneration();
-        List<SiteBlocks> sites = new ArrayList<>();
-        List<ReadPlan.Region> regions = groupSites(sites);
-        boolean hasOneRegion = regions.size() == 1 && sites.isEmpty();
-        Shape shape = Shape.of(fragment, table.date());
-        DateGroups dateGroups = new DateGroups(table, fragment);
-        ReadPlan plan = ReadPlan.create(
-                inputs, aggregates.getAggregates(table.table()), fragment, shape, dateGroups::selectPeriods, regions);
-        List<SiteBlocks> remaining = plan.listRemainingBlocks(table, this::getRows);
-        long cost =
-                plan.reads().stream().mapToLong(ReadPlan.AggregateRead::getCost).sum()
-                        + remaining.stream().mapToLong(SiteBlocks::countRows).sum();
-        sites.addAll(remaining);
+        Sources sources = findSources();
+        long cost = sources.cost();
         ResultRecorder recorder = null;
-        if (hasOneRegion && cost > limits.minResultRows()) {
-            MaterializedAggregates.ResultKey key = new MaterializedAggregates.ResultKey(fragment, regions.getFirst());
+        if (sources.onlyRegion() != null && cost > limits.minResultRows()) {
+            MaterializedAggregates.ResultKey key = new MaterializedAggregates.ResultKey(fragment, sources.onlyRegion());
             MaterializedAggregate result = aggregates.findResult(key);
             Revision revision =
                     result == null ? null : result.findRevision(inputs, () -> Math.min(cost, maxCatchUpCost));
@@ -104,32 +119,59 @@ final class TablePlanner implements ScanPlan.Planner, AutoCloseable {
             recorder = new ResultRecorder(aggregates, key, inputs, cost);
         }
         ScanPlan scans = new ScanPlan(
-                plan.createScans(
+                sources.plan().createScans(
                         table,
                         recorder == null ? fragment : recorder.format.getDefinition(),
-                        sites,
+                        sources.sites(),
                         sizes.minTaskRows()),
                 recorder);
-        plan.reads().forEach(ReadPlan.AggregateRead::recordSavings);
-        if (observed == null && cost >= limits.minObservedRows() && !shape.hasTimestampBound()) {
-            ObservedRead read = new ObservedRead(inputs, fragment, shape, dateGroups, regions, cost);
-            observed = read;
-            selector.addRead(read);
-        }
+        recordRead(sources);
         return scans;
+    }
+
+    /** Divides the read among the materialized aggregates and the rows. */
+    Sources findSources() {
+        table.verifyLookups(fragment);
+        List<SiteBlocks> sites = new ArrayList<>();
+        List<ReadPlan.Region> regions = groupSites(sites);
+        ReadPlan.Region onlyRegion = (regions.size() == 1 && sites.isEmpty()) ? regions.getFirst() : null;
+        Shape shape = Shape.of(fragment, table.date());
+        DateGroups dateGroups = new DateGroups(table, fragment);
+        ReadPlan plan = ReadPlan.create(
+                inputs, aggregates.getAggregates(table.table()), fragment, shape, dateGroups::selectPeriods, regions);
+        List<SiteBlocks> remaining = plan.listRemainingBlocks(table, this::getRows);
+        long cost =
+                plan.reads().stream().mapToLong(ReadPlan.AggregateRead::getCost).sum()
+                        + remaining.stream().mapToLong(SiteBlocks::countRows).sum();
+        sites.addAll(remaining);
+        return new Sources(plan, sites, cost, onlyRegion, shape, dateGroups, regions);
+    }
+
+    /** Credits the aggregates of a read that will run, and counts it as demand for others. */
+    void recordRead(Sources sources) {
+        sources.plan().reads().forEach(ReadPlan.AggregateRead::recordSavings);
+ plannedCost = sources.cost();
+        if (observed == null && sources.cost() >= limits.minObservedRows() && !sources.shape().hasTimestampBound()) {
+            ObservedRead read = new ObservedRead(
+                    inputs, fragment, sources.shape(), sources.dateGroups(), sources.regions(), sources.cost());
+            observed = read;
+            selector.startWaiting(read);
+        }
     }
 
     @Override
     public ScanPlan revisePlan(ScanPlan plan) {
-        close();
+        Optional.ofNullable(observed).ifPresent(selector::finishWaiting);
         return (generation == aggregates.getGeneration() && !hasDeferredCatchUp) ? plan : createPlan(Long.MAX_VALUE);
     }
 
+    /** Records the read as demand, with the CPU time that its tasks have taken. */
     @Override
     public void close() {
         ObservedRead read = observed;
         if (read != null) {
             selector.finishWaiting(read);
+ selector.addPastRead(read.withMeasuredCost(tasks.getWorkerNanos(), plannedCost));
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.carpool.engine.selection;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.AggregateRows;
@@ -65,7 +66,8 @@ public record AggregateBuilder(WorkerPool workers, TaskSizes sizes, SelectionLim
     }
 
     /**
-     * Adds finitely many dates to an aggregate, the latest first. It blocks, and returns the dates that it has tried.
+     * Adds finitely many dates to an aggregate, the latest first, until a partition has too many rows. It blocks, and returns the dates that
+     * it has tried or given up.
      *
      * @param getInputs returns the inputs at a version
      * @param ancestors other aggregates of the table
@@ -87,15 +89,19 @@ public record AggregateBuilder(WorkerPool workers, TaskSizes sizes, SelectionLim
         ReferenceVersions references = format.getReferenceVersions(inputs.getReferences());
         List<Revision.Piece> pieces = Collections.synchronizedList(new ArrayList<>());
         record Outcome(IntRanges triedDates, IntRanges builtDates) {}
+ AtomicBoolean isOversized = new AtomicBoolean();
         List<Outcome> outcomes = workers.callEach(
                 Periods.listPeriods(dates, aggregate.getPartitionLength()).reversed(), workerCount, period -> {
                     if (isStopped.getAsBoolean()) {
                         return new Outcome(IntRanges.EMPTY, IntRanges.EMPTY);
                     }
                     IntRanges tried = period.intersect(dates);
+                    if (isOversized.get()) {
+                        return new Outcome(tried, IntRanges.EMPTY);
+                    }
                     IntRanges partition = Periods.selectWhole(tried.intersect(readable), format.getPeriodLength());
                     try {
-                        pieces.addAll(buildPartition(aggregate, inputs, shard, ancestors, partition));
+                        pieces.addAll(buildPartition(aggregate, inputs, shard, ancestors, partition, isOversized));
                         return new Outcome(tried, partition);
                     } catch (UnsupportedAggregationException e) {
                         LOG.debug("A partition of an aggregate cannot be built: {}", e.getMessage());
@@ -125,8 +131,7 @@ public record AggregateBuilder(WorkerPool workers, TaskSizes sizes, SelectionLim
             MaterializedAggregate aggregate,
             Inputs inputs,
             ShardRows shard,
-            List<MaterializedAggregate> ancestors,
-            IntRanges dates) {
+            List<MaterializedAggregate> ancestors, IntRanges dates, AtomicBoolean isOversized) {
         AggregateFormat format = aggregate.getFormat();
         // A partition of months is one month, so it has no week that spans two.
         ReadPlan plan = ReadPlan.create(
@@ -143,12 +148,21 @@ public record AggregateBuilder(WorkerPool workers, TaskSizes sizes, SelectionLim
                 siteId ->
                         shard.readRows(Objects.requireNonNull(inputs.snapshots().get(siteId)), IntRanges.ALL));
         List<Revision.Piece> pieces = new ArrayList<>();
+        // A sample can underestimate the groups severalfold.
+        long maxRowCount = limits.partitionRows()
+                + (long) (CandidateSearch.MAX_ROWS_PER_SOURCE_ROW * (double) dates.stream().mapToLong(shard::countRows).sum());
         long maxBytes = Math.min(sizes.maxFlushBytes(), maxAggregationBytes / 2);
         PartialAggregateRows output = new PartialAggregateRows(
                 maxBytes,
                 aggregate.hasSiteKey() ? sizes.maxSharedBytes() : maxBytes,
                 () -> {},
-                (rows, isSigned) -> pieces.add(new Revision.Piece(format.convertRows(rows), dates, isSigned)));
+                (rows, isSigned) -> {
+                    pieces.add(new Revision.Piece(format.convertRows(rows), dates, isSigned));
+                    if (Revision.countRows(pieces) > maxRowCount) {
+ isOversized.set(true);
+                        throw new UnsupportedAggregationException("A partition exceeds maxRowCount=" + maxRowCount);
+                    }
+                });
         plan.createScans(inputs.table(), format.getPeriodDefinition(), sites, Long.MAX_VALUE)
                 .forEach(scan -> scan.addRows(output));
         output.finish();

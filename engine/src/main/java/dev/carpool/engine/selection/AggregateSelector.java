@@ -108,10 +108,10 @@ public final class AggregateSelector {
     }
 
     /** Records a read that waits until {@link #finishWaiting}. */
-    public void addRead(ObservedRead read) {
+    public void startWaiting(ObservedRead read) {
         queuedReads.add(read);
         queuedCost.addAndGet(read.cost);
-        addPastRead(read);
+        startThread();
     }
 
     public void addPastRead(ObservedRead read) {
@@ -202,7 +202,7 @@ public final class AggregateSelector {
     private void selectUntilIdle() {
         long historyNanos = System.nanoTime();
         long examinedCost = 0;
-        while (!isClosed && !(unprocessedReads.isEmpty() && unexaminedInputs.isEmpty() && requests.isEmpty())) {
+        while (!isClosed && !(queuedReads.isEmpty() && unprocessedReads.isEmpty() && unexaminedInputs.isEmpty() && requests.isEmpty())) {
             long cost = queuedCost.get();
             Duration elapsed = Duration.ofNanos(System.nanoTime() - historyNanos);
             if (cost / builder.workers().getWorkerCount() > limits.minQueuedRows()

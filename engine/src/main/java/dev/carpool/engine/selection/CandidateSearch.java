@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  * thread-safe.
  */
 final class CandidateSearch {
-    private static final double BUILD_COST_PER_INPUT_ROW = 5;
+    /** A build reads an input row like a read does, and pays this for each of its keys' columns and of its measures. */
+    private static final double BUILD_COST_PER_INPUT_VALUE = 0.6;
 
     /** Hashing, packing and storing a row, and maintaining it. */
     private static final double BUILD_COST_PER_OUTPUT_ROW = 70;
@@ -44,7 +45,10 @@ final class CandidateSearch {
     /** The same if its lookups must be compiled for each version. */
     private static final double COST_PER_AGGREGATE_WITH_LOOKUPS = 40_000_000;
 
-    private static final double MAX_ROWS_PER_SOURCE_ROW = 0.25;
+    static final double MAX_ROWS_PER_SOURCE_ROW = 0.25;
+
+    /** The engine merges rows whose keys fit 62 bits, of which the date and the values that a sample lacks take some. */
+    private static final double MAX_KEY_COUNT = 0x1p54;
 
     /** A dimension that adds at most this share of rows is added without any saving, for the queries to come. */
     private static final double FREE_GROWTH = 1.1;
@@ -250,8 +254,8 @@ final class CandidateSearch {
         double rowCount =
                 rowsPerDate * periodLength / (hasSiteKey ? shard.getSites().size() : 1);
         try {
-            double ratio = estimator.estimateGroupsPerRow(
-                    table, shape.dimensions(), new GroupEstimator.Grain(hasSiteKey, periodLength), rowCount);
+            GroupEstimator.Grain grain = new GroupEstimator.Grain(hasSiteKey, periodLength);
+ double ratio = estimator.estimateGroupsPerRow(table, shape.dimensions(), grain, rowCount);
             // An aggregate that exists shows that one with the same keys, or more, is no smaller.
             for (MaterializedAggregate other : aggregates) {
                 if (hasSameGrain(other, hasSiteKey, periodLength)
@@ -260,7 +264,8 @@ final class CandidateSearch {
                     ratio = other.getRowsPerSourceRow();
                 }
             }
-            return (ratio <= MAX_ROWS_PER_SOURCE_ROW && ratio * rowCount <= maxPeriodRows)
+            double keyCount = estimator.multiplyValueCounts(table, shape.dimensions(), grain) * (hasSiteKey ? shard.getSites().size() : 1);
+            return (keyCount <= MAX_KEY_COUNT && ratio <= MAX_ROWS_PER_SOURCE_ROW && ratio * rowCount <= maxPeriodRows)
                     ? Optional.of(new Demand.Candidate(shape, hasSiteKey, periodLength, ratio))
                     : Optional.empty();
         } catch (UnsupportedAggregationException e) {
@@ -292,6 +297,11 @@ final class CandidateSearch {
                         && Demand.Candidate.of(other).isFineEnough(candidate.hasSiteKey(), candidate.periodLength())
                         && other.getShape().covers(candidate.shape()))
                 .toList();
+        long keyColumnCount = candidate.shape().dimensions().stream()
+                .flatMap(Expressions::streamColumns)
+                .distinct()
+                .count();
+        double inputRowCost = 1 + BUILD_COST_PER_INPUT_VALUE * (double) (keyColumnCount + candidate.shape().measures().size());
         IntRanges dates = IntRanges.EMPTY;
         double totalSavings = 0;
         double totalGain = 0;
@@ -310,7 +320,7 @@ final class CandidateSearch {
             double gain = savings
                     - BUILD_COST_PER_PERIOD
                     - rowCount
-                            * (inputRatio * BUILD_COST_PER_INPUT_ROW
+                            * (inputRatio * inputRowCost
                                     + candidate.rowsPerSourceRow() * BUILD_COST_PER_OUTPUT_ROW);
             if (rowCount > 0) {
                 bestSavings = gain > bestGain ? savings : bestSavings;

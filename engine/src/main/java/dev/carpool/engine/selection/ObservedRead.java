@@ -12,6 +12,16 @@ public final class ObservedRead {
     /** Rejecting a row costs less than aggregating it. */
     private static final double FILTERED_ROW_COST = 0.5;
 
+    private static final double NANOS_PER_COST_UNIT = 3;
+
+    /** The CPU time of planning, and of a small output, which no aggregate saves. */
+    private static final long FIXED_NANOS = 400_000;
+
+    /** A measurement beyond these bounds is due to compilation, decoding, the output or a cancellation. */
+    private static final double MIN_ROW_COST = 0.05;
+
+    private static final double MAX_ROW_COST = 4;
+
     final Inputs inputs;
 
     /** The cost of one row, relative to that of a plain sum. */
@@ -32,12 +42,22 @@ public final class ObservedRead {
             DateGroups dateGroups,
             List<ReadPlan.Region> regions,
             long cost) {
+        this(inputs, shape, ReadPlan.readsSite(fragment), Shape.isFiltered(fragment, inputs.table().date()) ? FILTERED_ROW_COST : 1, dateGroups, regions, cost);
+    }
+
+    private ObservedRead(Inputs inputs, Shape shape, boolean readsSite, double rowCost, DateGroups dateGroups, List<ReadPlan.Region> regions, long cost) {
         this.inputs = inputs;
         this.shape = shape;
-        readsSite = ReadPlan.readsSite(fragment);
-        rowCost = Shape.isFiltered(fragment, inputs.table().date()) ? FILTERED_ROW_COST : 1;
+        this.readsSite = readsSite;
+ this.rowCost = rowCost;
         this.dateGroups = dateGroups;
         this.regions = regions;
         this.cost = cost;
+    }
+
+    /** Returns this read with the cost of a row that follows from its CPU time, in which it has read rowCount rows. */
+    public ObservedRead withMeasuredCost(long cpuNanos, long rowCount) {
+        double measuredRowCost = (double) (cpuNanos - FIXED_NANOS) / NANOS_PER_COST_UNIT / (double) Math.max(1, rowCount);
+        return new ObservedRead(inputs, shape, readsSite, Math.clamp(measuredRowCost, MIN_ROW_COST, MAX_ROW_COST), dateGroups, regions, cost);
     }
 }

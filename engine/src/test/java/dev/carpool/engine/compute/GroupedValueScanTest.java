@@ -1,5 +1,9 @@
 package dev.carpool.engine.compute;
 
+import dev.carpool.engine.selection.SelectionLimits;
+import dev.carpool.core.config.Settings;
+import dev.carpool.engine.memory.MemoryPool;
+import dev.carpool.engine.compute.FragmentEvaluator.Request;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.carpool.core.IntRanges;
@@ -47,16 +51,44 @@ class GroupedValueScanTest {
                     IntRanges dates = random.nextBoolean()
                             ? IntRanges.ALL
                             : IntRanges.range(TestingSites.FIRST_DATE + random.nextInt(60), Integer.MAX_VALUE);
-                    bitmapChunkCount += assertCountsMatchSql(
-                            new Read(sql, reads.compileFragment(sql), IntRanges.range(1, 5), dates), value, snapshot);
+                    Read read = new Read(sql, reads.compileFragment(sql), IntRanges.range(1, 5), dates);
+ bitmapChunkCount += assertCountsMatchSql(
+                            read, reads.createRequest(read, snapshot), value, snapshot);
                 }
             }
         }
         assertThat(bitmapChunkCount).isGreaterThan(GROUPS.size() * CONDITIONS.size());
     }
 
+    /** Deleted rows and moved products remove values and whole groups, which a union of an aggregate's pieces would keep. */
+    @Test
+    void countsOfMaterializedAggregatesMatchSql() {
+        reads.replaceEvaluator(
+                new MemoryPool(256 << 20),
+                Settings.EMPTY,
+                TaskSizes.DEFAULT,
+                new SelectionLimits(0, Long.MAX_VALUE, Long.MAX_VALUE, 600, 100_000, false));
+        TestingReplicas replicas = new TestingReplicas(reads.sites);
+        for (int round = 0; round < 5; round++) {
+            for (String groups : List.of("", "category,", "region, channel,", "date_trunc('month', day),")) {
+                for (String condition : List.of("true", "supplier = 1", "quantity < 0")) {
+                    String sql = "SELECT DISTINCT %s customer %s WHERE %s".formatted(groups, TestingQueries.JOINS, condition);
+                    Read read = reads.chooseRead(random, sql, reads.compileFragment(sql));
+                    List<Long> versions = replicas.listVersions(read.siteIds());
+                    long version = versions.get(Math.max(0, versions.size() - 1 - random.nextInt(6) / 5));
+                    assertCountsMatchSql(read, replicas.findRequest(read, version), "customer", replicas.getSnapshot(version));
+                }
+            }
+            reads.evaluator.materialization.selector.buildForHistory(() -> false);
+            reads.sites.moveProduct(1 + random.nextInt(4), "moved" + round);
+            replicas.advance(TestingReplicas.ALL_SITES);
+        }
+
+        assertThat(reads.countScannedRows("summary")).isPositive();
+    }
+
     /** Returns the number of chunks with bitmaps. */
-    private int assertCountsMatchSql(Read read, String value, TestingSites.Snapshot snapshot) {
+    private int assertCountsMatchSql(Read read, Request request, String value, TestingSites.Snapshot snapshot) {
         AggregateDefinition fragment = read.fragment();
         int valueIndex = fragment.keys().indexOf(new Column(value, SqlType.BIGINT));
         List<Integer> groupIndexes = IntStream.range(0, fragment.keys().size())
@@ -71,8 +103,7 @@ class GroupedValueScanTest {
         columns.add(AggregateRows.ROW_COUNT);
 
         List<byte[]> chunks = reads.evaluator.evaluate(
-                reads.createRequest(read, snapshot),
-                new FragmentUse(valueIndex, false, random.nextInt(4) == 0),
+                request, new FragmentUse(valueIndex, false, random.nextInt(4) == 0),
                 () -> false);
 
         try (ChunkScan counts = ChunkScan.openDecoded(
